@@ -1,0 +1,2 @@
+/** The feedshift command. */
+package feedshift.cli;

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>feedshift</groupId>
+    <artifactId>feedshift</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>feedshift-consensus</artifactId>
+  <description>A durable Raft log that guards against old and empty disks</description>
+  <dependencies>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.microraft</groupId>
+      <artifactId>microraft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-simhost</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

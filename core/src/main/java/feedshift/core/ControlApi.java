@@ -1,0 +1,200 @@
+package feedshift.core;
+
+import feedshift.runtime.Method;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Calls that control nodes answer. All but {@link #VISIBLE} go to the leader. */
+public final class ControlApi {
+  private ControlApi() {}
+
+  /**
+   * Raises one control replica's visible cut to at least the caller's, and reads it. A cut may be
+   * shown to a reader once a majority is known to hold it, and a read that starts by asking a
+   * majority gets at least every cut shown before.
+   */
+  public static final Method<VisibleQuery, Visible> VISIBLE =
+      Method.of(40, "visible", VisibleQuery.class, Visible.class);
+
+  /**
+   * A read of the visible cut.
+   *
+   * @param known the number of the highest visible cut that the caller has, or -1
+   * @param raiseTo a cut that the caller got from another replica, to write back
+   */
+  public record VisibleQuery(long known, @Nullable Cut raiseTo) {}
+
+  /** The replica's visible cut. {@code cut} is left out unless it is above the caller's. */
+  public record Visible(long number, @Nullable Cut cut) {}
+
+  /** A partition's leader reports what it has committed. */
+  public static final Method<LogReport, LogOrders> LOG_REPORT =
+      Method.of(41, "log_report", LogReport.class, LogOrders.class);
+
+  /** Both streams' positions, as of one committed entry. */
+  public record LogReport(int partition, LogApi.Place committed) {}
+
+  /**
+   * What a partition's leader needs to know.
+   *
+   * @param visible the partition's place in a cut that a majority holds as visible
+   * @param lagMillis how far most shards' working replicas trail the newest cut; ingest slows down
+   *     as it grows
+   */
+  public record LogOrders(LogApi.Place visible, long lagMillis) {}
+
+  /**
+   * A store node reports on its copies and waits for news. The leader answers at once if it has a
+   * cut after {@code knownCut} or a newer plan, and else when it does, or within 200 ms. A newer
+   * call from the same node makes it answer the older one.
+   */
+  public static final Method<StoreReport, StoreOrders> FOLLOW =
+      Method.of(42, "follow", StoreReport.class, StoreOrders.class);
+
+  /**
+   * A store node's state. Reports from one node arrive in order.
+   *
+   * @param knownCut the newest cut that it has been told of, or -1
+   * @param knownPlan the version of the plan that it follows, or -1
+   */
+  public record StoreReport(
+      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes) {}
+
+  /**
+   * One copy of a shard.
+   *
+   * @param appliedCut the newest cut that it can serve, or -1 while it replays
+   * @param progress how much of its replay is done, from 0 to 1
+   * @param digestCut the plan's {@code verifyCut} once the copy has dealt with it, else 0
+   * @param digest its content's digest at that cut; empty if it did not hold that cut
+   * @param entries its home-feed entries, counted with the digest
+   */
+  public record CopyReport(
+      int shard, long appliedCut, double progress, long digestCut, long[] digest, long entries) {}
+
+  /**
+   * News for a store node.
+   *
+   * @param cuts consecutive cuts that end with the newest: those after {@code knownCut}, or, if
+   *     that is unknown or long ago, those from the visible cut on
+   * @param plan left out if it is {@code knownPlan}
+   * @param pace the share of its time, above 0 and up to 1, that a background thread may work
+   */
+  public record StoreOrders(List<Cut> cuts, long visibleCut, @Nullable Plan plan, double pace) {}
+
+  /** Which copies should exist. A node follows the plan with the highest version it has seen. */
+  public record Plan(long version, List<ShardPlan> shards) {}
+
+  /**
+   * One shard's copies.
+   *
+   * @param holders the list and row nodes that should hold a copy; any other frees its own
+   * @param paused row copies that are still replaying make no progress
+   * @param verifyCut if above 0, every copy pins this cut and reports its digest
+   */
+  public record ShardPlan(int[] holders, boolean paused, long verifyCut) {}
+
+  /** A gateway reports its latencies and gets the state of the data center. */
+  public static final Method<GatewayReport, Status> STATUS =
+      Method.of(43, "status", GatewayReport.class, Status.class);
+
+  /**
+   * Latencies since the last report, which steer the throttle. Element i counts the requests that
+   * took from {@link #bucketMicros}(i) up to that of i + 1.
+   */
+  public record GatewayReport(int[] pages, int[] acks) {
+    public static final int BUCKETS = 96;
+
+    /** Eight buckets for each doubling, from 250 microseconds to a second. */
+    public static int bucketOf(long micros) {
+      return Math.clamp(
+          (long) (8 * Math.log(Math.max(micros, 1) / 250.0) / Math.log(2)), 0, BUCKETS - 1);
+    }
+
+    public static long bucketMicros(int bucket) {
+      return (long) (250 * Math.pow(2, bucket / 8.0));
+    }
+  }
+
+  /** Where a shard is in the move. */
+  public enum ShardState {
+    IDLE,
+    BACKFILLING,
+    VERIFYING,
+    READY,
+    MOVED,
+    FINISHED,
+    ROLLING_BACK,
+    FAILED
+  }
+
+  /**
+   * One shard.
+   *
+   * @param epoch the epoch at the visible cut; the state never runs ahead of it
+   * @param holders the nodes that should hold a copy, in the plan's order
+   * @param live the holders, of either store, that keep up with the cuts
+   * @param entries home-feed entries at the last verification
+   * @param detail why it failed or what it waits for, or empty
+   */
+  public record ShardStatus(
+      ShardState state,
+      int epoch,
+      boolean paused,
+      double progress,
+      int[] holders,
+      int[] live,
+      long entries,
+      String detail) {}
+
+  /** A node that reports to control, and how long ago it last did. */
+  public record NodeStatus(int node, long silentMillis, long lagMillis, long freeDiskBytes) {}
+
+  /** An operator's command, as recorded. */
+  public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {}
+
+  /**
+   * The state of a data center.
+   *
+   * @param version rises with every committed control record
+   * @param paceHeldBy what holds the throttle back, or empty
+   * @param audit the latest commands, oldest first
+   */
+  public record Status(
+      long version,
+      Cut visible,
+      long newestCut,
+      long lagMillis,
+      List<ShardStatus> shards,
+      List<NodeStatus> nodes,
+      double pace,
+      String paceHeldBy,
+      long pageP99Micros,
+      long ackP99Micros,
+      List<AuditEntry> audit) {}
+
+  /** Records an operator's wish, and answers once it is committed. */
+  public static final Method<Command, Status> COMMAND =
+      Method.of(44, "command", Command.class, Status.class);
+
+  /** What an operator may ask of the move. */
+  public enum Action {
+    START,
+    PAUSE,
+    RESUME,
+    VERIFY,
+    CUTOVER,
+    ROLLBACK,
+    FINISH
+  }
+
+  /**
+   * A wish.
+   *
+   * @param cutover for START: whether to go on from ready
+   * @param throttle for START: false runs the backfill flat out, as a control run
+   * @param origin who asked, for the audit trail
+   */
+  public record Command(
+      Action action, int[] shards, boolean cutover, boolean throttle, String origin) {}
+}

@@ -1,0 +1,104 @@
+package feedshift.core;
+
+import feedshift.runtime.Method;
+import java.util.List;
+
+/**
+ * Calls that log nodes answer. An event's offset is the number of events before it in its stream,
+ * so a position p holds the offsets below p.
+ */
+public final class LogApi {
+  private LogApi() {}
+
+  /** Saves events at the partition's leader. It answers once every outcome is committed. */
+  public static final Method<Append, Appended> APPEND =
+      Method.of(20, "append", Append.class, Appended.class);
+
+  /** Events of one partition, as {@link Event#writeSized} wrote them: at most 9 MiB. */
+  public record Append(int partition, byte[] events) {}
+
+  /** What became of an event. */
+  public enum Outcome {
+    SAVED,
+    DUPLICATE,
+    CONFLICT
+  }
+
+  /**
+   * The answer to an append.
+   *
+   * @param outcomes for each event, its {@link Outcome}'s ordinal
+   * @param homePosition a position of the home stream that, with the visible cut, holds every saved
+   *     or duplicate event of the append
+   */
+  public record Appended(byte[] outcomes, long homePosition) {}
+
+  /**
+   * A viewer's own recent writes, from one current replica. Any two replicas' answers together hold
+   * every acknowledged write. A replica that holds an entry of the viewer's which may or may not be
+   * committed waits to learn which.
+   */
+  public static final Method<OwnWritesQuery, OwnWrites> OWN_WRITES =
+      Method.of(21, "own_writes", OwnWritesQuery.class, OwnWrites.class);
+
+  /** Asks for the viewer's committed home events at or after a position of the home stream. */
+  public record OwnWritesQuery(int partition, long viewer, long homePosition) {}
+
+  /**
+   * A viewer's events, oldest first.
+   *
+   * @param waitFor if above 0, {@code events} may be incomplete (too many, or too old to be at
+   *     hand), and the reader must wait for a visible cut with this home position
+   */
+  public record OwnWrites(List<OwnWrite> events, long waitFor) {}
+
+  /**
+   * One home event. It is inside a cut if either of its offsets is.
+   *
+   * @param twinOffset where the mirrored stream has the same event, or {@link Long#MAX_VALUE}
+   * @param event as {@link Event#write} wrote it
+   */
+  public record OwnWrite(long offset, long twinOffset, byte[] event) {}
+
+  /**
+   * The changes that a range of a partition makes to some shards, from any replica that has
+   * committed the range's end. One that has not yet waits briefly.
+   */
+  public static final Method<ChangesQuery, Changes> CHANGES =
+      Method.of(22, "changes", ChangesQuery.class, Changes.class);
+
+  /** A position in each of a partition's streams. */
+  public record Place(long east, long west) {
+    public static Place of(long[] positions, int partition) {
+      return new Place(positions[partition], positions[positions.length / 2 + partition]);
+    }
+
+    public long position(Dc home) {
+      return home == Dc.EAST ? east : west;
+    }
+  }
+
+  /**
+   * A range of a partition.
+   *
+   * @param replay true for a backfill or rebuild, which yields to live work
+   */
+  public record ChangesQuery(int partition, Place from, Place to, int[] shards, boolean replay) {}
+
+  /**
+   * The changes from the query's start to {@code reached}, which falls short of its end if the
+   * range is long. The same start gives the same stop, so that replays can share one scan.
+   *
+   * @param headers the post headers, which every store node needs
+   * @param shards the changes for each of the query's shards
+   */
+  public record Changes(Place reached, byte[] headers, List<byte[]> shards) {}
+
+  /** The events of a range, each once, as sized events. For {@code feedshift export}. */
+  public static final Method<EventsQuery, Events> EVENTS =
+      Method.of(23, "events", EventsQuery.class, Events.class);
+
+  public record EventsQuery(int partition, Place from, Place to) {}
+
+  public record Events(Place reached, byte[] events) {}
+}

@@ -1,0 +1,98 @@
+package feedshift.core;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the events about one post add up to, in any order of arrival. Its bytes are at most two
+ * sized events: a delete alone, or the winning post and the winning edit. No bytes: no events.
+ */
+public final class PostState {
+  private PostState() {}
+
+  /** Writes the state of one post, edit or delete event. */
+  public static void of(EventView event, ByteWriter out) {
+    out.putSized(event.array(), event.offset(), event.length());
+  }
+
+  /** The id of the post that a post, edit or delete event is about. Its author is the actor. */
+  public static long postId(EventView event) {
+    return event.type().isPost() ? event.id() : event.post();
+  }
+
+  /** Writes the state of both states' events together. It is commutative and idempotent. */
+  public static void merge(ByteReader first, ByteReader second, ByteWriter out) {
+    EventView post = null;
+    EventView edit = null;
+    EventView delete = null;
+    for (ByteReader in : List.of(first, second)) {
+      while (in.hasRemaining()) {
+        EventView event = new EventView().wrapNext(in);
+        switch (event.type()) {
+          case DELETE -> delete = later(delete, event);
+          case EDIT -> edit = later(edit, event);
+          default ->
+              post =
+                  post == null || outranks(event.contentHash(), post.contentHash()) ? event : post;
+        }
+      }
+    }
+    if (delete != null) {
+      of(delete, out);
+      return;
+    }
+    if (post != null) {
+      of(post, out);
+    }
+    if (edit != null) {
+      of(edit, out);
+    }
+  }
+
+  /** Picks between two posts that the data centers accepted under one identity. */
+  public static boolean outranks(long contentHash, long otherContentHash) {
+    return contentHash > otherContentHash;
+  }
+
+  public static boolean isDeleted(byte[] state) {
+    return state.length > 0
+        && new EventView().wrapNext(new ByteReader(state)).type() == EventType.DELETE;
+  }
+
+  /** The post with its current text, or null if it is deleted or has not arrived. */
+  public static @Nullable Event shown(byte[] state) {
+    ByteReader in = new ByteReader(state);
+    Event post = in.hasRemaining() ? Event.readSized(in) : null;
+    if (post == null || !post.type().isPost()) {
+      return null;
+    }
+    if (!in.hasRemaining()) {
+      return post;
+    }
+    return new Event(
+        post.actor(),
+        post.id(),
+        post.time(),
+        post.type(),
+        post.subject(),
+        0,
+        post.rating(),
+        Event.readSized(in).text(),
+        post.url());
+  }
+
+  private static EventView later(@Nullable EventView held, EventView event) {
+    if (held == null) {
+      return event;
+    }
+    int order = Long.compare(event.time(), held.time());
+    if (order == 0) {
+      order = Long.compare(event.id(), held.id());
+    }
+    return order > 0 || (order == 0 && outranks(event.contentHash(), held.contentHash()))
+        ? event
+        : held;
+  }
+}

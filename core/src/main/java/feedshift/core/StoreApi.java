@@ -1,0 +1,65 @@
+package feedshift.core;
+
+import feedshift.runtime.Method;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls that list and row nodes answer. A read names a cut and an epoch. A store answers as of
+ * exactly that cut, waiting briefly if it has yet to apply it, or refuses.
+ */
+public final class StoreApi {
+  private StoreApi() {}
+
+  public static final Method<FeedQuery, FeedRow> FEED =
+      Method.of(60, "feed", FeedQuery.class, FeedRow.class).asStoreRead();
+
+  /**
+   * Asks for up to {@code limit} entries that follow {@code after}, or the newest if it is null.
+   */
+  public record FeedQuery(
+      long cut, int epoch, FeedKind kind, long subject, @Nullable FeedKey after, int limit) {}
+
+  /**
+   * Part of a feed.
+   *
+   * @param validThrough the answer is the same at every cut from the query's to this one, all in
+   *     the query's epoch
+   * @param entries {@link #WIDTH} numbers for each: time, id, author and restaurant
+   */
+  public record FeedRow(long validThrough, long[] entries) {
+    public static final int WIDTH = 4;
+  }
+
+  /** Everything that a read needs from one node, in one batch. */
+  public static final Method<GatherQuery, Gathered> GATHER =
+      Method.of(61, "gather", GatherQuery.class, Gathered.class).asStoreRead();
+
+  /**
+   * Keys to read.
+   *
+   * @param epochs the epoch of every shard, as the caller knows it for this cut
+   * @param posts author and id of each post
+   * @param bodies whether to return the posts' states as well as their counters
+   */
+  public record GatherQuery(
+      long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {}
+
+  /**
+   * Values in the query's order. Each subject takes its {@link Counters.Subject#slots} numbers.
+   *
+   * @param bodies each post's {@link PostState}, or an empty list if they were not asked for
+   */
+  public record Gathered(
+      long[] postCounters, List<byte[]> bodies, long[] userCounters, long[] restaurantCounters) {}
+
+  /** Names the rows behind one number of a digest, while its cut is still pinned. */
+  public static final Method<BucketQuery, BucketRows> BUCKET =
+      Method.of(62, "bucket", BucketQuery.class, BucketRows.class);
+
+  /** Asks about the element {@code bucket} of {@link ControlApi.CopyReport#digest}. */
+  public record BucketQuery(int shard, long cut, int bucket) {}
+
+  /** The bucket's table, and each of its rows' key and hash, in no order. */
+  public record BucketRows(String table, long[] keys, long[] hashes) {}
+}

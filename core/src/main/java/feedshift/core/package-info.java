@@ -1,0 +1,2 @@
+/** Events, cuts, the cluster file and the messages between roles. */
+package feedshift.core;

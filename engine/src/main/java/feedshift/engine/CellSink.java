@@ -1,0 +1,7 @@
+package feedshift.engine;
+
+/** Takes one table's cells, in strictly rising order of row and column. */
+@FunctionalInterface
+public interface CellSink {
+  void add(long row, long column, byte[] value, int offset, int length);
+}

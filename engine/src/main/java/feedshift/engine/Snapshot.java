@@ -1,0 +1,34 @@
+package feedshift.engine;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Pacer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A store's content at one version. One thread uses it at a time, and closes it. */
+public interface Snapshot extends AutoCloseable {
+  /**
+   * The sum of all runs' values for a key of a table with a {@link Table.CellMerger}, or null. The
+   * reader is good until the next call on this snapshot.
+   */
+  @Nullable ByteReader get(Table table, long row, long column);
+
+  /**
+   * For each run that has cells of the row, oldest first, a cursor at the first of them. A cursor
+   * may be moved within the row; outside it, it may end or show other rows. The list and cursors
+   * are good until the next call on this snapshot. The table is one that is read by row.
+   */
+  List<Cells> row(Table table, long row);
+
+  /** Passes on the cells of one row, added up, in order. The table is one that is read by row. */
+  void scanRow(Table table, long row, CellSink out);
+
+  /**
+   * Passes on all of a table's cells, added up. A row's cells come together and in order. Rows come
+   * in order from the row store, and in any order from the list store.
+   */
+  void scan(Table table, CellSink out, Pacer pacer);
+
+  @Override
+  void close();
+}

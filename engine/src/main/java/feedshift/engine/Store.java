@@ -1,0 +1,40 @@
+package feedshift.engine;
+
+import feedshift.runtime.Pacer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tables that change only by appending a run. Each append makes a new version, and recent versions
+ * stay readable. One thread at a time appends; any thread reads.
+ */
+public interface Store extends AutoCloseable {
+  /** The newest version. Opening gives version 0, and each append adds one. */
+  long version();
+
+  /**
+   * The caller's mark on the newest version, which is saved with its data; empty if it has none.
+   */
+  byte[] position();
+
+  /** A builder for the next run. A store with a disk writes a large one straight to a file. */
+  RunBuilder newRun(long expectedBytes, Pacer pacer);
+
+  /** Adds the run on top of the newest version. */
+  void append(Run run, byte[] position);
+
+  /** A version for a short read, or null if it is forgotten or yet to come. */
+  @Nullable Snapshot read(long version);
+
+  /** A version for a long read, which holds up nobody until it is closed. Null as for read. */
+  @Nullable Snapshot pin(long version);
+
+  /** Lets go of the versions before this one. The newest always stays. Called by the appender. */
+  void forgetBefore(long version);
+
+  /** Memory and disk in use. */
+  long bytes();
+
+  /** Stops background work and frees memory. Files stay. Open snapshots stay good until closed. */
+  @Override
+  void close();
+}

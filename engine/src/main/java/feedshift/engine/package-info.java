@@ -1,0 +1,2 @@
+/** The row store engine: sorted runs, compaction and snapshots. */
+package feedshift.engine;

@@ -1,0 +1,2 @@
+/** The gateway role: the HTTP API. */
+package feedshift.gateway;

@@ -1,0 +1,2 @@
+/** Load generator, reference model and history checker. */
+package feedshift.harness;

@@ -1,0 +1,2 @@
+/** The runtime on real threads, sockets and files. */
+package feedshift.host;

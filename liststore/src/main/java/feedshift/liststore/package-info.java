@@ -1,0 +1,2 @@
+/** The in-memory list store. */
+package feedshift.liststore;

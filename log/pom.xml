@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>feedshift</groupId>
+    <artifactId>feedshift</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>feedshift-log</artifactId>
+  <description>The log role: ingest, identities, the mirror and replay</description>
+  <dependencies>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-views</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-simhost</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

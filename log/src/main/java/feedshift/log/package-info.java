@@ -1,0 +1,2 @@
+/** The log role: ingest, identities, the mirror and replay. */
+package feedshift.log;

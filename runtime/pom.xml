@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>feedshift</groupId>
+    <artifactId>feedshift</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>feedshift-runtime</artifactId>
+  <description>Clock, network and disk as interfaces, and the wire codec</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

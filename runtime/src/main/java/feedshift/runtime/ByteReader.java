@@ -1,0 +1,112 @@
+package feedshift.runtime;
+
+import java.util.Arrays;
+
+/** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link DamagedData}. */
+public final class ByteReader {
+  private byte[] bytes;
+  private int position;
+  private int end;
+
+  public ByteReader() {
+    this(new byte[0]);
+  }
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    position = offset;
+    end = offset + length;
+  }
+
+  /** Points this reader at other bytes. */
+  public ByteReader wrap(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    position = offset;
+    end = offset + length;
+    return this;
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** The index in {@link #array} of the next byte. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < end;
+  }
+
+  /** Passes over bytes, and returns the index of the first. */
+  public int skip(int length) {
+    if (length < 0 || length > end - position) {
+      throw new DamagedData("data ends early");
+    }
+    position += length;
+    return position - length;
+  }
+
+  public int getByte() {
+    return bytes[skip(1)] & 0xff;
+  }
+
+  public int getInt() {
+    return Bytes.getInt(bytes, skip(Integer.BYTES));
+  }
+
+  public long getLong() {
+    return Bytes.getLong(bytes, skip(Long.BYTES));
+  }
+
+  public long getVarLong() {
+    long value = 0;
+    for (int shift = 0, at = position; shift < Long.SIZE && at < end; shift += 7) {
+      byte next = bytes[at++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        position = at;
+        return value;
+      }
+    }
+    throw new DamagedData("a number does not end");
+  }
+
+  public long getSignedVarLong() {
+    long folded = getVarLong();
+    return (folded >>> 1) ^ -(folded & 1);
+  }
+
+  /** A count of things that follow, each at least a byte long. */
+  public int getSize() {
+    long size = getVarLong();
+    if (size < 0 || size > remaining()) {
+      throw new DamagedData("a length exceeds the data");
+    }
+    return (int) size;
+  }
+
+  /** A number below {@code bound}. */
+  public int getIndex(int bound) {
+    long index = getVarLong();
+    if (index < 0 || index >= bound) {
+      throw new DamagedData("a number is out of range");
+    }
+    return (int) index;
+  }
+
+  public byte[] getSized() {
+    int length = getSize();
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
+  }
+}

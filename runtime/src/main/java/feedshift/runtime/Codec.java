@@ -1,0 +1,28 @@
+package feedshift.runtime;
+
+/** Turns values into bytes and back. */
+public interface Codec<T> {
+  void write(T value, ByteWriter out);
+
+  /** Reads one value, or throws {@link DamagedData}. */
+  T read(ByteReader in);
+
+  /**
+   * The codec of a public record, by the order of its components. A component is a boolean, int,
+   * long, double, String, enum, byte[], int[], long[], record, sealed interface of records, or a
+   * List of any of the object types. One marked Nullable may be null.
+   */
+  static <T> Codec<T> of(Class<T> type) {
+    return RecordCodec.create(type);
+  }
+
+  default byte[] encode(T value) {
+    ByteWriter out = new ByteWriter();
+    write(value, out);
+    return out.toArray();
+  }
+
+  default T decode(byte[] bytes) {
+    return read(new ByteReader(bytes));
+  }
+}

@@ -1,0 +1,27 @@
+package feedshift.runtime;
+
+import java.lang.foreign.MemorySegment;
+
+/** An open file. Reads are safe on any thread, also beside one writer. */
+public interface DiskFile extends AutoCloseable {
+  long size();
+
+  /** Fills the array's range, or throws {@link DamagedData} if the file ends first. */
+  void read(long position, byte[] into, int offset, int length);
+
+  /** Writes bytes, which a crash may lose or tear until {@link #sync} returns. */
+  void write(long position, byte[] from, int offset, int length);
+
+  void truncate(long size);
+
+  void sync();
+
+  /**
+   * Maps a range that the file already has, read-only, until the file is closed. Later writes to
+   * the range show through. Using it after the close throws {@link IllegalStateException}.
+   */
+  MemorySegment map(long position, long length);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,52 @@
+package feedshift.runtime;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.Executor;
+
+/**
+ * Everything a node may touch outside its own memory. Roles use no other clock, thread, socket,
+ * file or randomness, so the same code runs on a machine and in a seeded simulation.
+ */
+public interface Host {
+  /** This node's number: its place in the cluster file. */
+  int node();
+
+  /** How many threads can usefully run at once. */
+  int cores();
+
+  /** The heap that this node may use, for sizing buffers and caches. */
+  long heapBytes();
+
+  /** Monotonic time. Only timeouts and pacing may depend on it. Safe on any thread. */
+  long nanoTime();
+
+  /** Unix time, which may jump. Safe on any thread. */
+  long wallMillis();
+
+  /** Starts a thread with its own timers and its own outgoing connections. */
+  Loop newLoop(String name);
+
+  /** Threads for urgent work that would hold up a loop. */
+  Executor workers();
+
+  /** Threads of the lowest priority, for replay, compaction and digests. */
+  Executor background();
+
+  /** Rests the calling background thread. A simulation returns at once. */
+  void rest(long nanos);
+
+  /** The node's data folder. */
+  Disk disk();
+
+  /**
+   * Answers calls of {@code method} from other nodes and from this one. The handler runs on a
+   * network thread, so it must be thread-safe and quick, or else hand the request to a loop.
+   */
+  <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler);
+
+  /** The node's metrics. */
+  PrometheusRegistry metrics();
+
+  /** Stops the node at once, because a broken invariant makes its memory untrustworthy. */
+  void crash(Throwable cause);
+}

@@ -1,0 +1,93 @@
+package feedshift.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread that owns some state. Only {@link #execute} may be called from other threads. A task
+ * or callback that throws crashes the node.
+ */
+public interface Loop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Receives the outcome of a call on the calling loop: exactly one method, exactly once. */
+  interface Reply<R> {
+    void answered(R answer);
+
+    void refused(Refused refusal);
+  }
+
+  Timer schedule(Duration delay, Runnable task);
+
+  RandomGenerator random();
+
+  /**
+   * Calls a node, connecting first if needed. Requests from one loop to one node arrive in order or
+   * not at all. Those made in one turn of the loop share a packet. The reply never runs before this
+   * method returns.
+   */
+  <Q, R> void call(int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply);
+
+  /** Like {@link #call}, but the handler's answer is not sent back, and a loss is not reported. */
+  <Q> void send(int node, Method<Q, ?> method, Q request);
+
+  /** Keeps a connection to the node open from now on, so that no call pays for connecting. */
+  void keepWarm(int node);
+
+  default <Q, R> void call(
+      int node,
+      Method<Q, R> method,
+      Q request,
+      Duration timeout,
+      Consumer<R> onAnswer,
+      Consumer<Refused> onRefusal) {
+    call(
+        node,
+        method,
+        request,
+        timeout,
+        new Reply<R>() {
+          @Override
+          public void answered(R answer) {
+            onAnswer.accept(answer);
+          }
+
+          @Override
+          public void refused(Refused refusal) {
+            onRefusal.accept(refusal);
+          }
+        });
+  }
+
+  /** Runs the task after each period, for ever. */
+  default void every(Duration period, Runnable task) {
+    schedule(
+        period,
+        () -> {
+          task.run();
+          every(period, task);
+        });
+  }
+
+  /** Runs {@code work} on other threads, and then one of the callbacks on this loop. */
+  default <T> void offload(
+      Executor threads,
+      Supplier<T> work,
+      Consumer<T> onDone,
+      Consumer<RuntimeException> onFailure) {
+    threads.execute(() -> {
+      try {
+        T result = work.get();
+        execute(() -> onDone.accept(result));
+      } catch (RuntimeException e) {
+        execute(() -> onFailure.accept(e));
+      }
+    });
+  }
+}

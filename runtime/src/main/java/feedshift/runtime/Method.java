@@ -1,0 +1,23 @@
+package feedshift.runtime;
+
+/**
+ * A kind of call between nodes. Ids are unique across the system: consensus has 1 to 19, log 20 to
+ * 39, control 40 to 59, stores 60 to 79 and the node itself 80 to 99.
+ *
+ * @param storeRead whether the stores' injected latency applies to it
+ */
+public record Method<Q, R>(
+    int id, String name, Codec<Q> request, Codec<R> answer, boolean storeRead) {
+  /** The request or answer of a call that needs none. */
+  public record None() {}
+
+  public static final None NONE = new None();
+
+  public static <Q, R> Method<Q, R> of(int id, String name, Class<Q> request, Class<R> answer) {
+    return new Method<>(id, name, Codec.of(request), Codec.of(answer), false);
+  }
+
+  public Method<Q, R> asStoreRead() {
+    return new Method<>(id, name, request, answer, true);
+  }
+}

@@ -1,0 +1,204 @@
+package feedshift.runtime;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Builds codecs from the declarations of records, so that a message is described only once. */
+final class RecordCodec {
+  private RecordCodec() {}
+
+  @SuppressWarnings("unchecked")
+  static <T> Codec<T> create(Class<T> type) {
+    return (Codec<T>) forType(type);
+  }
+
+  private static Codec<Object> forType(Type type) {
+    if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
+      return forList(forType(list.getActualTypeArguments()[0]));
+    }
+    Class<?> raw = (Class<?>) type;
+    if (raw.isRecord()) {
+      return forRecord(raw);
+    }
+    if (raw.isEnum()) {
+      Object[] constants = raw.getEnumConstants();
+      return codec(
+          (Enum<?> value, ByteWriter out) -> out.putVarLong(value.ordinal()),
+          in -> constants[in.getIndex(constants.length)]);
+    }
+    if (raw.isSealed()) {
+      return forSealed(List.of(raw.getPermittedSubclasses()));
+    }
+    return switch (raw.getSimpleName()) {
+      case "boolean" ->
+          codec(
+              (Boolean value, ByteWriter out) -> out.putByte(value ? 1 : 0),
+              in -> in.getByte() != 0);
+      case "int", "Integer" ->
+          codec(
+              (Integer value, ByteWriter out) -> out.putSignedVarLong(value),
+              in -> (int) in.getSignedVarLong());
+      case "long", "Long" ->
+          codec((Long value, ByteWriter out) -> out.putVarLong(value), ByteReader::getVarLong);
+      case "double" ->
+          codec(
+              (Double value, ByteWriter out) -> out.putLong(Double.doubleToLongBits(value)),
+              in -> Double.longBitsToDouble(in.getLong()));
+      case "String" ->
+          codec(
+              (String value, ByteWriter out) ->
+                  out.putSized(value.getBytes(StandardCharsets.UTF_8)),
+              in -> new String(in.getSized(), StandardCharsets.UTF_8));
+      case "byte[]" ->
+          codec((byte[] value, ByteWriter out) -> out.putSized(value), ByteReader::getSized);
+      case "int[]" -> codec(RecordCodec::writeInts, RecordCodec::readInts);
+      case "long[]" -> codec(RecordCodec::writeLongs, RecordCodec::readLongs);
+      default -> throw new IllegalArgumentException("no codec for " + raw);
+    };
+  }
+
+  private static void writeInts(int[] values, ByteWriter out) {
+    out.putVarLong(values.length);
+    for (int value : values) {
+      out.putSignedVarLong(value);
+    }
+  }
+
+  private static int[] readInts(ByteReader in) {
+    int[] values = new int[in.getSize()];
+    Arrays.setAll(values, _ -> (int) in.getSignedVarLong());
+    return values;
+  }
+
+  private static void writeLongs(long[] values, ByteWriter out) {
+    out.putVarLong(values.length);
+    for (long value : values) {
+      out.putVarLong(value);
+    }
+  }
+
+  private static long[] readLongs(ByteReader in) {
+    long[] values = new long[in.getSize()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = in.getVarLong();
+    }
+    return values;
+  }
+
+  private static Codec<Object> forList(Codec<Object> element) {
+    return codec(
+        (List<?> values, ByteWriter out) -> {
+          out.putVarLong(values.size());
+          values.forEach(value -> element.write(value, out));
+        },
+        in -> {
+          List<Object> values = new ArrayList<>();
+          for (int left = in.getSize(); left > 0; left--) {
+            values.add(element.read(in));
+          }
+          return values;
+        });
+  }
+
+  private static Codec<Object> forSealed(List<Class<?>> kinds) {
+    List<Codec<Object>> codecs = kinds.stream().map(RecordCodec::forType).toList();
+    return codec(
+        (Object value, ByteWriter out) -> {
+          int kind = kinds.indexOf(value.getClass());
+          out.putVarLong(kind);
+          codecs.get(kind).write(value, out);
+        },
+        in -> codecs.get(in.getIndex(codecs.size())).read(in));
+  }
+
+  private record Field(MethodHandle getter, Codec<Object> codec, boolean optional) {
+    void write(Object owner, ByteWriter out) {
+      Object value;
+      try {
+        value = (Object) getter.invokeExact(owner);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+      if (optional) {
+        out.putByte(value == null ? 0 : 1);
+      }
+      if (!optional || value != null) {
+        codec.write(value, out);
+      }
+    }
+
+    @Nullable Object read(ByteReader in) {
+      return optional && in.getByte() == 0 ? null : codec.read(in);
+    }
+  }
+
+  private static Codec<Object> forRecord(Class<?> type) {
+    RecordComponent[] components = type.getRecordComponents();
+    Field[] fields = new Field[components.length];
+    MethodHandle constructor;
+    try {
+      var lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+      Class<?>[] types = new Class<?>[fields.length];
+      for (int i = 0; i < fields.length; i++) {
+        RecordComponent component = components[i];
+        types[i] = component.getType();
+        fields[i] =
+            new Field(
+                lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)),
+                forType(component.getGenericType()),
+                component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+      }
+      constructor =
+          lookup
+              .findConstructor(type, MethodType.methodType(void.class, types))
+              .asType(MethodType.genericMethodType(types.length))
+              .asSpreader(Object[].class, types.length);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("no codec for " + type, e);
+    }
+    return codec(
+        (Object value, ByteWriter out) -> {
+          for (Field field : fields) {
+            field.write(value, out);
+          }
+        },
+        in -> {
+          @Nullable Object[] values = new Object[fields.length];
+          for (int i = 0; i < fields.length; i++) {
+            values[i] = fields[i].read(in);
+          }
+          try {
+            return (Object) constructor.invokeExact(values);
+          } catch (Throwable e) {
+            throw new DamagedData("invalid " + type.getSimpleName() + ": " + e);
+          }
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> Codec<Object> codec(
+      BiConsumer<T, ByteWriter> writer, Function<ByteReader, Object> reader) {
+    return new Codec<>() {
+      @Override
+      public void write(Object value, ByteWriter out) {
+        writer.accept((T) value, out);
+      }
+
+      @Override
+      public Object read(ByteReader in) {
+        return reader.apply(in);
+      }
+    };
+  }
+}

@@ -1,0 +1,40 @@
+package feedshift.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small file that holds one record, with a format version and a checksum, replaced atomically.
+ */
+public record SmallFile<T>(Disk disk, String name, int version, Codec<T> codec) {
+  /** The record, or null if there is no file. Throws {@link DamagedData} or {@link NewerFormat}. */
+  public @Nullable T read() {
+    if (!disk.list().contains(name)) {
+      return null;
+    }
+    try (DiskFile file = disk.open(name)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.read(0, bytes, 0, bytes.length);
+      ByteReader in = new ByteReader(bytes);
+      if (in.getInt() != Bytes.checksum(bytes, Integer.BYTES, in.remaining())) {
+        throw new DamagedData(name + " fails its checksum");
+      }
+      NewerFormat.check(name, in.getInt(), version);
+      return codec.read(in);
+    }
+  }
+
+  public void replaceDurably(T value) {
+    ByteWriter out = new ByteWriter().putInt(0).putInt(version);
+    codec.write(value, out);
+    Bytes.setInt(
+        out.array(), 0, Bytes.checksum(out.array(), Integer.BYTES, out.size() - Integer.BYTES));
+    String draft = name + ".new";
+    try (DiskFile file = disk.open(draft)) {
+      file.truncate(0);
+      file.write(0, out.array(), 0, out.size());
+      file.sync();
+    }
+    disk.rename(draft, name);
+    disk.sync();
+  }
+}

@@ -1,0 +1,2 @@
+/** The runtime on one seeded thread, with faults. */
+package feedshift.simhost;

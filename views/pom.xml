@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>feedshift</groupId>
+    <artifactId>feedshift</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>feedshift-views</artifactId>
+  <description>The one derivation from events to feeds and counters</description>
+  <dependencies>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-simhost</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

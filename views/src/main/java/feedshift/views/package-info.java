@@ -1,0 +1,2 @@
+/** The one derivation from events to feeds and counters. */
+package feedshift.views;

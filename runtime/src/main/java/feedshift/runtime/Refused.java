@@ -1,5 +1,8 @@
 package feedshift.runtime;
 
+import java.util.concurrent.CompletionException;
+import org.slf4j.LoggerFactory;
+
 /** Why a call got no answer. An expected outcome, so it carries no stack trace. */
 public final class Refused extends RuntimeException {
   /** What the caller can conclude. */
@@ -35,6 +38,19 @@ public final class Refused extends RuntimeException {
     super(detail, null, false, false);
     this.reason = reason;
     this.leader = leader;
+  }
+
+  /** What a caller is told when a handler fails. Anything but a refusal is also logged. */
+  public static Refused forFailure(Method<?, ?> method, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    if (cause instanceof Refused refusal) {
+      return refusal;
+    }
+    LoggerFactory.getLogger(Refused.class).error("The {} call failed", method.name(), cause);
+    return new Refused(Reason.FAILED, cause.toString());
   }
 
   public Reason reason() {

@@ -1,0 +1,120 @@
+package feedshift.simhost;
+
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/**
+ * A disk in memory that knows what was synced. Paths are relative to it, as in {@code
+ * "raft/0/log"}.
+ */
+public final class SimDisk implements Disk {
+  /** Thrown by the change that {@link #cutPowerAfter} chose. A world turns it into a power loss. */
+  public static final class PowerCut extends Error {
+    PowerCut() {
+      super("the power is cut");
+    }
+  }
+
+  /** A copy of all that the disk held. */
+  public static final class Snapshot {
+    private final FolderData root;
+
+    private Snapshot(FolderData root) {
+      this.root = root;
+    }
+  }
+
+  private final Volume volume = new Volume();
+  private final SimFolder root = new SimFolder(volume, List.of());
+
+  @Override
+  public Disk folder(String name) {
+    return root.folder(name);
+  }
+
+  @Override
+  public List<String> list() {
+    return root.list();
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    return root.open(name);
+  }
+
+  @Override
+  public void delete(String name) {
+    root.delete(name);
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    root.rename(from, to);
+  }
+
+  @Override
+  public void sync() {
+    root.sync();
+  }
+
+  @Override
+  public long freeBytes() {
+    return root.freeBytes();
+  }
+
+  /** The path of every file, at any depth. */
+  public List<String> files() {
+    return List.copyOf(volume.files().keySet());
+  }
+
+  public long size(String path) {
+    return file(path).size();
+  }
+
+  public long usedBytes() {
+    return volume.usedBytes();
+  }
+
+  /** A write that would pass this total stores what fits and then fails. */
+  public void setCapacity(long bytes) {
+    volume.setCapacity(bytes);
+  }
+
+  /** Flips every bit of a range, lastingly and in every mapping. */
+  public void damage(String path, long position, int length) {
+    file(path).damage(Math.toIntExact(position), length);
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(volume.copyOfRoot());
+  }
+
+  /** Goes back to a snapshot, of this disk or another. */
+  public void restore(Snapshot snapshot) {
+    volume.replaceRoot(snapshot.root.copy());
+  }
+
+  public void wipe() {
+    volume.replaceRoot(new FolderData());
+  }
+
+  /**
+   * Lets this many more writes, syncs, creates, renames and deletes through. Later ones throw
+   * {@link PowerCut} until {@link #powerLoss}, so a test can stop code in the middle of a task.
+   */
+  public void cutPowerAfter(long changes) {
+    volume.cutPowerAfter(changes);
+  }
+
+  /** Loses, keeps or tears each unsynced write, and undoes a folder's last unsynced changes. */
+  public void powerLoss(RandomGenerator random) {
+    volume.powerLoss(random);
+  }
+
+  private FileData file(String path) {
+    return Objects.requireNonNull(volume.files().get(path), path);
+  }
+}

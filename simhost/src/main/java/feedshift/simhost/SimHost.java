@@ -1,0 +1,149 @@
+package feedshift.simhost;
+
+import feedshift.runtime.Disk;
+import feedshift.runtime.Handler;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of a node. Once it dies, none of its tasks runs. */
+final class SimHost implements Host {
+  private static final long WORKER_DELAY_NANOS = 200_000;
+  private static final long BACKGROUND_DELAY_NANOS = 2_000_000;
+
+  private final SimWorld world;
+  private final int node;
+  private final int cores;
+  private final long heapBytes;
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final Map<Integer, Service<?, ?>> services = new HashMap<>();
+  private final Set<SimCall<?, ?>> unanswered = new LinkedHashSet<>();
+  private final List<Agenda.Item> heldByPause = new ArrayList<>();
+  private final Executor workers = task -> runSoon(WORKER_DELAY_NANOS, task);
+  private final Executor background = task -> runSoon(BACKGROUND_DELAY_NANOS, task);
+  private boolean alive = true;
+  private boolean paused;
+
+  SimHost(SimWorld world, int node, int cores, long heapBytes) {
+    this.world = world;
+    this.node = node;
+    this.cores = cores;
+    this.heapBytes = heapBytes;
+  }
+
+  @Override
+  public int node() {
+    return node;
+  }
+
+  @Override
+  public int cores() {
+    return cores;
+  }
+
+  @Override
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public long nanoTime() {
+    return world.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.wallMillis(node);
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    return new SimLoop(world, this);
+  }
+
+  @Override
+  public Executor workers() {
+    return workers;
+  }
+
+  @Override
+  public Executor background() {
+    return background;
+  }
+
+  @Override
+  public void rest(long nanos) {}
+
+  @Override
+  public Disk disk() {
+    return world.disk(node);
+  }
+
+  @Override
+  public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
+    if (services.putIfAbsent(method.id(), new Service<>(method, handler)) != null) {
+      throw new IllegalStateException("method " + method.id() + " is served twice");
+    }
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void crash(Throwable cause) {
+    world.crashed(this, cause);
+  }
+
+  @Nullable Service<?, ?> service(int methodId) {
+    return services.get(methodId);
+  }
+
+  /** Calls on their way here or in a handler, which this host's death refuses. */
+  Set<SimCall<?, ?>> unanswered() {
+    return unanswered;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  /** Whether the item may run now. A paused host keeps it for later. */
+  boolean admits(Agenda.Item item) {
+    if (alive && paused) {
+      heldByPause.add(item);
+    }
+    return alive && !paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    world.agenda().putBack(heldByPause);
+    heldByPause.clear();
+  }
+
+  void die() {
+    alive = false;
+    unanswered.forEach(SimCall::unreachable);
+    unanswered.clear();
+    heldByPause.clear();
+  }
+
+  private void runSoon(long withinNanos, Runnable task) {
+    world.agenda().add(nanoTime() + 1 + world.random().nextLong(withinNanos), this, task);
+  }
+}

@@ -1,0 +1,260 @@
+package feedshift.simhost;
+
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Many hosts on the calling thread, in virtual time. One seed repeats one run exactly. Nothing
+ * happens between the calls that run it, so a test may then touch any node's state.
+ */
+public final class SimWorld {
+  private static final long START_MILLIS = 1_767_225_600_000L;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final Agenda agenda = new Agenda();
+  private final SimNetwork network;
+  private final Map<Integer, SimHost> running = new HashMap<>();
+  private final Map<Integer, SimDisk> disks = new HashMap<>();
+  private final Map<Integer, Long> clockShifts = new HashMap<>();
+  private BiConsumer<Integer, Throwable> onCrash = this::failRun;
+  private int cores = 2;
+  private long heapBytes = 256L << 20;
+  private long trace;
+
+  public SimWorld(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    network = new SimNetwork(random.split());
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  /** Seeded randomness, which the test may use too. */
+  public SplittableRandom random() {
+    return random;
+  }
+
+  /** The virtual time, as every host's {@link Host#nanoTime} gives it. */
+  public long nanoTime() {
+    return agenda.now();
+  }
+
+  /** A digest of when each event ran and what each message said. Equal runs have equal hashes. */
+  public long traceHash() {
+    return trace;
+  }
+
+  /** Sets what hosts started from now on report. The default is 2 cores and 256 MiB. */
+  public void setMachine(int cores, long heapBytes) {
+    this.cores = cores;
+    this.heapBytes = heapBytes;
+  }
+
+  /** The node's running incarnation. If it is down, one starts with nothing on it. */
+  public Host host(int node) {
+    return simHost(node);
+  }
+
+  /** Starts a fresh incarnation on the node's disk, killing any that runs. */
+  public void boot(int node, Consumer<Host> main) {
+    kill(node);
+    SimHost host = simHost(node);
+    runOn(host, () -> main.accept(host));
+  }
+
+  public boolean isUp(int node) {
+    return running.containsKey(node);
+  }
+
+  public SimDisk disk(int node) {
+    return disks.computeIfAbsent(node, _ -> new SimDisk());
+  }
+
+  /** Ends the process. Its unsynced writes survive, and calls to it are refused as unreachable. */
+  public void kill(int node) {
+    SimHost host = running.remove(node);
+    if (host != null) {
+      host.die();
+    }
+  }
+
+  /** Kills the node, and loses or tears what it had not synced. */
+  public void powerLoss(int node) {
+    kill(node);
+    disk(node).powerLoss(random);
+  }
+
+  /** Freezes the node if it is up. Its timers and messages wait for {@link #resume}. */
+  public void pause(int node) {
+    if (isUp(node)) {
+      simHost(node).pause();
+    }
+  }
+
+  public void resume(int node) {
+    if (isUp(node)) {
+      simHost(node).resume();
+    }
+  }
+
+  /** Silently loses what {@code from} sends to {@code to}. */
+  public void cut(int from, int to) {
+    network.link(from, to).cut = true;
+  }
+
+  public void heal(int from, int to) {
+    network.link(from, to).cut = false;
+  }
+
+  /** Cuts every link between the two sides, both ways. */
+  public void partition(int[] side, int[] otherSide) {
+    for (int one : side) {
+      for (int other : otherSide) {
+        if (one != other) {
+          cut(one, other);
+          cut(other, one);
+        }
+      }
+    }
+  }
+
+  /** Restores every link. */
+  public void heal() {
+    network.healAll();
+  }
+
+  /** Sets one direction's delay. The default is 0.1 ms and up to 0.2 ms of jitter. */
+  public void setDelay(int from, int to, Duration least, Duration jitter) {
+    network.link(from, to).setDelay(least, jitter);
+  }
+
+  /** Moves the node's wall clock, forward or back. */
+  public void jumpClock(int node, Duration by) {
+    clockShifts.merge(node, by.toMillis(), Long::sum);
+  }
+
+  /** Replaces what follows a node's crash, after it is killed. By default the run fails. */
+  public void onCrash(BiConsumer<Integer, Throwable> hook) {
+    onCrash = hook;
+  }
+
+  /** Runs a step of the test later, whatever becomes of the nodes. */
+  public void after(Duration delay, Runnable step) {
+    agenda.add(nanoTime() + delay.toNanos(), null, step);
+  }
+
+  public void runFor(Duration time) {
+    tryRunUntil(() -> false, time);
+  }
+
+  /** Runs until the condition holds, checking after each event. Fails if the limit passes first. */
+  public void runUntil(BooleanSupplier condition, Duration limit) {
+    if (!tryRunUntil(condition, limit)) {
+      throw new AssertionError("seed " + seed + ": the condition did not hold within " + limit);
+    }
+  }
+
+  /** Like {@link #runUntil}, but returns whether the condition came to hold. */
+  public boolean tryRunUntil(BooleanSupplier condition, Duration limit) {
+    long end = nanoTime() + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      Agenda.Item item = agenda.advance(end);
+      if (item == null) {
+        return condition.getAsBoolean();
+      }
+      run(item);
+    }
+    return true;
+  }
+
+  /** Calls a node and runs until it answers. Throws {@link Refused} otherwise. */
+  public <Q, R> R call(int from, int to, Method<Q, R> method, Q request) {
+    return call(from, to, method, request, CALL_TIMEOUT);
+  }
+
+  public <Q, R> R call(int from, int to, Method<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> outcome = new CompletableFuture<>();
+    simHost(from)
+        .newLoop("test")
+        .call(to, method, request, timeout, outcome::complete, outcome::completeExceptionally);
+    runUntil(outcome::isDone, timeout.plusSeconds(1));
+    if (outcome.isCompletedExceptionally()) {
+      throw (Refused) outcome.exceptionNow();
+    }
+    return outcome.resultNow();
+  }
+
+  Agenda agenda() {
+    return agenda;
+  }
+
+  SimNetwork network() {
+    return network;
+  }
+
+  @Nullable SimHost runningHost(int node) {
+    return running.get(node);
+  }
+
+  long wallMillis(int node) {
+    return START_MILLIS + nanoTime() / 1_000_000 + clockShifts.getOrDefault(node, 0L);
+  }
+
+  void trace(long value) {
+    trace = Bytes.mix(trace + value);
+  }
+
+  void crashed(SimHost host, Throwable cause) {
+    if (host.isAlive()) {
+      kill(host.node());
+      // Not called in place, where the crashing code could catch the test's failure.
+      agenda.addFirst(() -> onCrash.accept(host.node(), cause));
+    }
+  }
+
+  private SimHost simHost(int node) {
+    return running.computeIfAbsent(node, _ -> new SimHost(this, node, cores, heapBytes));
+  }
+
+  private void run(Agenda.Item item) {
+    SimHost host = item.host();
+    if (host == null) {
+      item.run();
+    } else if (host.admits(item)) {
+      trace(nanoTime() * 31 + host.node());
+      runOn(host, item);
+    }
+  }
+
+  private void runOn(SimHost host, Runnable task) {
+    try {
+      task.run();
+    } catch (SimDisk.PowerCut _) {
+      powerLoss(host.node());
+    } catch (RuntimeException | Error failure) {
+      if (host.isAlive()) {
+        kill(host.node());
+        onCrash.accept(host.node(), failure);
+      }
+    }
+  }
+
+  private void failRun(int node, Throwable cause) {
+    throw new AssertionError("seed " + seed + ": node " + node + " crashed: " + cause, cause);
+  }
+}

@@ -31,6 +31,11 @@ public interface Store extends AutoCloseable {
   /** Lets go of the versions before this one. The newest always stays. Called by the appender. */
   void forgetBefore(long version);
 
+  /** True while appends have outrun the store's upkeep. Appenders wait, so memory stays bounded. */
+  default boolean isBehind() {
+    return false;
+  }
+
   /** Memory and disk in use. */
   long bytes();
 

@@ -1,0 +1,85 @@
+package feedshift.engine;
+
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DiskFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a run's blocks to a new row file, which is created at the first write. */
+final class FileOutput implements BlockRunBuilder.Output {
+  private static final int SLICE_BYTES = 240 << 10;
+
+  /** Another role's sync may have to wait for all that is unsynced here. */
+  private static final int SYNC_BYTES = 4 << 20;
+
+  private final StoreFolder folder;
+  private final String name;
+  private final ByteWriter slice = new ByteWriter();
+  private final IntArrayList summaryLengths = new IntArrayList();
+  private @Nullable DiskFile file;
+  private long written;
+  private long synced;
+
+  FileOutput(StoreFolder folder) {
+    this.folder = folder;
+    name = folder.newFileName();
+    RowFile.writeHeader(slice);
+  }
+
+  @Override
+  public int segmentBytes() {
+    return 16 << 20;
+  }
+
+  @Override
+  public void addBlock(byte[] block, int length) {
+    if (slice.size() >= SLICE_BYTES) {
+      writeSlice();
+    }
+    slice.put(block, 0, length);
+  }
+
+  @Override
+  public Segment endSegment(KeyIndex keys, int[] offsets, long[] filter) {
+    int start = slice.size();
+    long position = written + start - offsets[keys.size()];
+    Segment segment = new Segment(keys, offsets, filter, RowFile.NO_MEMORY, position);
+    RowFile.writeSummary(segment, slice);
+    summaryLengths.add(slice.size() - start);
+    return segment;
+  }
+
+  @Override
+  public Run finish(List<List<Segment>> tables) {
+    RowFile.writeDirectory(tables, summaryLengths, slice);
+    DiskFile complete = writeSlice();
+    complete.sync();
+    folder.sync();
+    FileRun run = new FileRun(folder, name, complete, tables);
+    folder.holdUntilClaimed(run);
+    return run;
+  }
+
+  private DiskFile writeSlice() {
+    folder.checkOpen();
+    if (file == null) {
+      file = folder.open(name);
+    }
+    file.write(written, slice.array(), 0, slice.size());
+    written += slice.size();
+    slice.clear();
+    if (written - synced >= SYNC_BYTES) {
+      file.sync();
+      synced = written;
+    }
+    return file;
+  }
+
+  @Override
+  public void discard() {
+    if (file != null) {
+      folder.dispose(name, file);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package feedshift.engine;
+
+import feedshift.runtime.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** A Bloom filter in which a key sets one bit in each word of a single 64-byte line. */
+final class Filter {
+  static final int LINE_WORDS = 8;
+  private static final int BITS_PER_KEY = 14;
+  private static final long SPREAD = 0x9e3779b97f4a7c15L;
+
+  private Filter() {}
+
+  static long hash(Table table, long row, long column) {
+    return table.readByRow() ? Bytes.mix(row) : Bytes.mix(row, column);
+  }
+
+  static long[] build(LongArrayList hashes) {
+    int lines = Math.ceilDiv(hashes.size() * BITS_PER_KEY, LINE_WORDS * Long.SIZE);
+    long[] words = new long[lines * LINE_WORDS];
+    for (int key = 0; key < hashes.size(); key++) {
+      long hash = hashes.getLong(key);
+      int line = lineStart(words, hash);
+      long bits = hash * SPREAD;
+      for (int i = 0; i < LINE_WORDS; i++) {
+        words[line + i] |= 1L << (bits >>> (16 + 6 * i));
+      }
+    }
+    return words;
+  }
+
+  /** 1 if the key may be there, else 0. With no branch, the probes of several runs overlap. */
+  static int probe(long[] words, long hash) {
+    int line = lineStart(words, hash);
+    long bits = hash * SPREAD;
+    long found = 1;
+    for (int i = 0; i < LINE_WORDS; i++) {
+      found &= words[line + i] >>> (bits >>> (16 + 6 * i));
+    }
+    return (int) found;
+  }
+
+  private static int lineStart(long[] words, long hash) {
+    return (int) (((hash >>> 32) * (words.length / LINE_WORDS)) >>> 32) * LINE_WORDS;
+  }
+}

@@ -1,0 +1,68 @@
+package feedshift.engine;
+
+import feedshift.runtime.Pacer;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+
+/** One merge of neighbouring runs, which no other job may take meanwhile. */
+final class MergeJob {
+  /** What the merge is for, which decides its threads and its output. */
+  enum Kind {
+    MEMORY,
+    FLUSH,
+    /** A flush that cannot wait for the background threads. */
+    URGENT_FLUSH,
+    COMPACTION
+  }
+
+  final Kind kind;
+  final List<Run> inputs;
+  private volatile boolean cancelled;
+
+  MergeJob(Kind kind, List<Run> inputs) {
+    this.kind = kind;
+    this.inputs = List.copyOf(inputs);
+  }
+
+  boolean isBackground() {
+    return kind == Kind.FLUSH || kind == Kind.COMPACTION;
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  void retainInputs() {
+    inputs.stream().filter(FileRun.class::isInstance).forEach(run -> ((FileRun) run).retain());
+  }
+
+  void releaseInputs() {
+    inputs.stream().filter(FileRun.class::isInstance).forEach(run -> ((FileRun) run).release());
+  }
+
+  Run merge(List<Table> tables, StoreFolder folder, Supplier<Pacer> pacers) {
+    checkWanted();
+    Pacer pacer = isBackground() ? pacers.get() : Pacer.NONE;
+    try (RunBuilder out =
+        kind == Kind.MEMORY
+            ? MemoryRun.builder()
+            : new BlockRunBuilder(new FileOutput(folder), Pacer.NONE)) {
+      Runs.merge(
+          tables,
+          inputs,
+          out,
+          () -> {
+            checkWanted();
+            pacer.step();
+          });
+      return out.finish();
+    }
+  }
+
+  private void checkWanted() {
+    if (cancelled) {
+      throw new CancellationException("the merge is no longer wanted");
+    }
+  }
+}

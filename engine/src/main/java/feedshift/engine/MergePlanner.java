@@ -1,0 +1,142 @@
+package feedshift.engine;
+
+import feedshift.engine.MergeJob.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which merges a store runs. It does no I/O, and the store's lock guards it. */
+final class MergePlanner {
+  private static final int FILE_RUNS = 7;
+
+  /** While a compaction runs, a second one keeps the newer files down to this many. */
+  private static final int FILE_RUNS_ABOVE_COMPACTION = 3;
+
+  /** More runs than this mean that merges are not getting done. */
+  private static final int MOST_RUNS = 64;
+
+  private final RunStack stack;
+  private final long memoryBudget;
+  private final List<MergeJob> jobs = new ArrayList<>();
+  private boolean flushWanted;
+
+  MergePlanner(RunStack stack, long memoryBudget) {
+    this.stack = stack;
+    this.memoryBudget = memoryBudget;
+  }
+
+  /** Asks for the memory runs to be flushed, however small they are. */
+  void wantFlush() {
+    flushWanted = stack.leadingFiles() < stack.runs().size();
+  }
+
+  boolean isBehind() {
+    return stack.memoryBytes() / 3 > memoryBudget || stack.runs().size() > MOST_RUNS;
+  }
+
+  /** The next job to start, or null. A flush goes first, so that memory merges cannot starve it. */
+  @Nullable MergeJob next(boolean mayUseDisk) {
+    MergeJob job = mayUseDisk ? flush() : null;
+    if (job == null) {
+      job = memoryMerge();
+    }
+    if (job == null && mayUseDisk) {
+      job = compaction();
+    }
+    if (job != null) {
+      jobs.add(job);
+    }
+    return job;
+  }
+
+  /** Frees the job's inputs. False if it had been cancelled, so that its result is not wanted. */
+  boolean end(MergeJob job) {
+    return jobs.remove(job);
+  }
+
+  void cancel(Kind kind) {
+    jobs.stream().filter(job -> job.kind == kind).forEach(MergeJob::cancel);
+    jobs.removeIf(job -> job.kind == kind);
+  }
+
+  private @Nullable MergeJob flush() {
+    if (running(Kind.URGENT_FLUSH) > 0) {
+      return null;
+    }
+    long memory = stack.memoryBytes();
+    boolean urgent = memory / 2 > memoryBudget;
+    if (urgent) {
+      cancel(Kind.FLUSH);
+    } else if (running(Kind.FLUSH) > 0) {
+      return null;
+    }
+    List<Run> runs = stack.runs();
+    int from = stack.leadingFiles();
+    int to = from;
+    while (to < runs.size() && isFreeInMemory(runs.get(to))) {
+      to++;
+    }
+    boolean reachesEnd = to == runs.size();
+    boolean holdsBackFile = !reachesEnd && runs.get(to) instanceof FileRun;
+    if (to == from || !(reachesEnd || holdsBackFile)) {
+      return null;
+    }
+    if (!flushWanted && !holdsBackFile && memory <= memoryBudget) {
+      return null;
+    }
+    flushWanted &= !reachesEnd;
+    return new MergeJob(urgent ? Kind.URGENT_FLUSH : Kind.FLUSH, runs.subList(from, to));
+  }
+
+  private @Nullable MergeJob memoryMerge() {
+    if (running(Kind.MEMORY) > 0) {
+      return null;
+    }
+    List<Run> runs = stack.runs();
+    int from = runs.size();
+    while (from > 0 && isFreeInMemory(runs.get(from - 1))) {
+      from--;
+    }
+    return choose(Kind.MEMORY, runs.subList(from, runs.size()), Runs.MEMORY_RUNS);
+  }
+
+  private @Nullable MergeJob compaction() {
+    int running = running(Kind.COMPACTION);
+    if (running > 1) {
+      return null;
+    }
+    int to = stack.leadingFiles();
+    int from = to;
+    while (from > 0 && isFree(stack.runs().get(from - 1))) {
+      from--;
+    }
+    int limit = running == 0 ? FILE_RUNS : FILE_RUNS_ABOVE_COMPACTION;
+    return choose(Kind.COMPACTION, stack.runs().subList(from, to), limit);
+  }
+
+  private static @Nullable MergeJob choose(Kind kind, List<Run> runs, int limit) {
+    Runs.Span span = Runs.chooseMerge(runs, limit);
+    return span == null ? null : new MergeJob(kind, runs.subList(span.from(), span.to()));
+  }
+
+  private boolean isFreeInMemory(Run run) {
+    return !(run instanceof FileRun) && isFree(run);
+  }
+
+  private boolean isFree(Run run) {
+    for (MergeJob job : jobs) {
+      if (job.inputs.contains(run)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int running(Kind kind) {
+    int count = 0;
+    for (MergeJob job : jobs) {
+      count += job.kind == kind ? 1 : 0;
+    }
+    return count;
+  }
+}

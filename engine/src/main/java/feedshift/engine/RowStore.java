@@ -1,0 +1,134 @@
+package feedshift.engine;
+
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log-structured store: recent runs in memory, over older ones in files. After a restart it holds
+ * a prefix of the appended runs, and {@link #position} says which.
+ *
+ * <p>Once it is closed, reads give null, appends are ignored, and a builder that writes a file
+ * throws {@link CancellationException}.
+ */
+public final class RowStore implements Store {
+  /**
+   * How a store uses its node.
+   *
+   * @param memoryBytes memory runs are flushed above this; above twice this without pacing; and
+   *     above three times this the store {@link #isBehind}
+   * @param flushEvery the longest time between flushes
+   * @param pacers gives a pacer for each flush and compaction, on the thread that runs it
+   * @param onDamage called once, on whichever thread first finds a damaged block
+   */
+  public record Options(
+      long memoryBytes,
+      Duration flushEvery,
+      Supplier<Pacer> pacers,
+      Consumer<DamagedData> onDamage) {
+    public Options {
+      if (memoryBytes < 0 || !flushEvery.isPositive()) {
+        throw new IllegalArgumentException("a store needs a memory budget and a flush period");
+      }
+    }
+  }
+
+  private final StoreFolder folder;
+  private final long memoryBytes;
+  private final Versions versions;
+  private final Upkeep upkeep;
+  private volatile byte[] position;
+
+  private RowStore(
+      Host host, StoreFolder folder, Manifest manifest, List<Table> tables, Options options) {
+    this.folder = folder;
+    memoryBytes = options.memoryBytes();
+    position = manifest.saved().position();
+    RunStack stack = new RunStack(manifest.saved());
+    versions = stack.versions();
+    upkeep = new Upkeep(host, List.copyOf(tables), options, folder, manifest, stack);
+  }
+
+  /**
+   * Opens the store in a folder of its own, which may be empty. Indexes and filters are verified
+   * now, and each block when it is read.
+   *
+   * @throws DamagedData if a file is missing or damaged; wipe the folder and replay
+   * @throws NewerFormat if a later release wrote the folder, which is left untouched
+   */
+  public static RowStore open(Host host, Disk folder, List<Table> tables, Options options) {
+    StoreFolder own = new StoreFolder(folder, host.background(), options.onDamage());
+    Manifest manifest = new Manifest(own);
+    try {
+      manifest.load();
+    } catch (RuntimeException e) {
+      own.close();
+      manifest.close();
+      throw e;
+    }
+    RowStore store = new RowStore(host, own, manifest, tables, options);
+    store.upkeep.start();
+    return store;
+  }
+
+  @Override
+  public long version() {
+    return versions.newest();
+  }
+
+  @Override
+  public byte[] position() {
+    return position.clone();
+  }
+
+  @Override
+  public RunBuilder newRun(long expectedBytes, Pacer pacer) {
+    return expectedBytes > memoryBytes
+        ? new BlockRunBuilder(new FileOutput(folder), pacer)
+        : MemoryRun.builder(pacer);
+  }
+
+  @Override
+  public void append(Run run, byte[] position) {
+    byte[] mark = position.clone();
+    upkeep.append(run, mark);
+    this.position = mark;
+  }
+
+  @Override
+  public @Nullable Snapshot read(long version) {
+    return versions.read(version);
+  }
+
+  @Override
+  public @Nullable Snapshot pin(long version) {
+    return versions.read(version);
+  }
+
+  @Override
+  public void forgetBefore(long version) {
+    upkeep.forgetBefore(version);
+  }
+
+  @Override
+  public boolean isBehind() {
+    return upkeep.isBehind();
+  }
+
+  @Override
+  public long bytes() {
+    return versions.bytes();
+  }
+
+  @Override
+  public void close() {
+    folder.close();
+    upkeep.close();
+  }
+}

@@ -1,0 +1,78 @@
+package feedshift.engine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The newest version's runs, oldest first, with their positions. The store's lock guards it. */
+final class RunStack {
+  private final List<Run> runs;
+
+  /** Entry n is the newest position whose content is exactly the first n runs. */
+  private final List<byte[]> positions;
+
+  private final Versions versions;
+
+  RunStack(Manifest.State saved) {
+    runs = new ArrayList<>(saved.files());
+    // Files never split, so the positions between those that were saved together are never used.
+    positions = new ArrayList<>(Collections.nCopies(runs.size() + 1, saved.position()));
+    versions = new Versions(runs);
+  }
+
+  Versions versions() {
+    return versions;
+  }
+
+  List<Run> runs() {
+    return runs;
+  }
+
+  void append(Run run, byte[] position) {
+    if (run instanceof MemoryRun && run.bytes() == 0) {
+      positions.removeLast();
+    } else {
+      runs.add(run);
+    }
+    positions.add(position);
+    versions.add(runs);
+  }
+
+  /** Replaces neighbouring runs with their sum, which is dropped if it is empty. */
+  void replace(List<Run> inputs, Run merged) {
+    int at = Collections.indexOfSubList(runs, inputs);
+    List<Run> result = merged.bytes() == 0 ? List.of() : List.of(merged);
+    runs.subList(at, at + inputs.size()).clear();
+    runs.addAll(at, result);
+    positions.subList(at + result.size(), at + inputs.size()).clear();
+    versions.replace(inputs, result);
+  }
+
+  /** How many runs at the bottom are files. Only those can be durable. */
+  int leadingFiles() {
+    int count = 0;
+    while (count < runs.size() && runs.get(count) instanceof FileRun) {
+      count++;
+    }
+    return count;
+  }
+
+  Manifest.State durableState() {
+    int count = leadingFiles();
+    return new Manifest.State(
+        runs.subList(0, count).stream().map(FileRun.class::cast).toList(), positions.get(count));
+  }
+
+  long memoryBytes() {
+    long bytes = 0;
+    for (Run run : runs) {
+      bytes += run instanceof FileRun ? 0 : run.bytes();
+    }
+    return bytes;
+  }
+
+  void close() {
+    runs.clear();
+    versions.close();
+  }
+}

@@ -1,0 +1,49 @@
+package feedshift.engine;
+
+import java.util.List;
+
+/** One table's segments in one run. There is at least one. */
+final class RunTable {
+  private final Segment[] segments;
+  private final long[][] filters;
+  private final KeyIndex firstKeys;
+
+  RunTable(List<Segment> inOrder) {
+    segments = inOrder.toArray(new Segment[0]);
+    filters = new long[segments.length][];
+    long[] rows = new long[segments.length];
+    long[] columns = new long[segments.length];
+    for (int i = 0; i < segments.length; i++) {
+      filters[i] = segments[i].filter();
+      rows[i] = segments[i].keys().row(0);
+      columns[i] = segments[i].keys().column(0);
+    }
+    firstKeys = new KeyIndex(rows, columns);
+  }
+
+  int size() {
+    return segments.length;
+  }
+
+  Segment segment(int index) {
+    return segments[index];
+  }
+
+  /** The only segment that can hold the key. */
+  int segmentOf(long row, long column) {
+    return segments.length == 1 ? 0 : firstKeys.floor(row, column);
+  }
+
+  /** As {@link Filter#probe}. A row that spans segments is in the filter of each. */
+  int probe(long row, long column, long hash) {
+    return Filter.probe(filters[segmentOf(row, column)], hash);
+  }
+
+  long heapBytes() {
+    long bytes = firstKeys.bytes();
+    for (Segment segment : segments) {
+      bytes += segment.heapBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,72 @@
+package feedshift.engine;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Pacer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sum of a list of runs, which may be of any implementation. It is cheap to make. The sink of a
+ * {@link #scanRow} may read other tables of the snapshot, and that of a {@link #scan} any table.
+ */
+public final class RunsSnapshot implements Snapshot {
+  private final List<? extends Run> runs;
+  private final Runnable onClose;
+  private @Nullable TableReader[] readers = new TableReader[8];
+  private boolean closed;
+
+  /** Takes runs, oldest first, in a list that no longer changes. */
+  public RunsSnapshot(List<? extends Run> runs) {
+    this(runs, () -> {});
+  }
+
+  /** As above, and runs {@code onClose} at the first close. */
+  public RunsSnapshot(List<? extends Run> runs, Runnable onClose) {
+    this.runs = runs;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public @Nullable ByteReader get(Table table, long row, long column) {
+    return reader(table).get(row, column);
+  }
+
+  @Override
+  public List<Cells> row(Table table, long row) {
+    return reader(table).row(row);
+  }
+
+  @Override
+  public void scanRow(Table table, long row, CellSink out) {
+    List<Cells> parts = row(table, row);
+    if (!parts.isEmpty()) {
+      TableMerge.merge(table, parts, row, out, Pacer.NONE);
+    }
+  }
+
+  @Override
+  public void scan(Table table, CellSink out, Pacer pacer) {
+    Runs.scan(table, runs, out, pacer);
+  }
+
+  private TableReader reader(Table table) {
+    if (table.id() >= readers.length) {
+      readers = Arrays.copyOf(readers, table.id() + 1);
+    }
+    TableReader reader = readers[table.id()];
+    if (reader == null) {
+      reader = new TableReader(table, runs);
+      readers[table.id()] = reader;
+    }
+    return reader;
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      onClose.run();
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package feedshift.engine;
+
+import feedshift.engine.MergeJob.Kind;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a store's merges and saves its manifest. Its monitor is the store's lock, which is never
+ * held during a merge or a write.
+ */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
+
+  private final Host host;
+  private final List<Table> tables;
+  private final RowStore.Options options;
+  private final StoreFolder folder;
+  private final Manifest manifest;
+  private final RunStack stack;
+  private final MergePlanner planner;
+  private final Loop timers;
+  private boolean saveWanted;
+  private boolean saveQueued;
+  private boolean saving;
+  private boolean diskResting;
+  private volatile boolean behind;
+
+  Upkeep(
+      Host host,
+      List<Table> tables,
+      RowStore.Options options,
+      StoreFolder folder,
+      Manifest manifest,
+      RunStack stack) {
+    this.host = host;
+    this.tables = tables;
+    this.options = options;
+    this.folder = folder;
+    this.manifest = manifest;
+    this.stack = stack;
+    planner = new MergePlanner(stack, options.memoryBytes());
+    timers = Timers.of(host);
+  }
+
+  void start() {
+    timers.execute(this::scheduleFlush);
+  }
+
+  boolean isBehind() {
+    return behind;
+  }
+
+  synchronized void append(Run run, byte[] position) {
+    if (folder.isClosed()) {
+      return;
+    }
+    if (run instanceof FileRun file) {
+      if (!folder.claim(file)) {
+        if (folder.isClosed()) {
+          return;
+        }
+        throw new IllegalArgumentException(
+            "a file run is appended once, to the store that built it");
+      }
+      stack.append(run, position);
+      file.release();
+      saveWanted = true;
+    } else {
+      stack.append(run, position);
+    }
+    startWork();
+  }
+
+  synchronized void forgetBefore(long version) {
+    stack.versions().forgetBefore(version);
+  }
+
+  synchronized void close() {
+    for (Kind kind : Kind.values()) {
+      planner.cancel(kind);
+    }
+    stack.close();
+    manifest.close();
+    behind = false;
+  }
+
+  /** The period varies, so that a node's stores do not all flush together. */
+  private void scheduleFlush() {
+    long period = options.flushEvery().toNanos();
+    timers.schedule(
+        Duration.ofNanos(period - timers.random().nextLong(period / 2 + 1)),
+        () -> {
+          if (!folder.isClosed()) {
+            flushNow();
+            scheduleFlush();
+          }
+        });
+  }
+
+  private synchronized void flushNow() {
+    planner.wantFlush();
+    saveWanted = true;
+    startWork();
+  }
+
+  private void startWork() {
+    if (folder.isClosed()) {
+      return;
+    }
+    behind = planner.isBehind();
+    if (folder.isDamaged()) {
+      return;
+    }
+    if (saveWanted && !saveQueued && !saving && !diskResting) {
+      saveQueued = true;
+      host.background().execute(() -> save(true));
+    }
+    for (MergeJob job = planner.next(!diskResting); job != null; job = planner.next(!diskResting)) {
+      launch(job);
+    }
+  }
+
+  private void launch(MergeJob job) {
+    job.retainInputs();
+    (job.isBackground() ? host.background() : host.workers()).execute(() -> run(job));
+  }
+
+  private void run(MergeJob job) {
+    try {
+      Run merged = job.merge(tables, folder, options.pacers());
+      // A thread of the lowest priority could be put to sleep with the lock that appends need.
+      onWorker(job.isBackground(), () -> install(job, merged));
+      if (job.kind == Kind.URGENT_FLUSH) {
+        save(false);
+      }
+    } catch (RuntimeException e) {
+      abandon(job, e);
+    } finally {
+      job.releaseInputs();
+    }
+  }
+
+  private void onWorker(boolean fromBackground, Runnable task) {
+    if (fromBackground && !folder.isClosed()) {
+      host.workers().execute(task);
+    } else {
+      task.run();
+    }
+  }
+
+  private synchronized void install(MergeJob job, Run merged) {
+    if (merged instanceof FileRun file && !folder.claim(file)) {
+      return;
+    }
+    if (planner.end(job)) {
+      stack.replace(job.inputs, merged);
+      saveWanted |= job.kind != Kind.MEMORY;
+    }
+    if (merged instanceof FileRun file) {
+      file.release();
+    }
+    startWork();
+  }
+
+  private void abandon(MergeJob job, RuntimeException failure) {
+    if (failure instanceof DamagedData damage) {
+      folder.report(damage);
+    }
+    synchronized (this) {
+      if (planner.end(job) && !folder.isClosed()) {
+        if (job.kind == Kind.FLUSH || job.kind == Kind.URGENT_FLUSH) {
+          planner.wantFlush();
+        }
+        failed(failure);
+      }
+    }
+  }
+
+  private void save(boolean wasQueued) {
+    Manifest.State state = beginSave(wasQueued);
+    if (state == null) {
+      return;
+    }
+    try {
+      manifest.write(state);
+      endSave(state, null);
+    } catch (RuntimeException e) {
+      endSave(state, e);
+    }
+  }
+
+  private synchronized Manifest.@Nullable State beginSave(boolean wasQueued) {
+    saveQueued &= !wasQueued;
+    if (saving || !saveWanted || folder.isClosed()) {
+      return null;
+    }
+    saveWanted = false;
+    Manifest.State state = stack.durableState();
+    if (state.isSameAs(manifest.saved())) {
+      return null;
+    }
+    manifest.hold(state);
+    saving = true;
+    return state;
+  }
+
+  private synchronized void endSave(Manifest.State state, @Nullable RuntimeException failure) {
+    saving = false;
+    if (folder.isClosed()) {
+      return;
+    }
+    if (failure == null) {
+      manifest.markSaved(state);
+      startWork();
+    } else {
+      saveWanted = true;
+      failed(failure);
+    }
+  }
+
+  /** Nothing is lost, since the inputs stay. Damage ends all merging, and the disk gets a rest. */
+  private void failed(RuntimeException failure) {
+    if (failure instanceof DamagedData) {
+      return;
+    }
+    if (!(failure instanceof UncheckedIOException || failure instanceof CancellationException)) {
+      host.crash(failure);
+      return;
+    }
+    if (!diskResting) {
+      LOG.warn("A row store will retry its write: {}", failure.toString());
+      diskResting = true;
+      timers.execute(() -> timers.schedule(RETRY_AFTER, this::retry));
+    }
+    startWork();
+  }
+
+  private synchronized void retry() {
+    diskResting = false;
+    startWork();
+  }
+}

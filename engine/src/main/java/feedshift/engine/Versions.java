@@ -1,0 +1,140 @@
+package feedshift.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The readable versions. Reads take no lock; changes are made under the store's lock. */
+final class Versions {
+  /** The runs of one or more versions. It keeps their files while anyone refers to it. */
+  private static final class RunList {
+    final List<Run> runs;
+    final AtomicInteger references = new AtomicInteger(1);
+
+    RunList(List<Run> runs) {
+      this.runs = List.copyOf(runs);
+      forEachFile(FileRun::retain);
+    }
+
+    boolean tryRetain() {
+      return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    RunList shared() {
+      references.incrementAndGet();
+      return this;
+    }
+
+    void release() {
+      if (references.decrementAndGet() == 0) {
+        forEachFile(FileRun::release);
+      }
+    }
+
+    private void forEachFile(Consumer<FileRun> action) {
+      for (Run run : runs) {
+        if (run instanceof FileRun file) {
+          action.accept(file);
+        }
+      }
+    }
+  }
+
+  private record Window(long first, RunList[] lists) {}
+
+  private volatile Window window;
+
+  Versions(List<Run> runs) {
+    window = new Window(0, new RunList[] {new RunList(runs)});
+  }
+
+  long newest() {
+    Window now = window;
+    return now.first + now.lists.length - 1;
+  }
+
+  @Nullable Snapshot read(long version) {
+    while (true) {
+      Window now = window;
+      if (version < now.first || version - now.first >= now.lists.length) {
+        return null;
+      }
+      // A list is released only after a window without it is published, so a retry gets further.
+      RunList list = now.lists[(int) (version - now.first)];
+      if (list.tryRetain()) {
+        return new RunsSnapshot(list.runs, list::release);
+      }
+    }
+  }
+
+  /** Adds a version with these runs. */
+  void add(List<Run> runs) {
+    Window now = window;
+    RunList last = now.lists[now.lists.length - 1];
+    RunList[] lists = Arrays.copyOf(now.lists, now.lists.length + 1);
+    lists[now.lists.length] = last.runs.equals(runs) ? last.shared() : new RunList(runs);
+    window = new Window(now.first, lists);
+  }
+
+  /** Puts a merge's result in the place of its inputs, in each recent version that has them all. */
+  void replace(List<Run> inputs, List<Run> result) {
+    Window now = window;
+    RunList[] lists = now.lists.clone();
+    int changedFrom = lists.length;
+    while (changedFrom > 0) {
+      List<Run> runs = new ArrayList<>(lists[changedFrom - 1].runs);
+      int at = Collections.indexOfSubList(runs, inputs);
+      if (at < 0) {
+        break;
+      }
+      runs.subList(at, at + inputs.size()).clear();
+      runs.addAll(at, result);
+      lists[--changedFrom] = new RunList(runs);
+    }
+    window = new Window(now.first, lists);
+    release(now, changedFrom, lists.length);
+  }
+
+  void forgetBefore(long version) {
+    long first = Math.min(version, newest());
+    if (first > window.first) {
+      dropOldest((int) (first - window.first));
+    }
+  }
+
+  void close() {
+    dropOldest(window.lists.length);
+  }
+
+  private void dropOldest(int count) {
+    Window now = window;
+    window = new Window(now.first + count, Arrays.copyOfRange(now.lists, count, now.lists.length));
+    release(now, 0, count);
+  }
+
+  private static void release(Window old, int from, int to) {
+    for (int i = from; i < to; i++) {
+      old.lists[i].release();
+    }
+  }
+
+  /** Memory and disk that the readable versions take, with each run counted once. */
+  long bytes() {
+    Set<Run> seen = new HashSet<>();
+    long bytes = 0;
+    for (RunList list : window.lists) {
+      for (Run run : list.runs) {
+        if (seen.add(run)) {
+          bytes += run.bytes() + (run instanceof FileRun file ? file.heapBytes() : 0);
+        }
+      }
+    }
+    return bytes;
+  }
+}

@@ -33,9 +33,7 @@ public final class PostState {
         switch (event.type()) {
           case DELETE -> delete = later(delete, event);
           case EDIT -> edit = later(edit, event);
-          default ->
-              post =
-                  post == null || outranks(event.contentHash(), post.contentHash()) ? event : post;
+          default -> post = post == null || outranks(event, post) ? event : post;
         }
       }
     }
@@ -51,9 +49,19 @@ public final class PostState {
     }
   }
 
-  /** Picks between two posts that the data centers accepted under one identity. */
-  public static boolean outranks(long contentHash, long otherContentHash) {
-    return contentHash > otherContentHash;
+  /**
+   * Ranks two posts that the data centers accepted under one identity; the higher is shown. Time
+   * and restaurant come first, because they are all that a feed knows of a post.
+   */
+  public static int rank(long time, long restaurant, long otherTime, long otherRestaurant) {
+    return time != otherTime
+        ? Long.compare(time, otherTime)
+        : Long.compare(restaurant, otherRestaurant);
+  }
+
+  private static boolean outranks(EventView post, EventView other) {
+    int rank = rank(post.time(), post.subject(), other.time(), other.subject());
+    return rank > 0 || (rank == 0 && post.contentHash() > other.contentHash());
   }
 
   public static boolean isDeleted(byte[] state) {
@@ -91,8 +99,6 @@ public final class PostState {
     if (order == 0) {
       order = Long.compare(event.id(), held.id());
     }
-    return order > 0 || (order == 0 && outranks(event.contentHash(), held.contentHash()))
-        ? event
-        : held;
+    return order > 0 || (order == 0 && event.contentHash() > held.contentHash()) ? event : held;
   }
 }

@@ -1,0 +1,38 @@
+package feedshift.views;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+
+/** A subject's counters: a mask of the slots that are not zero, then their values. */
+final class CounterCell {
+  private CounterCell() {}
+
+  static void write(int[] counts, int from, int slots, ByteWriter out) {
+    long mask = 0;
+    for (int slot = 0; slot < slots; slot++) {
+      mask |= counts[from + slot] == 0 ? 0 : 1L << slot;
+    }
+    out.putVarLong(mask);
+    for (; mask != 0; mask &= mask - 1) {
+      out.putVarLong(counts[from + Long.numberOfTrailingZeros(mask)]);
+    }
+  }
+
+  static void read(ByteReader cell, long[] counts, int from) {
+    for (long mask = cell.getVarLong(); mask != 0; mask &= mask - 1) {
+      counts[from + Long.numberOfTrailingZeros(mask)] = cell.getVarLong();
+    }
+  }
+
+  static void merge(ByteReader older, ByteReader newer, ByteWriter out) {
+    long olderMask = older.getVarLong();
+    long newerMask = newer.getVarLong();
+    out.putVarLong(olderMask | newerMask);
+    for (long mask = olderMask | newerMask; mask != 0; mask &= mask - 1) {
+      long slot = Long.lowestOneBit(mask);
+      out.putVarLong(
+          ((olderMask & slot) == 0 ? 0 : older.getVarLong())
+              + ((newerMask & slot) == 0 ? 0 : newer.getVarLong()));
+    }
+  }
+}

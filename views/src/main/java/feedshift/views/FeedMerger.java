@@ -1,0 +1,87 @@
+package feedshift.views;
+
+import feedshift.engine.CellSink;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DamagedData;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Adds up the runs of a feed. New entries nearly always precede old ones, which costs one
+ * comparison.
+ */
+final class FeedMerger implements Table.RowMerger {
+  private static final int MOST_KEPT_ENTRIES = 1 << 16;
+
+  private static final class Buffers {
+    final IntArrayList older = new IntArrayList();
+    IntArrayList newer = new IntArrayList();
+    IntArrayList merged = new IntArrayList();
+    final ByteWriter cell = new ByteWriter();
+  }
+
+  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
+  private final FeedOrder order;
+
+  FeedMerger(FeedOrder order) {
+    this.order = order;
+  }
+
+  @Override
+  public void merge(long row, List<Table.RowPart> parts, CellSink out) {
+    Buffers buffers = BUFFERS.get();
+    readAll(parts.getLast(), buffers.newer);
+    for (int part = parts.size() - 2; part >= 0; part--) {
+      readAll(parts.get(part), buffers.older);
+      IntArrayList merged = buffers.merged;
+      merge(buffers.older, buffers.newer, merged);
+      buffers.merged = buffers.newer;
+      buffers.newer = merged;
+    }
+    FeedCells.write(row, buffers.newer, buffers.cell, out);
+    if (buffers.older.size() + buffers.newer.size() > MOST_KEPT_ENTRIES) {
+      BUFFERS.remove();
+    }
+  }
+
+  private static void readAll(Table.RowPart part, IntArrayList entries) {
+    entries.clear();
+    do {
+      FeedCells.read(part.value(), entries);
+    } while (part.next());
+  }
+
+  private void merge(IntArrayList older, IntArrayList newer, IntArrayList out) {
+    out.clear();
+    int taken = 0;
+    if (!newer.isEmpty() && compare(newer.getInt(newer.size() - 1), older.getInt(0)) < 0) {
+      out.addElements(0, newer.elements(), 0, newer.size());
+    } else {
+      for (int i = 0; i < newer.size(); i++) {
+        int entry = newer.getInt(i);
+        int place = placeOf(entry, older, taken);
+        out.addElements(out.size(), older.elements(), taken, place - taken);
+        taken = place;
+        if (place < older.size()
+            && FeedCells.ordinal(older.getInt(place)) == FeedCells.ordinal(entry)) {
+          if (older.getInt(taken++) == entry) {
+            throw new DamagedData("a feed entry was applied twice");
+          }
+        } else {
+          out.add(entry);
+        }
+      }
+    }
+    out.addElements(out.size(), older.elements(), taken, older.size() - taken);
+  }
+
+  private int placeOf(int entry, IntArrayList entries, int from) {
+    return Search.gallop(from, entries.size(), i -> compare(entries.getInt(i), entry) < 0);
+  }
+
+  private int compare(int entry, int other) {
+    return order.compare(FeedCells.ordinal(entry), FeedCells.ordinal(other));
+  }
+}

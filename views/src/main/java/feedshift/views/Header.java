@@ -1,0 +1,55 @@
+package feedshift.views;
+
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.core.FeedKey;
+import feedshift.core.PostState;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+
+/** What feeds need to know of a post or of a delete. Mutable, so that scans reuse one. */
+final class Header {
+  long author;
+  long id;
+  long time;
+  long restaurant;
+  boolean delete;
+  int stream;
+  long offset;
+
+  Header set(EventView event, int stream, long offset) {
+    delete = event.type() == EventType.DELETE;
+    author = event.actor();
+    id = PostState.postId(event);
+    time = event.time();
+    restaurant = delete ? 0 : event.subject();
+    this.stream = stream;
+    this.offset = offset;
+    return this;
+  }
+
+  void write(ByteWriter out) {
+    out.putLong(author).putLong(id).putLong(restaurant).putVarLong(time);
+    out.putVarLong(2L * stream + (delete ? 1 : 0)).putVarLong(offset);
+  }
+
+  Header read(ByteReader in) {
+    author = in.getLong();
+    id = in.getLong();
+    restaurant = in.getLong();
+    time = in.getVarLong();
+    long streamAndKind = in.getVarLong();
+    stream = (int) (streamAndKind >>> 1);
+    delete = (streamAndKind & 1) != 0;
+    offset = in.getVarLong();
+    return this;
+  }
+
+  boolean isInside(long[] positions) {
+    return offset < positions[stream];
+  }
+
+  int compareInFeed(Header other) {
+    return FeedKey.compare(time, id, author, other.time, other.id, other.author);
+  }
+}

@@ -1,0 +1,130 @@
+package feedshift.views;
+
+import feedshift.engine.CellSink;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Pacer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Joins a range's post changes with one shard's follows. Whoever follows an author at both ends gets
+ * the author's changes. A gained follower gets the author's posts as of the end. A lost one drops
+ * them as of the start: the end would strand a post that was deleted in the same range.
+ */
+final class FanOut {
+  /** Past one lookup for this many bytes of the store, reading all its follows is quicker. */
+  private static final int STORE_BYTES_PER_LOOKUP = 2048;
+  private static final int PACE_MASK = (1 << 10) - 1;
+
+  private final PostChanges posts;
+  private final PostChanges.Finder finder;
+  private final FollowChanges follows;
+  private final Pacer pacer;
+
+  /** Records of a user and a {@link Span} for their home feed. */
+  final Records deliveries;
+
+  /** The keys of whole authors, for gained and lost followers. */
+  final LongArrayList pool = new LongArrayList();
+
+  FanOut(PostChanges posts, FollowChanges follows, Pacer pacer) {
+    this.posts = posts;
+    this.follows = follows;
+    this.pacer = pacer;
+    finder = posts.new Finder();
+    deliveries = new Records(2, follows.size());
+  }
+
+  /** Serves the stored followers, and tells the changed pairs what the store holds for them. */
+  void joinStored(Snapshot before, Table table, long storeBytes) {
+    StoredFollowers stored = new StoredFollowers();
+    if (posts.authors.size() + follows.size() > storeBytes / STORE_BYTES_PER_LOOKUP) {
+      before.scan(table, stored, pacer);
+      return;
+    }
+    for (int author = 0; author < posts.authors.size(); author++) {
+      before.scanRow(table, posts.authors.get(author, 0), stored);
+      pace(author);
+    }
+    for (int pair = 0; pair < follows.size(); pair++) {
+      ByteReader cell = finder.spanOf(follows.followee(pair)) == Span.EMPTY ? before.get(table, follows.followee(pair), follows.follower(pair)) : null;
+      if (cell != null) {
+        follows.meet(pair, cell);
+      }
+      pace(pair);
+    }
+  }
+
+  /** Serves the pairs that the range has events for. */
+  void joinChanged() {
+    for (int pair = 0; pair < follows.size(); ) {
+      long author = follows.followee(pair);
+      long changes = finder.spanOf(author);
+      long gained = Span.EMPTY;
+      long lost = Span.EMPTY;
+      for (; pair < follows.size() && follows.followee(pair) == author; pair++) {
+        boolean before = follows.followedBefore(pair);
+        boolean after = follows.followsAfter(pair);
+        if (after && (before || posts.isFromStart)) {
+          deliver(follows.follower(pair), changes);
+        } else if (after) {
+          gained = gained == Span.EMPTY ? pooled(author, posts.to, 0) : gained;
+          deliver(follows.follower(pair), gained);
+        } else if (before) {
+          lost = lost == Span.EMPTY ? pooled(author, posts.from, SortKey.FLAG) : lost;
+          deliver(follows.follower(pair), lost);
+        }
+        pace(pair);
+      }
+    }
+  }
+
+  /** Authors see their own posts in their home feed. */
+  void deliver(long user, long span) {
+    if (Span.length(span) > 0) {
+      deliveries.add(user, span);
+    }
+  }
+
+  private long pooled(long author, long[] positions, long flag) {
+    int start = pool.size();
+    posts.directory.shownPosts(author, positions, flag, pool);
+    return Span.ofPool(start, pool.size() - start);
+  }
+
+  private void pace(int done) {
+    if ((done & PACE_MASK) == PACE_MASK) {
+      pacer.step();
+    }
+  }
+
+  private final class StoredFollowers implements CellSink {
+    private final ByteReader cell = new ByteReader();
+    private long author = -1;
+    private long changes;
+    private int pair;
+
+    @Override
+    public void add(long followee, long follower, byte[] value, int offset, int length) {
+      if (followee != author) {
+        author = followee;
+        changes = finder.spanOf(author);
+        pair = follows.firstOf(author, pair);
+      }
+      while (isAuthors(pair) && follows.follower(pair) < follower) {
+        pair++;
+      }
+      cell.wrap(value, offset, length);
+      if (isAuthors(pair) && follows.follower(pair) == follower) {
+        follows.meet(pair, cell);
+      } else if (changes != Span.EMPTY && FollowCell.follows(cell.getVarLong())) {
+        deliver(follower, changes);
+      }
+    }
+
+    private boolean isAuthors(int pair) {
+      return pair < follows.size() && follows.followee(pair) == author;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package feedshift.views;
+
+import feedshift.engine.CellSink;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Turns deliveries into the sorted rows of one feed table. */
+final class FeedWriter {
+  /** Past this many, the changed rows are not worth remembering. */
+  private static final int MOST_LISTED_ROWS = 1 << 15;
+
+  private final FeedOrder order;
+  private final CellSink out;
+  private final Pacer pacer;
+  private final LongArrayList keys = new LongArrayList();
+  private final IntArrayList entries = new IntArrayList();
+  private final ByteWriter cell = new ByteWriter();
+  private final LongArrayList rows = new LongArrayList();
+
+  FeedWriter(FeedOrder order, CellSink out, Pacer pacer) {
+    this.order = order;
+    this.out = out;
+    this.pacer = pacer;
+  }
+
+  /** Turns the second field of a delivery into {@link SortKey}s. */
+  @FunctionalInterface
+  interface Expander {
+    void expand(long delivery, LongArrayList into);
+  }
+
+  /** Writes records of a subject and a delivery. Returns the rows, sorted, or null if they are many. */
+  long @Nullable [] write(Records deliveries, Expander expander) {
+    deliveries.sort(1, pacer);
+    for (int start = 0, end; start < deliveries.size(); start = end) {
+      end = deliveries.endOfGroup(start);
+      keys.clear();
+      for (int delivery = start; delivery < end; delivery++) {
+        expander.expand(deliveries.get(delivery, 1), keys);
+      }
+      writeRow(deliveries.get(start, 0));
+    }
+    return rows.size() > MOST_LISTED_ROWS ? null : rows.toLongArray();
+  }
+
+  private void writeRow(long row) {
+    long[] sorted = keys.elements();
+    Arrays.sort(sorted, 0, keys.size());
+    entries.clear();
+    int tieStart = 0;
+    for (int i = keys.size() - 1; i >= 0; i--) {
+      entries.add(SortKey.entry(sorted[i]));
+      if (i == 0 || !SortKey.sameStep(sorted[i], sorted[i - 1])) {
+        if (entries.size() - tieStart > 1) {
+          IntArrays.quickSort(entries.elements(), tieStart, entries.size(), (a, b) -> order.compare(FeedCells.ordinal(a), FeedCells.ordinal(b)));
+        }
+        tieStart = entries.size();
+      }
+    }
+    FeedCells.write(row, entries, cell, out);
+    if (rows.size() <= MOST_LISTED_ROWS) {
+      rows.add(row);
+    }
+  }
+}

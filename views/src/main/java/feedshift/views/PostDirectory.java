@@ -1,0 +1,191 @@
+package feedshift.views;
+
+import feedshift.core.PostState;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DiskFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every post and delete that a store node has heard of, numbered in order of arrival. Feeds hold
+ * these ordinals. Each record knows its place in the log, so the directory answers as of any
+ * positions, and copies that stand at different cuts can share it. Safe on any thread.
+ */
+public final class PostDirectory implements FeedOrder {
+  static final int NO_POST = -1;
+
+  private static final int PARTS = 1024;
+  private static final int PAGE_BITS = 14;
+  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+
+  private final HeaderFile headers;
+  private final AuthorIndex[] parts = new AuthorIndex[PARTS];
+
+  /** For each stream, the offset after its last header. */
+  private final long[] known;
+
+  /** For each ordinal, a hash of its feed entry that all nodes agree on; and, lowest bit, whether it is shared. */
+  private volatile int[][] fingerprints = new int[16][];
+
+  private final IntArrayList siblings = new IntArrayList();
+  private final Header sibling = new Header();
+
+  /** Opens a directory that is kept in a file, or, given none, only in memory. */
+  public PostDirectory(int streams, @Nullable DiskFile file) {
+    known = new long[streams];
+    Arrays.setAll(parts, _ -> new AuthorIndex());
+    headers = new HeaderFile(file);
+    headers.load(header -> index(header, headers.size()));
+  }
+
+  public synchronized int size() {
+    return headers.size();
+  }
+
+  /**
+   * Learns a {@link ChangeSet}'s headers, and adds their ordinals to the list. Their range must not
+   * start after the end of those learnt before.
+   */
+  public synchronized void learn(byte[] bytes, IntArrayList ordinals) {
+    Header header = new Header();
+    for (ByteReader in = new ByteReader(bytes); in.hasRemaining(); ) {
+      header.read(in);
+      if (header.isInside(known)) {
+        ordinals.add(ordinalOf(header));
+      } else {
+        int ordinal = headers.append(header);
+        index(header, ordinal);
+        ordinals.add(ordinal);
+      }
+    }
+    headers.flush();
+  }
+
+  private int ordinalOf(Header header) {
+    findRecords(header.author, header.id, siblings);
+    for (int i = 0; i < siblings.size(); i++) {
+      read(siblings.getInt(i), sibling);
+      if (sibling.stream == header.stream && sibling.offset == header.offset) {
+        return siblings.getInt(i);
+      }
+    }
+    throw new DamagedDirectory(NO_POST);
+  }
+
+  private void index(Header header, int ordinal) {
+    known[header.stream] = header.offset + 1;
+    if ((ordinal & PAGE_MASK) == 0) {
+      int page = ordinal >>> PAGE_BITS;
+      int[][] grown = page < fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, 2 * page);
+      grown[page] = new int[PAGE_MASK + 1];
+      fingerprints = grown;
+    }
+    fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] = (int) Bytes.mix(Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant)) << 1;
+    AuthorIndex part = partOf(header.author);
+    synchronized (part) {
+      part.addIdentity(header.author, header.id, ordinal);
+      if (!header.delete) {
+        part.addPost(header.author, SortKey.of(header.time, ordinal));
+      }
+      findRecords(header.author, header.id, siblings);
+      for (int i = 0; siblings.size() > 1 && i < siblings.size(); i++) {
+        int shared = siblings.getInt(i);
+        fingerprints[shared >>> PAGE_BITS][shared & PAGE_MASK] |= 1;
+        if (!read(shared, sibling).delete) {
+          part.flag(header.author, shared);
+        }
+      }
+    }
+  }
+
+  /** Replaces the list with the ordinals of all records of one post. */
+  void findRecords(long author, long id, IntArrayList into) {
+    into.clear();
+    AuthorIndex part = partOf(author);
+    synchronized (part) {
+      part.candidates(author, id, into);
+    }
+    for (int i = into.size() - 1; i >= 0; i--) {
+      Header candidate = read(into.getInt(i), new Header());
+      if (candidate.author != author || candidate.id != id) {
+        into.removeInt(i);
+      }
+    }
+  }
+
+  /** Whether other records have this one's identity: a delete, a twin or a rival post. */
+  boolean isShared(int ordinal) {
+    return (fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] & 1) != 0;
+  }
+
+  int fingerprint(int ordinal) {
+    return fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] >>> 1;
+  }
+
+  /** Of one post's records, the one that feeds hold at these positions, or {@link #NO_POST}. */
+  int shown(IntArrayList records, long[] positions) {
+    int best = NO_POST;
+    Header bestHeader = new Header();
+    Header header = new Header();
+    for (int i = 0; i < records.size(); i++) {
+      int ordinal = records.getInt(i);
+      if (!read(ordinal, header).isInside(positions)) {
+        continue;
+      }
+      if (header.delete) {
+        return NO_POST;
+      }
+      int rank = PostState.rank(header.time, header.restaurant, bestHeader.time, bestHeader.restaurant);
+      if (best == NO_POST || rank > 0 || (rank == 0 && ordinal < best)) {
+        best = ordinal;
+        read(ordinal, bestHeader);
+      }
+    }
+    return best;
+  }
+
+  /** Adds the {@link SortKey} of each of an author's posts that feeds hold at these positions. */
+  void shownPosts(long author, long[] positions, long flag, LongArrayList into) {
+    long[] posts;
+    int count;
+    AuthorIndex part = partOf(author);
+    synchronized (part) {
+      posts = part.postsOf(author);
+      count = AuthorIndex.count(posts);
+    }
+    Header header = new Header();
+    for (int i = 0; i < count; i++) {
+      long key = posts[i];
+      int ordinal = SortKey.ordinal(key);
+      boolean isShown = read(ordinal, header).isInside(positions);
+      if (isShown && SortKey.isFlagged(key)) {
+        IntArrayList records = new IntArrayList();
+        findRecords(author, header.id, records);
+        isShown = shown(records, positions) == ordinal;
+      }
+      if (isShown) {
+        into.add((key & ~SortKey.FLAG) | flag);
+      }
+    }
+  }
+
+  Header read(int ordinal, Header into) {
+    return headers.read(ordinal, into);
+  }
+
+  @Override
+  public int compare(int ordinal, int otherOrdinal) {
+    if (ordinal == otherOrdinal) {
+      return 0;
+    }
+    int order = read(ordinal, new Header()).compareInFeed(read(otherOrdinal, new Header()));
+    return order != 0 ? order : Integer.compare(ordinal, otherOrdinal);
+  }
+
+  private AuthorIndex partOf(long author) {
+    return parts[(int) Bytes.mix(author) & (PARTS - 1)];
+  }
+}

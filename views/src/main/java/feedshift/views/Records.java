@@ -1,0 +1,157 @@
+package feedshift.views;
+
+import feedshift.runtime.Pacer;
+import java.util.Arrays;
+
+/** A growing array of records of a few longs each, which sorts by its leading fields. */
+final class Records {
+  private static final int SMALL = 24;
+  private static final int MOST_RADIX_BITS = 10;
+  private static final int PACE_MASK = (1 << 16) - 1;
+
+  private final int width;
+  private long[] fields;
+  private int size;
+
+  Records(int width, long expected) {
+    this.width = width;
+    fields = new long[Math.toIntExact(Math.max(expected, 4) * width)];
+  }
+
+  int size() {
+    return size;
+  }
+
+  long get(int record, int field) {
+    return fields[record * width + field];
+  }
+
+  void set(int record, int field, long value) {
+    fields[record * width + field] = value;
+  }
+
+  /** Adds a record with its first two fields, and returns its index. */
+  int add(long first, long second) {
+    if ((size + 1) * width > fields.length) {
+      fields = Arrays.copyOf(fields, Math.multiplyExact(size + size / 2, width));
+    }
+    fields[size * width] = first;
+    fields[size * width + 1] = second;
+    return size++;
+  }
+
+  void copy(int from, int to) {
+    System.arraycopy(fields, from * width, fields, to * width, width);
+  }
+
+  void truncate(int records) {
+    size = records;
+  }
+
+  /** The index after the run of records that share this one's first field. */
+  int endOfGroup(int record) {
+    int end = record + 1;
+    while (end < size && get(end, 0) == get(record, 0)) {
+      end++;
+    }
+    return end;
+  }
+
+  /** In sorted records, the first whose first field is not below the key. The hint speeds up rising keys. */
+  int firstAtLeast(long key, int hint) {
+    int from = hint > 0 && get(hint - 1, 0) >= key ? 0 : hint;
+    return Search.gallop(from, size, record -> get(record, 0) < key);
+  }
+
+  /** Sorts by the first {@code keys} fields, which are not negative. */
+  void sort(int keys, Pacer pacer) {
+    new Sorter(keys, pacer).sort(0, size, 0);
+  }
+
+  /** A radix sort on the bits that differ, so that random and dense ids are equally quick. */
+  private final class Sorter {
+    private final int keys;
+    private final Pacer pacer;
+    private final long[] scratch = new long[Math.max(size, 1) * width];
+    private int unpaced;
+
+    Sorter(int keys, Pacer pacer) {
+      this.keys = keys;
+      this.pacer = pacer;
+    }
+
+    void sort(int from, int to, int field) {
+      if (to - from <= SMALL) {
+        insertionSort(from, to, field);
+        return;
+      }
+      long differing = 0;
+      for (int record = from; record < to; record++) {
+        differing |= get(record, field) ^ get(from, field);
+      }
+      if (differing == 0) {
+        if (field + 1 < keys) {
+          sort(from, to, field + 1);
+        }
+        return;
+      }
+      int bits = Math.min(MOST_RADIX_BITS, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from));
+      int[] ends = distribute(from, to, field, Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differing) - bits), (1 << bits) - 1);
+      int start = from;
+      for (int end : ends) {
+        if (end - start > 1) {
+          sort(start, end, field);
+        }
+        start = end;
+      }
+    }
+
+    /** Groups records by one digit, and returns where each digit's records end. */
+    private int[] distribute(int from, int to, int field, int shift, int mask) {
+      int[] next = new int[mask + 1];
+      for (int record = from; record < to; record++) {
+        next[(int) (get(record, field) >>> shift) & mask]++;
+      }
+      for (int digit = 0, start = from; digit <= mask; digit++) {
+        int count = next[digit];
+        next[digit] = start;
+        start += count;
+      }
+      for (int record = from; record < to; record++) {
+        int place = next[(int) (get(record, field) >>> shift) & mask]++;
+        for (int i = 0; i < width; i++) {
+          scratch[place * width + i] = get(record, i);
+        }
+        if ((++unpaced & PACE_MASK) == 0) {
+          pacer.step();
+        }
+      }
+      // In slices, since one long copy would hold up a garbage collector's pause.
+      for (int at = from * width, end = to * width; at < end; at += PACE_MASK + 1) {
+        System.arraycopy(scratch, at, fields, at, Math.min(PACE_MASK + 1, end - at));
+      }
+      return next;
+    }
+
+    private void insertionSort(int from, int to, int field) {
+      for (int record = from + 1; record < to; record++) {
+        for (int at = record; at > from && isAbove(at - 1, at, field); at--) {
+          for (int i = 0; i < width; i++) {
+            long held = get(at, i);
+            set(at, i, get(at - 1, i));
+            set(at - 1, i, held);
+          }
+        }
+      }
+    }
+
+    private boolean isAbove(int record, int other, int firstField) {
+      for (int field = firstField; field < keys; field++) {
+        if (get(record, field) != get(other, field)) {
+          return get(record, field) > get(other, field);
+        }
+      }
+      return false;
+    }
+  }
+}

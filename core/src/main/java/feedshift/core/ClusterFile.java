@@ -1,0 +1,118 @@
+package feedshift.core;
+
+import feedshift.runtime.NewerFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A {@link ClusterConfig} as a JSON file that only its owner can read. */
+public final class ClusterFile {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(
+              EnumFeature.READ_ENUMS_USING_TO_STRING,
+              EnumFeature.WRITE_ENUMS_USING_TO_STRING,
+              EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .changeDefaultPropertyInclusion(it ->
+              it.withValueInclusion(com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL))
+          .build();
+
+  private ClusterFile() {}
+
+  /** A cluster that cannot work as described. The message is one line for an operator. */
+  public static final class Invalid extends RuntimeException {
+    Invalid(String message) {
+      super(message);
+    }
+  }
+
+  /** Reads and validates a file. Throws {@link Invalid} or {@link NewerFormat}. */
+  public static ClusterConfig read(Path file) {
+    try {
+      JsonNode tree = JSON.readTree(Files.readAllBytes(file));
+      if (!tree.path("format").isInt()) {
+        throw new Invalid("not a cluster file, since it has no format number");
+      }
+      NewerFormat.check(file.toString(), tree.path("format").asInt(), ClusterConfig.FORMAT);
+      ClusterConfig config = JSON.treeToValue(tree, ClusterConfig.class);
+      ClusterRules.check(config);
+      return config;
+    } catch (Invalid e) {
+      throw new Invalid(file + ": " + e.getMessage());
+    } catch (JacksonException e) {
+      throw new Invalid(file + ": " + describe(e));
+    } catch (NoSuchFileException e) {
+      throw new Invalid(file + " does not exist");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+
+  /** Validates, and replaces the file atomically and durably. */
+  public static void write(Path file, ClusterConfig config) {
+    ClusterRules.check(config);
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    try {
+      Path draft = Files.createTempFile(folder, ".cluster", ".tmp"); // mode 0600
+      try {
+        Files.writeString(
+            draft,
+            JSON.writeValueAsString(config) + "\n",
+            StandardOpenOption.WRITE,
+            StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+      try (FileChannel channel = FileChannel.open(folder)) {
+        channel.force(true);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  /** Jackson's own messages name Java classes and may quote secrets. */
+  private static String describe(JacksonException e) {
+    if (!(e instanceof DatabindException)) {
+      return "not valid JSON"
+          + (e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr());
+    }
+    String field =
+        e.getPath().stream()
+            .map(step ->
+                step.getPropertyName() == null
+                    ? "[" + step.getIndex() + "]"
+                    : "." + step.getPropertyName())
+            .collect(Collectors.joining())
+            .replaceFirst("^\\.", "");
+    return switch (e) {
+      case UnrecognizedPropertyException _ -> "unknown field " + field;
+      case InvalidFormatException bad when bad.getTargetType().isEnum() ->
+          field + " must be one of " + Arrays.toString(bad.getTargetType().getEnumConstants());
+      default -> field + " has the wrong type";
+    };
+  }
+}

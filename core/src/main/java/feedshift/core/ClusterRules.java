@@ -1,0 +1,123 @@
+package feedshift.core;
+
+import feedshift.core.ClusterConfig.Node;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What makes a cluster file usable. Fields that the file left out arrive here as null or 0. */
+final class ClusterRules {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+  private static final Pattern TOKEN = Pattern.compile("[!-~]+");
+  private static final int MAX_PORT = 65_535;
+
+  private final Set<String> names = new HashSet<>();
+  private final Map<String, String> userOfResource = new HashMap<>();
+
+  private ClusterRules() {}
+
+  static void check(ClusterConfig config) {
+    inRange("format", config.format(), 1, ClusterConfig.FORMAT);
+    token("app_token", config.appToken());
+    token("admin_token", config.adminToken());
+    token("secret", config.secret());
+    require(
+        !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
+    inRange("partitions", config.partitions(), 1, 256);
+    inRange("shards", config.shards(), 1, 4096);
+    inRange("row_copies", config.rowCopies(), 3, 1000);
+    inRange("cut_interval_ms", config.cutIntervalMs(), 1, 1000);
+    inRange("list_latency_micros", config.listLatencyMicros(), 0, 1_000_000);
+    inRange("row_latency_micros", config.rowLatencyMicros(), 0, 1_000_000);
+    require(config.nodes() != null, "nodes is missing");
+    config.nodes().forEach(new ClusterRules()::checkNode);
+    Layout layout = new Layout(config);
+    for (Dc dc : Dc.values()) {
+      for (Role role : Role.values()) {
+        int count = layout.nodes(dc, role).length;
+        int least =
+            switch (role) {
+              case GATEWAY, LIST -> 1;
+              case LOG, CONTROL -> Layout.RAFT_REPLICAS;
+              case ROW -> config.rowCopies();
+            };
+        String has = "%s has %d %s nodes".formatted(dc, count, role);
+        require(role != Role.CONTROL || count == least, has + ", but needs exactly " + least);
+        require(count >= least, has + ", but needs at least " + least);
+      }
+    }
+  }
+
+  private void checkNode(Node node) {
+    require(node != null && node.name() != null, "a node has no name");
+    require(
+        NAME.matcher(node.name()).matches(),
+        "a node's name takes letters, digits, '.', '_' and '-', unlike " + node.name());
+    require(names.add(node.name()), "two nodes are named " + node.name());
+    String prefix = "node " + node.name() + ": ";
+    require(node.dc() != null, prefix + "dc is missing");
+    require(
+        node.roles() != null
+            && !node.roles().isEmpty()
+            && node.roles().stream().allMatch(Objects::nonNull),
+        prefix + "roles is missing");
+    require(
+        !(node.roles().contains(Role.LIST) && node.roles().contains(Role.ROW)),
+        prefix + "list and row cannot share a process");
+    require(node.host() != null && !node.host().isBlank(), prefix + "host is missing");
+    require(node.dataDir() != null && !node.dataDir().isBlank(), prefix + "data_dir is missing");
+    inRange(prefix + "port", node.port(), 1, MAX_PORT);
+    inRange(prefix + "relay_port", node.relayPort(), 0, MAX_PORT);
+    inRange(prefix + "cores", node.cores(), 1, 1024);
+    inRange(prefix + "heap_mb", node.heapMb(), 64, 16 << 20);
+    claim(node, "folder " + node.dataDir());
+    claim(node, "port " + node.port());
+    if (node.relayPort() != 0) {
+      claim(node, "port " + node.relayPort());
+    }
+    if (node.roles().contains(Role.GATEWAY)) {
+      int port = httpPort(node.url());
+      require(port > 0 && port <= MAX_PORT, prefix + "a gateway needs a url like http://HOST:PORT");
+      claim(node, "port " + port);
+    }
+  }
+
+  private void claim(Node node, String resource) {
+    String place = resource + " on " + node.host();
+    String other = userOfResource.put(place, node.name());
+    require(other == null, "%s and %s both use %s".formatted(other, node.name(), place));
+  }
+
+  private static int httpPort(@Nullable String url) {
+    try {
+      URI parsed = new URI(url == null ? "" : url);
+      return "http".equals(parsed.getScheme()) ? parsed.getPort() : -1;
+    } catch (URISyntaxException e) {
+      return -1;
+    }
+  }
+
+  private static void token(String field, @Nullable String value) {
+    require(
+        value != null && TOKEN.matcher(value).matches(),
+        field + " must be printable ASCII without spaces, and not empty");
+  }
+
+  private static void inRange(String field, int value, int least, int most) {
+    require(
+        value >= least && value <= most,
+        "%s must be from %d to %d, not %d".formatted(field, least, most, value));
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ClusterFile.Invalid(otherwise);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package feedshift.consensus;
+
+import java.util.List;
+
+/** Tells the listener of each entry once, whether it came through Raft or was copied. */
+final class Delivery {
+  private static final int SLICE_BYTES = 256 << 10;
+
+  private final SegmentLog log;
+  private final ReplicatedLog.Listener listener;
+  private volatile long delivered;
+  private long announced;
+
+  Delivery(SegmentLog log, ReplicatedLog.Listener listener, long delivered) {
+    this.log = log;
+    this.listener = listener;
+    this.delivered = delivered;
+  }
+
+  /** It can be ahead of the log, if the listener's own files are newer. */
+  long delivered() {
+    return delivered;
+  }
+
+  void appended(Entry entry) {
+    if (entry.index() > Math.max(announced, delivered)) {
+      announced = entry.index();
+      if (!entry.internal()) {
+        listener.appended(entry.index(), entry.bytes());
+      }
+    }
+  }
+
+  void truncatedFrom(long index) {
+    long from = Math.max(index, delivered + 1);
+    if (from <= announced) {
+      announced = from - 1;
+      listener.truncatedFrom(from);
+    }
+  }
+
+  void committed(Entry entry) {
+    if (entry.index() <= delivered) {
+      return;
+    }
+    if (entry.index() != delivered + 1) {
+      throw new IllegalStateException(
+          "entry " + entry.index() + " cannot be delivered after " + delivered);
+    }
+    log.commitThrough(entry.index());
+    if (!entry.internal()) {
+      listener.committed(entry.index(), entry.bytes());
+    }
+    delivered = entry.index();
+  }
+
+  /** The next few committed entries that the listener has not had. */
+  List<Entry> backlogSlice() {
+    return log.entries(delivered + 1, log.committed(), SLICE_BYTES);
+  }
+
+  void leading(boolean leading) {
+    listener.leading(leading);
+  }
+}

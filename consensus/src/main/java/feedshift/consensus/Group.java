@@ -1,0 +1,33 @@
+package feedshift.consensus;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import java.util.Arrays;
+
+/** A group's members, preferred leader first, and the node and loop that one replica runs on. */
+record Group(int id, int[] members, Host host, Loop loop) {
+  int self() {
+    return host.node();
+  }
+
+  int preferredLeader() {
+    return members[0];
+  }
+
+  long placeOf(int node) {
+    return Arrays.stream(members).takeWhile(member -> member != node).count();
+  }
+
+  int[] peers() {
+    return Arrays.stream(members).filter(member -> member != self()).toArray();
+  }
+
+  long millis() {
+    return Math.floorDiv(host.nanoTime(), 1_000_000);
+  }
+
+  @Override
+  public String toString() {
+    return "Raft group " + id + " on node " + self();
+  }
+}

@@ -1,0 +1,69 @@
+package feedshift.consensus;
+
+import feedshift.runtime.Method;
+import java.util.List;
+
+/** The messages between the replicas of a group. */
+final class RaftApi {
+  static final Method<Envelope, Method.None> RAFT =
+      Method.of(1, "raft.message", Envelope.class, Method.None.class);
+  static final Method<Survey, Status> SURVEY =
+      Method.of(2, "raft.survey", Survey.class, Status.class);
+  static final Method<Copy, Entries> COPY = Method.of(3, "raft.copy", Copy.class, Entries.class);
+  static final Method<Mend, Entries> MEND = Method.of(4, "raft.mend", Mend.class, Entries.class);
+
+  /** A message takes no more entries once it has this many bytes. */
+  static final int BATCH_BYTES = 2 << 20;
+
+  private RaftApi() {}
+
+  record Envelope(int group, Message message) {}
+
+  sealed interface Message {}
+
+  /** {@code flow} pairs an answer with its request, and is 0 if the leader waits for none. */
+  record Append(int term, Position previous, long committed, long flow, List<Entry> entries)
+      implements Message {}
+
+  /** {@code fitMillis} is how long the follower has been fit to lead. */
+  record Accepted(int term, long lastIndex, long flow, long fitMillis) implements Message {}
+
+  /** The follower's committed index tells the leader where their logs surely agree. */
+  record Rejected(int term, long committed, long flow) implements Message {}
+
+  /** The leader no longer has in memory what the follower lacks. */
+  record FellBehind(int term) implements Message {}
+
+  record AskPreVote(int term, Position last) implements Message {}
+
+  record PreVote(int term, boolean granted) implements Message {}
+
+  record AskVote(int term, Position last, boolean sticky) implements Message {}
+
+  record Vote(int term, boolean granted) implements Message {}
+
+  record TakeOver(int term, Position last) implements Message {}
+
+  /** What a replica's word is worth. */
+  enum Standing {
+    /** Its disk may be old or empty. */
+    RESTARTED,
+    /** It remembers all its promises, but is outside Raft for now. */
+    AWAY,
+    FOLLOWING,
+    LEADING
+  }
+
+  record Survey(int group) {}
+
+  /** {@code mayFound}: the node is marked as part of a new cluster. */
+  record Status(Standing standing, int term, Position last, long committed, boolean mayFound) {}
+
+  /** Asks for the entries after one that both logs hold. */
+  record Copy(int group, Position after) {}
+
+  /** Asks for committed entries that are damaged in a log that ends in {@code lastTerm}. */
+  record Mend(int group, long from, long through, int lastTerm) {}
+
+  record Entries(Status source, List<Entry> entries) {}
+}

@@ -1,0 +1,124 @@
+package feedshift.consensus;
+
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The Raft groups of one node. Create it once, since it serves the groups' calls. */
+public final class RaftGroups {
+  private static final long SEGMENT_BYTES = 64 << 20;
+  private static final int MEMBERS = 3;
+
+  private final Host host;
+  private final long segmentBytes;
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+
+  public RaftGroups(Host host) {
+    this(host, SEGMENT_BYTES);
+  }
+
+  /** With smaller segments, for tests. */
+  public RaftGroups(Host host, long segmentBytes) {
+    if (segmentBytes <= Segment.HEADER_BYTES) {
+      throw new IllegalArgumentException("a segment of " + segmentBytes + " bytes holds no entry");
+    }
+    this.host = host;
+    this.segmentBytes = segmentBytes;
+    host.serve(RaftApi.RAFT, this::pass);
+    host.serve(RaftApi.SURVEY, (from, survey) -> ask(survey.group(), from, Replica::status));
+    host.serve(
+        RaftApi.COPY, (from, copy) -> ask(copy.group(), from, replica -> replica.serveCopy(copy)));
+    host.serve(
+        RaftApi.MEND, (from, mend) -> ask(mend.group(), from, replica -> replica.serveMend(mend)));
+  }
+
+  /**
+   * Lets this node's groups start from nothing. A group does so only when all its members answer
+   * and none has any data, so a marker that is left over does no harm.
+   */
+  public static void markNewCluster(Disk nodeDisk) {
+    marker(nodeDisk).replaceDurably(Method.NONE);
+  }
+
+  private static SmallFile<Method.None> marker(Disk nodeDisk) {
+    return new SmallFile<>(nodeDisk, "new-cluster", 1, Codec.of(Method.None.class));
+  }
+
+  /**
+   * Opens this node's replica of a group. Safe on any thread. The listener is first called in a
+   * later task of the loop.
+   *
+   * @param members three nodes, the preferred leader first
+   * @param loop a loop of the group's own, since Raft syncs on it
+   * @param deliveredIndex the listener is given the committed entries after this one
+   */
+  public ReplicatedLog open(
+      int groupId,
+      int[] members,
+      Loop loop,
+      Disk folder,
+      long deliveredIndex,
+      ReplicatedLog.Listener listener) {
+    Group group = new Group(groupId, members.clone(), host, loop);
+    if (Arrays.stream(members).distinct().count() != MEMBERS
+        || group.peers().length != MEMBERS - 1) {
+      throw new IllegalArgumentException(
+          group + " needs this node and two others, not " + Arrays.toString(members));
+    }
+    Replica replica =
+        new Replica(group, folder, segmentBytes, isMarked(), deliveredIndex, listener);
+    if (replicas.putIfAbsent(groupId, replica) != null) {
+      throw new IllegalStateException(group + " is already open");
+    }
+    loop.execute(replica::start);
+    return replica;
+  }
+
+  private boolean isMarked() {
+    try {
+      return marker(host.disk()).read() != null;
+    } catch (DamagedData unreadable) {
+      return false;
+    }
+  }
+
+  private CompletableFuture<Method.None> pass(int from, RaftApi.Envelope envelope) {
+    Replica replica = replicas.get(envelope.group());
+    if (replica != null && replica.isPeer(from)) {
+      replica.loop().execute(() -> replica.receive(from, envelope.message()));
+    }
+    return CompletableFuture.completedFuture(Method.NONE);
+  }
+
+  private <R> CompletableFuture<R> ask(int groupId, int from, Function<Replica, R> question) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null || !replica.isPeer(from)) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "Raft group " + groupId + " is not open to node " + from);
+    }
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    replica
+        .loop()
+        .execute(() -> {
+          try {
+            answer.complete(question.apply(replica));
+          } catch (Refused refusal) {
+            answer.completeExceptionally(refusal);
+          } catch (DamagedData | UncheckedIOException e) {
+            answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, e.toString()));
+          }
+        });
+    return answer;
+  }
+}

@@ -1,0 +1,248 @@
+package feedshift.consensus;
+
+import feedshift.consensus.RaftApi.Message;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Refused;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stay of a replica in Raft, with a MicroRaft node of its own. Each call into MicroRaft is a
+ * step. The listener hears of the step, and its messages leave, only after MicroRaft has returned.
+ */
+final class RaftMembership implements Transport {
+  /** How long the others hold back when a group starts, so that the preferred leader wins. */
+  private static final long HEAD_START_MILLIS = 300;
+
+  private static final long GIVE_WAY_MILLIS = 20;
+
+  /** Told why the stay must end. */
+  interface Exit {
+    void fellBehind();
+
+    void storageFailed(RuntimeException cause);
+  }
+
+  private record Outgoing(int peer, RaftMessage message) {}
+
+  private final ReplicaState state;
+  private final Exit exit;
+  private final RaftModels models;
+  private final RaftStorage storage;
+  private final RaftTime time;
+  private final RaftNodeImpl raft;
+  private final List<Link> links;
+  private final List<Runnable> news = new ArrayList<>();
+  private final List<Outgoing> outbox = new ArrayList<>();
+  private long campaignFrom;
+  private @Nullable Leadership leadership;
+  private boolean toldLeading;
+  private boolean ended;
+  private volatile int leader = Refused.NO_LEADER;
+
+  /** Restores Raft from a committed entry and all the entries after it. */
+  RaftMembership(
+      ReplicaState state, Position marker, List<Entry> tail, boolean groupHasLeader, Exit exit) {
+    this.state = state;
+    this.exit = exit;
+    Group group = state.group();
+    boolean holdsBack = !groupHasLeader && group.self() != group.preferredLeader();
+    campaignFrom = group.millis() + (holdsBack ? HEAD_START_MILLIS : 0);
+    links = Arrays.stream(group.peers()).mapToObj(peer -> new Link(group, peer)).toList();
+    models = new RaftModels(group);
+    storage = new RaftStorage(state, news::add);
+    time = new RaftTime(group, this::step, this::isLeader);
+    raft =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(group.id())
+                .setRestoredState(models.restored(state.ballot(), marker, tail))
+                .setConfig(
+                    time.timeouts()
+                        .setCommitCountToTakeSnapshot(RecentEntries.MOST_ENTRIES)
+                        .setMaxPendingLogEntryCount(1024)
+                        .build())
+                .setExecutor(time)
+                .setClock(time.withZone(ZoneOffset.UTC))
+                .setRandom(new Random(group.loop().random().nextLong()))
+                .setStore(storage)
+                .setTransport(this)
+                .setStateMachine(
+                    new RecentEntries(
+                        state,
+                        models,
+                        this::raftState,
+                        entry -> news.add(() -> state.delivery().committed(entry))))
+                .build();
+  }
+
+  void start() {
+    step(raft::start);
+  }
+
+  void end() {
+    ended = true;
+    leader = Refused.NO_LEADER;
+    endLeadership();
+  }
+
+  /** Safe on any thread. */
+  int leader() {
+    return leader;
+  }
+
+  boolean isLeader() {
+    return raftState().leaderState() != null;
+  }
+
+  void append(byte[] entry) {
+    Leadership current = leadership;
+    if (current != null && toldLeading) {
+      state.group().loop().execute(() -> step(() -> current.append(entry)));
+    }
+  }
+
+  void handOver() {
+    state
+        .group()
+        .loop()
+        .execute(() ->
+            step(() -> {
+              if (leadership != null) {
+                leadership.handOver(0, "this node cannot do the leader's job");
+              }
+            }));
+  }
+
+  void receive(int from, Message message) {
+    if (message instanceof RaftApi.FellBehind(int term)) {
+      if (term == raftState().term()) {
+        exit.fellBehind();
+      }
+      return;
+    }
+    if (givesWay(from, message)) {
+      return;
+    }
+    Link link = linkTo(from);
+    link.received(message);
+    if (message instanceof RaftApi.Append) {
+      state.fitness().heardFromLeader();
+    }
+    step(() -> {
+      raft.handle(models.fromWire(from, message));
+      if (leadership != null && !leadership.isOver()) {
+        leadership.received(link, message);
+      }
+    });
+  }
+
+  /** Two members that campaign at once would split the vote, so one briefly ignores its support. */
+  private boolean givesWay(int from, Message message) {
+    Group group = state.group();
+    if (message instanceof RaftApi.AskPreVote rival
+        && !state.log().last().isAfter(rival.last())
+        && group.placeOf(from) < group.placeOf(group.self())) {
+      campaignFrom = Math.max(campaignFrom, group.millis() + GIVE_WAY_MILLIS);
+    }
+    return message instanceof RaftApi.PreVote && group.millis() < campaignFrom;
+  }
+
+  private void step(Runnable action) {
+    if (ended) {
+      return;
+    }
+    time.tick();
+    RuntimeException failure = runAndPersist(action);
+    leader = RaftModels.nodeOf(raftState().leader(), Refused.NO_LEADER);
+    if (leadership != null && leadership.isOver()) {
+      endLeadership();
+    }
+    news.forEach(Runnable::run);
+    news.clear();
+    if (failure != null) {
+      exit.storageFailed(failure);
+      return;
+    }
+    sendOutbox();
+    if (leadership == null && isLeader()) {
+      leadership = new Leadership(state, raft, links);
+    }
+    if (leadership != null && !toldLeading && leadership.isEstablished()) {
+      toldLeading = true;
+      state.delivery().leading(true);
+    }
+  }
+
+  private @Nullable RuntimeException runAndPersist(Runnable action) {
+    RuntimeException thrown = null;
+    try {
+      action.run();
+      if (leadership != null && toldLeading && !leadership.isOver()) {
+        leadership.review();
+      }
+    } catch (RuntimeException e) {
+      thrown = e;
+    }
+    try {
+      storage.finishStep(isLeader());
+    } catch (UncheckedIOException | DamagedData e) {
+      return e;
+    }
+    if (thrown != null || raft.getStatus() != RaftNodeStatus.ACTIVE) {
+      throw new IllegalStateException(state.group() + " has failed", thrown);
+    }
+    return null;
+  }
+
+  private void endLeadership() {
+    leadership = null;
+    if (toldLeading) {
+      toldLeading = false;
+      state.delivery().leading(false);
+    }
+  }
+
+  private void sendOutbox() {
+    for (Outgoing outgoing : outbox) {
+      linkTo(outgoing.peer())
+          .send(
+              RaftModels.toWire(
+                  outgoing.message(), raftState().commitIndex(), state.fitness().fitMillis()));
+    }
+    outbox.clear();
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    if (!(message instanceof PreVoteRequest) || state.group().millis() >= campaignFrom) {
+      outbox.add(new Outgoing(((RaftModels.Member) target).node(), message));
+    }
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  private Link linkTo(int peer) {
+    return links.getFirst().peer() == peer ? links.getFirst() : links.getLast();
+  }
+
+  private RaftState raftState() {
+    return raft.state();
+  }
+}

@@ -1,0 +1,213 @@
+package feedshift.consensus;
+
+import feedshift.consensus.RaftApi.Entries;
+import feedshift.consensus.RaftApi.Status;
+import feedshift.consensus.RejoinPlan.Adopt;
+import feedshift.consensus.RejoinPlan.Answer;
+import feedshift.runtime.DamagedData;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to enter Raft: survey the peers, copy what is missing, and deliver the backlog. */
+final class Rejoin {
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The replica, which hears of exactly one outcome unless it cancels the attempt. */
+  interface Owner {
+    Status status();
+
+    void mustWait(String reason);
+
+    void storageFailed(RuntimeException cause);
+
+    /** The log and the ballot are durable, and everything up to the marker is delivered. */
+    void caughtUp(Position marker, List<Entry> tail, boolean groupHasLeader);
+  }
+
+  private final ReplicaState state;
+  private final Group group;
+  private final SegmentLog log;
+  private final Delivery delivery;
+  private final Owner owner;
+  private final boolean patient;
+  private final List<Answer> answers = new ArrayList<>();
+  private int unanswered;
+  private boolean cancelled;
+
+  Rejoin(ReplicaState state, Owner owner, boolean patient) {
+    this.state = state;
+    this.owner = owner;
+    this.patient = patient;
+    group = state.group();
+    log = state.log();
+    delivery = state.delivery();
+  }
+
+  void start() {
+    if (onDisk(log::settle)) {
+      delivery.truncatedFrom(log.last().index() + 1);
+      deliverBacklog(this::survey);
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  private void survey() {
+    for (int peer : group.peers()) {
+      unanswered++;
+      group
+          .loop()
+          .call(
+              peer,
+              RaftApi.SURVEY,
+              new RaftApi.Survey(group.id()),
+              SURVEY_TIMEOUT,
+              status -> surveyed(new Answer(peer, status)),
+              _ -> surveyed(null));
+    }
+  }
+
+  private void surveyed(@Nullable Answer answer) {
+    if (cancelled || unanswered == 0) {
+      return;
+    }
+    unanswered--;
+    Status own = owner.status();
+    if (answer != null) {
+      answers.add(answer);
+      if (answer.leads() && own.standing() != RaftApi.Standing.RESTARTED) {
+        unanswered = 0;
+      }
+    }
+    if (unanswered == 0) {
+      int vote = own.term() == state.ballot().term() ? state.ballot().vote() : Ballot.NO_VOTE;
+      switch (RejoinPlan.of(new Answer(group.self(), own), vote, answers, patient)) {
+        case RejoinPlan.Wait(String reason) -> owner.mustWait(reason);
+        case Adopt plan when plan.source().node() == group.self() -> finish(plan);
+        case Adopt plan ->
+            onDisk(() -> copy(plan, new Position(log.termAt(log.committed()), log.committed())));
+      }
+    }
+  }
+
+  private void copy(Adopt plan, Position agreed) {
+    int source = plan.source().node();
+    group
+        .loop()
+        .call(
+            source,
+            RaftApi.COPY,
+            new RaftApi.Copy(group.id(), agreed),
+            COPY_TIMEOUT,
+            copied -> copied(plan, agreed, copied),
+            refusal ->
+                mustWait("it cannot copy from node " + source + ": " + refusal.getMessage()));
+  }
+
+  private void copied(Adopt plan, Position before, Entries copied) {
+    Status source = copied.source();
+    if (plan.source().status().last().isAfter(source.last())) {
+      mustWait("the log of node " + plan.source().node() + " has shrunk");
+      return;
+    }
+    List<Entry> entries = copied.entries();
+    Position agreed =
+        entries.isEmpty()
+            ? before
+            : new Position(entries.getLast().term(), entries.getLast().index());
+    if (store(entries)) {
+      log.commitThrough(Math.min(source.committed(), agreed.index()));
+      deliverBacklog(agreed.equals(source.last()) ? () -> finish(plan) : () -> copy(plan, agreed));
+    }
+  }
+
+  /** Keeps the entries that match, so that a crash midway loses nothing committed. */
+  private boolean store(List<Entry> entries) {
+    ArrayDeque<Entry> missing = new ArrayDeque<>(entries);
+    boolean madeRoom =
+        onDisk(() -> {
+          while (!missing.isEmpty() && missing.getFirst().index() <= log.last().index()) {
+            if (log.termAt(missing.getFirst().index()) == missing.getFirst().term()) {
+              missing.removeFirst();
+            } else {
+              log.truncateFrom(missing.getFirst().index());
+            }
+          }
+        });
+    if (!madeRoom || missing.isEmpty()) {
+      return madeRoom;
+    }
+    delivery.truncatedFrom(missing.getFirst().index());
+    return onDisk(() -> {
+      log.append(List.copyOf(missing));
+      log.sync();
+    });
+  }
+
+  private void finish(Adopt plan) {
+    if (delivery.delivered() > log.last().index()) {
+      owner.mustWait(
+          "entry %d was committed, but no member that answers has it: bring back a newer disk"
+              .formatted(delivery.delivered()));
+      return;
+    }
+    // The log now holds every committed entry, so what was delivered before is final in it too.
+    log.commitThrough(delivery.delivered());
+    // Raft starts one entry early, because it can only append after an entry that it holds.
+    long markerIndex = Math.max(0, log.committed() - 1);
+    List<Entry> tail = new ArrayList<>();
+    int[] markerTerm = new int[1];
+    int term = Math.max(plan.term(), log.last().term());
+    boolean saved =
+        onDisk(() -> {
+          markerTerm[0] = log.termAt(markerIndex);
+          tail.addAll(log.entries(markerIndex + 1, log.last().index(), Long.MAX_VALUE));
+          state.ballot().replaceDurably(term, term == plan.term() ? plan.vote() : Ballot.NO_VOTE);
+        });
+    if (saved) {
+      tail.forEach(delivery::appended);
+      owner.caughtUp(
+          new Position(markerTerm[0], markerIndex), tail, answers.stream().anyMatch(Answer::leads));
+    }
+  }
+
+  private void deliverBacklog(Runnable then) {
+    List<Entry> slice = new ArrayList<>();
+    if (onDisk(() -> slice.addAll(delivery.backlogSlice()))) {
+      slice.forEach(delivery::committed);
+      if (delivery.delivered() >= log.committed()) {
+        then.run();
+      } else {
+        // Unlike a queued task, a timer lets the loop turn to its sockets first.
+        group.loop().schedule(Duration.ZERO, () -> deliverBacklog(then));
+      }
+    }
+  }
+
+  private void mustWait(String reason) {
+    if (!cancelled) {
+      owner.mustWait(reason);
+    }
+  }
+
+  /** Whether the work was done. It never calls the listener, whose failures must stop the node. */
+  private boolean onDisk(Runnable work) {
+    if (cancelled) {
+      return false;
+    }
+    try {
+      work.run();
+      return true;
+    } catch (UncheckedIOException | DamagedData e) {
+      owner.storageFailed(e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package feedshift.consensus;
+
+import feedshift.consensus.RaftApi.Entries;
+import feedshift.consensus.RaftApi.Standing;
+import feedshift.consensus.RaftApi.Status;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of a group. It is either in Raft or trying to rejoin. It leaves Raft when it falls too
+ * far behind, when its disk fails, and when an entry that it may have acknowledged is damaged.
+ */
+final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final Duration SURVEY_PERIOD = Duration.ofMillis(50);
+  private static final Duration DISK_RETRY_PERIOD = Duration.ofMillis(500);
+  private static final long COMPLAINT_PERIOD_MILLIS = 10_000;
+
+  /** How many attempts leave an election to the other two. */
+  private static final int PATIENT_ATTEMPTS = 40;
+
+  private final Group group;
+  private final SegmentLog log;
+  private final ReplicaState state;
+  private final Repair repair;
+  private final boolean mayFound;
+  private @Nullable Rejoin rejoin;
+  private volatile @Nullable RaftMembership membership;
+  private volatile boolean current;
+  private boolean remembersPromises;
+  private int attempts;
+  private long complainAt;
+
+  Replica(
+      Group group,
+      Disk folder,
+      long segmentBytes,
+      boolean mayFound,
+      long deliveredIndex,
+      Listener listener) {
+    this.group = group;
+    this.mayFound = mayFound;
+    Ballot ballot = new Ballot(folder, group);
+    log = new SegmentLog(folder, segmentBytes, this::reportDamage);
+    state =
+        new ReplicaState(
+            group, log, ballot, new Delivery(log, listener, deliveredIndex), new Fitness(group));
+    repair = new Repair(group, log, this::dropDamagedTail);
+    complainAt = group.millis() + 1000;
+  }
+
+  void start() {
+    Arrays.stream(group.peers()).forEach(group.loop()::keepWarm);
+    rejoinAfter(Duration.ZERO);
+    log.damagedAtOpening().forEach(repair::suspect);
+  }
+
+  Loop loop() {
+    return group.loop();
+  }
+
+  boolean isPeer(int node) {
+    for (int member : group.members()) {
+      if (member == node) {
+        return node != group.self();
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void append(byte[] entry) {
+    if (entry.length > Entry.MAX_BYTES) {
+      throw new IllegalArgumentException("an entry of " + entry.length + " bytes is too large");
+    }
+    RaftMembership inRaft = membership;
+    if (inRaft != null) {
+      inRaft.append(entry);
+    }
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return current;
+  }
+
+  @Override
+  public int leader() {
+    RaftMembership inRaft = membership;
+    return inRaft == null ? Refused.NO_LEADER : inRaft.leader();
+  }
+
+  @Override
+  public long committedIndex() {
+    return Math.min(state.delivery().delivered(), log.committed());
+  }
+
+  @Override
+  public void read(long fromIndex, Visitor visitor) {
+    log.read(
+        Math.max(1, fromIndex),
+        log.committed(),
+        record ->
+            record.isInternal()
+                || visitor.visit(record.index(), record.array(), record.bodyAt(), record.length()));
+  }
+
+  @Override
+  public void handOver() {
+    state.fitness().gaveUpLeading();
+    RaftMembership inRaft = membership;
+    if (inRaft != null) {
+      inRaft.handOver();
+    }
+  }
+
+  void receive(int from, RaftApi.Message message) {
+    RaftMembership inRaft = membership;
+    if (inRaft != null) {
+      inRaft.receive(from, message);
+    }
+  }
+
+  @Override
+  public Status status() {
+    RaftMembership inRaft = membership;
+    Standing standing;
+    if (inRaft != null) {
+      standing = inRaft.isLeader() ? Standing.LEADING : Standing.FOLLOWING;
+    } else {
+      standing = remembersPromises ? Standing.AWAY : Standing.RESTARTED;
+    }
+    return new Status(standing, state.term(), log.last(), log.committed(), mayFound);
+  }
+
+  Entries serveCopy(RaftApi.Copy request) {
+    Position after = request.after();
+    if (after.index() > log.last().index() || log.termAt(after.index()) != after.term()) {
+      throw new Refused(Refused.Reason.NOT_READY, "the logs differ at entry " + after.index());
+    }
+    return new Entries(
+        status(), log.entries(after.index() + 1, log.last().index(), RaftApi.BATCH_BYTES));
+  }
+
+  Entries serveMend(RaftApi.Mend request) {
+    // Logs that end in the same term agree on all that both hold.
+    long shared = request.lastTerm() == log.last().term() ? log.last().index() : log.committed();
+    if (request.from() > shared) {
+      throw new Refused(Refused.Reason.NOT_READY, "entry " + request.from() + " is not here");
+    }
+    return new Entries(
+        status(),
+        log.entries(request.from(), Math.min(request.through(), shared), RaftApi.BATCH_BYTES));
+  }
+
+  @Override
+  public void caughtUp(Position marker, List<Entry> tail, boolean groupHasLeader) {
+    LOG.info("{} is current at entry {} in term {}", group, log.last().index(), state.term());
+    RaftMembership inRaft = new RaftMembership(state, marker, tail, groupHasLeader, this);
+    rejoin = null;
+    attempts = 0;
+    remembersPromises = true;
+    membership = inRaft;
+    current = true;
+    inRaft.start();
+  }
+
+  @Override
+  public void mustWait(String reason) {
+    complain(reason);
+    rejoinAfter(SURVEY_PERIOD);
+  }
+
+  @Override
+  public void fellBehind() {
+    LOG.info("{} fell behind at entry {}, and copies from a peer", group, log.last().index());
+    rejoinAfter(Duration.ZERO);
+  }
+
+  @Override
+  public void storageFailed(RuntimeException cause) {
+    complain("its storage failed: " + cause.getMessage());
+    current = false;
+    rejoinAfter(DISK_RETRY_PERIOD);
+  }
+
+  private void reportDamage(long index) {
+    group.loop().execute(() -> repair.suspect(index));
+  }
+
+  /** Losing entries breaks promises as an old disk does, so the restart rule applies again. */
+  private void dropDamagedTail(long index) {
+    remembersPromises = false;
+    current = false;
+    rejoinAfter(Duration.ZERO);
+    try {
+      log.truncateFrom(index);
+    } catch (UncheckedIOException | DamagedData e) {
+      storageFailed(e);
+    }
+  }
+
+  private void rejoinAfter(Duration delay) {
+    RaftMembership inRaft = membership;
+    membership = null;
+    if (inRaft != null) {
+      state.fitness().leftRaft();
+      inRaft.end();
+    }
+    if (rejoin != null) {
+      rejoin.cancel();
+    }
+    Rejoin attempt = new Rejoin(state, this, attempts++ < PATIENT_ATTEMPTS);
+    rejoin = attempt;
+    group.loop().schedule(delay, attempt::start);
+  }
+
+  private void complain(String reason) {
+    if (group.millis() >= complainAt) {
+      complainAt = group.millis() + COMPLAINT_PERIOD_MILLIS;
+      LOG.warn("{} stays out of Raft: {}", group, reason);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package feedshift.consensus;
+
+/** The parts of a replica that outlive its stays in Raft. */
+record ReplicaState(
+    Group group, SegmentLog log, Ballot ballot, Delivery delivery, Fitness fitness) {
+  /** Entries of a term can reach the disk before the ballot does. */
+  int term() {
+    return Math.max(ballot.term(), log.last().term());
+  }
+}

@@ -1,0 +1,205 @@
+package feedshift.consensus;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.NewerFormat;
+import feedshift.runtime.SmallFile;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One file of records, opened on first use. One thread writes, and any may read. */
+final class Segment {
+  static final int HEADER_BYTES = 12;
+  static final String SUFFIX = ".log";
+  private static final int MAGIC = 0x46535246;
+  private static final int VERSION = 1;
+  private static final Codec<SparseIndex.Saved> INDEX_CODEC = Codec.of(SparseIndex.Saved.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+
+  private final Disk folder;
+  private final long firstIndex;
+  private final ReadWriteLock shrinking = new ReentrantReadWriteLock();
+  private volatile @Nullable DiskFile file;
+  private volatile @Nullable SparseIndex index;
+  private volatile long size;
+  private volatile boolean headerIsIntact;
+
+  Segment(Disk folder, long firstIndex) {
+    this.folder = folder;
+    this.firstIndex = firstIndex;
+  }
+
+  long firstIndex() {
+    return firstIndex;
+  }
+
+  String name() {
+    return String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX);
+  }
+
+  long size() {
+    file();
+    return size;
+  }
+
+  /** Reads up to {@code length} bytes, and returns how many there were. */
+  int read(long offset, byte[] into, int length) {
+    shrinking.readLock().lock();
+    try {
+      int available = Math.clamp(size() - offset, 0, length);
+      file().read(offset, into, 0, available);
+      return available;
+    } catch (DamagedData cutShort) {
+      return 0;
+    } finally {
+      shrinking.readLock().unlock();
+    }
+  }
+
+  void append(List<Entry> entries) {
+    SparseIndex marks = index();
+    long offset = size();
+    write(offset, entries);
+    for (Entry entry : entries) {
+      marks.offer(entry.index(), offset);
+      offset += entry.size();
+    }
+  }
+
+  /** Durably writes a peer's copies of records over the damaged ones. */
+  void overwrite(long offset, List<Entry> entries) {
+    long before = size();
+    write(offset, entries);
+    settle();
+    if (size != before) {
+      index = null;
+    }
+  }
+
+  private void write(long offset, List<Entry> entries) {
+    ByteWriter out = new ByteWriter(entries.stream().mapToInt(Entry::size).sum());
+    entries.forEach(entry -> RecordCursor.encode(entry, out));
+    file().write(offset, out.array(), 0, out.size());
+    size = Math.max(size, offset + out.size());
+  }
+
+  /** Hides the bytes from the offset on. {@link #settle} removes them. */
+  void endAt(long offset) {
+    index().forgetFrom(offset);
+    size = offset;
+  }
+
+  /** Makes the file durably hold its header and its records, and nothing more. */
+  void settle() {
+    DiskFile open = file();
+    if (!headerIsIntact) {
+      ByteWriter header = new ByteWriter().putInt(MAGIC).putInt(VERSION);
+      header.putInt(Bytes.checksum(header.array(), 0, header.size()));
+      open.write(0, header.array(), 0, HEADER_BYTES);
+      headerIsIntact = true;
+    }
+    shrinking.writeLock().lock();
+    try {
+      if (open.size() > size) {
+        open.truncate(size);
+      }
+    } finally {
+      shrinking.writeLock().unlock();
+    }
+    open.sync();
+    folder.sync();
+  }
+
+  void sync() {
+    file().sync();
+  }
+
+  void saveIndex() {
+    indexFile().replaceDurably(index().save(size));
+  }
+
+  /** Reads the whole file, and trusts no saved index. */
+  SegmentScan scan() {
+    SegmentScan scan = SegmentScan.of(this);
+    index = scan.marks();
+    return scan;
+  }
+
+  SparseIndex index() {
+    SparseIndex known = index;
+    return known != null ? known : loadIndex();
+  }
+
+  private synchronized SparseIndex loadIndex() {
+    SparseIndex known = index;
+    if (known == null) {
+      SparseIndex.Saved saved = null;
+      try {
+        saved = indexFile().read();
+      } catch (DamagedData e) {
+        LOG.warn("Rebuilding an index: {}", e.getMessage());
+      }
+      known =
+          saved != null && saved.segmentBytes() == size() ? new SparseIndex(saved) : scan().marks();
+      index = known;
+    }
+    return known;
+  }
+
+  private SmallFile<SparseIndex.Saved> indexFile() {
+    return new SmallFile<>(folder, name().replace(SUFFIX, ".idx"), VERSION, INDEX_CODEC);
+  }
+
+  void delete() {
+    DiskFile open = file;
+    if (open != null) {
+      open.close();
+      file = null;
+    }
+    folder.delete(indexFile().name());
+    folder.delete(name());
+    folder.sync();
+  }
+
+  private DiskFile file() {
+    DiskFile open = file;
+    return open != null ? open : open();
+  }
+
+  private synchronized DiskFile open() {
+    DiskFile open = file;
+    if (open == null) {
+      open = folder.open(name());
+      checkHeader(open);
+      size = Math.max(HEADER_BYTES, open.size());
+      file = open;
+    }
+    return open;
+  }
+
+  /** A broken header loses nothing, because each record carries its own checks. */
+  private void checkHeader(DiskFile open) {
+    if (open.size() < HEADER_BYTES) {
+      return;
+    }
+    byte[] header = new byte[HEADER_BYTES];
+    open.read(0, header, 0, HEADER_BYTES);
+    ByteReader in = new ByteReader(header);
+    int magic = in.getInt();
+    int version = in.getInt();
+    if (magic == MAGIC && in.getInt() == Bytes.checksum(header, 0, 2 * Integer.BYTES)) {
+      NewerFormat.check(name(), version, VERSION);
+      headerIsIntact = true;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Check;
+import feedshift.control.Shard.Goal;
+import feedshift.control.Shard.Phase;
+import feedshift.control.Shard.Wish;
+import feedshift.core.ControlApi.Command;
+
+/** What an operator's command does to one shard. {@link Move} then carries out the wish. */
+final class Commands {
+  private Commands() {}
+
+  static Shard apply(Command command, Shard shard, int allCopies) {
+    Wish wish = shard.wish();
+    return switch (command.action()) {
+      case START -> start(command, shard, allCopies);
+      case PAUSE -> pause(shard);
+      case RESUME -> shard.with(new Wish(wish.goal(), false, wish.throttled()));
+      case VERIFY -> verify(shard);
+      case CUTOVER -> wish.goal() == Goal.READY ? aim(shard, Goal.ROW) : shard;
+      case ROLLBACK -> shard.with(new Wish(Goal.LIST, false, true));
+      case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? aim(shard, Goal.FINISHED) : shard;
+    };
+  }
+
+  private static Shard start(Command command, Shard shard, int allCopies) {
+    Goal goal = command.cutover() ? Goal.ROW : Goal.READY;
+    if (shard.isOnRowStore() && shard.wish().wantsRow()) {
+      goal = shard.wish().goal();
+    }
+    Shard wished = shard.with(new Wish(goal, shard.wish().paused(), command.throttle()));
+    return switch (shard.phase()) {
+      case IDLE -> wished.in(Phase.BACKFILLING).heldBy(allCopies);
+      case FAILED -> wished.in(Phase.CLEARING).heldBy(Shard.LIST).with(Check.NONE);
+      default -> wished;
+    };
+  }
+
+  /** A pause may be long, so the copies let go of any cut that they have pinned. */
+  private static Shard pause(Shard shard) {
+    Shard paused = shard.with(new Wish(shard.wish().goal(), true, shard.wish().throttled()));
+    return shard.check().wanted() ? paused.with(shard.check().at(0)) : paused;
+  }
+
+  private static Shard verify(Shard shard) {
+    if (shard.check().wanted()) {
+      return shard;
+    }
+    return switch (shard.phase()) {
+      case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().at(0));
+      case MOVED, FINISHED -> shard.with(shard.check().at(0));
+      default -> shard;
+    };
+  }
+
+  private static Shard aim(Shard shard, Goal goal) {
+    return shard.with(new Wish(goal, shard.wish().paused(), shard.wish().throttled()));
+  }
+}

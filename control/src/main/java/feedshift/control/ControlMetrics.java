@@ -1,0 +1,60 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.Cut;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The control role's gauges. Those about the move and the stores are 0 except on the leader. */
+final class ControlMetrics {
+  private final Gauge leading;
+  private final Gauge newestCut;
+  private final Gauge visibleCut;
+  private final Gauge lag;
+  private final Gauge pace;
+  private final Gauge mirrorBacklog;
+  private final Gauge shards;
+
+  ControlMetrics(PrometheusRegistry registry) {
+    leading = gauge("leading", "1 if this replica leads").register(registry);
+    newestCut = gauge("newest_cut", "The newest committed cut").register(registry);
+    visibleCut = gauge("visible_cut", "This replica's visible cut, or -1").register(registry);
+    lag = gauge("lag_seconds", "How far most shards trail the newest cut").register(registry);
+    pace =
+        gauge("pace", "The share of their time that background threads may work")
+            .register(registry);
+    mirrorBacklog =
+        gauge("mirror_backlog_events", "The other data center's events that wait for a cut")
+            .register(registry);
+    shards =
+        gauge("shards", "Shards in each state of the move").labelNames("state").register(registry);
+  }
+
+  private static Gauge.Builder gauge(String name, String help) {
+    return Gauge.builder().name("feedshift_control_" + name).help(help).withoutExemplars();
+  }
+
+  void showReplica(boolean leads, Cut newest, @Nullable Cut visible) {
+    leading.set(leads ? 1 : 0);
+    newestCut.set((double) newest.number());
+    visibleCut.set(visible == null ? -1 : (double) visible.number());
+    if (!leads) {
+      List.of(lag, pace, mirrorBacklog).forEach(gauge -> gauge.set(0));
+      shards.clear();
+    }
+  }
+
+  void show(Status status, long backlog) {
+    lag.set(status.lagMillis() / 1000.0);
+    pace.set(status.pace());
+    mirrorBacklog.set((double) backlog);
+    for (ShardState state : ShardState.values()) {
+      long count = status.shards().stream().filter(shard -> shard.state() == state).count();
+      shards.labelValues(state.name().toLowerCase(Locale.ROOT)).set((double) count);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package feedshift.control;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.consensus.ReplicatedLog;
+import feedshift.control.PeerApi.HomeCuts;
+import feedshift.control.PeerApi.HomeCutsQuery;
+import feedshift.core.ControlApi;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.runtime.SmallFile;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a data center's control group. It serves {@link ControlApi}. */
+public final class ControlRole {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlRole.class);
+  private static final int GROUP = -1;
+  private static final int RECORDS_PER_CHECKPOINT = 2048;
+  private static final int HOME_CUTS_PER_ANSWER = 256;
+  private static final Duration TICK = Duration.ofMillis(25);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Handles a call on the role's loop. It may throw {@link Refused}. */
+  private interface LoopHandler<Q, R> {
+    void handle(int from, Q request, CompletableFuture<R> answer);
+  }
+
+  private final Host host;
+  private final Layout layout;
+  private final Loop loop;
+  private final VisibleRegister register = new VisibleRegister();
+  private final SmallFile<Checkpoint> checkpointFile;
+  private final Ledger ledger;
+  private final ControlMetrics metrics;
+  private final LongPolls<HomeCutsQuery, HomeCuts> remoteLeaders;
+  private final ReplicatedLog log;
+  private @Nullable Leader leader;
+  private long checkpointIndex;
+  private boolean writingCheckpoint;
+
+  /** Starts the role on one of the data center's first three control nodes. */
+  public static ControlRole start(Host host, Layout layout, RaftGroups groups) {
+    ControlRole role = new ControlRole(host, layout, groups);
+    role.serve();
+    role.loop.execute(role::begin);
+    return role;
+  }
+
+  private ControlRole(Host host, Layout layout, RaftGroups groups) {
+    this.host = host;
+    this.layout = layout;
+    Dc dc = layout.node(host.node()).dc();
+    Disk folder = host.disk().folder("control");
+    checkpointFile = Checkpoint.fileIn(folder);
+    Checkpoint checkpoint = readCheckpoint(checkpointFile, layout);
+    checkpointIndex = checkpoint.index();
+    ledger = new Ledger(layout, dc, checkpoint);
+    HomeHistory history = ledger.history();
+    remoteLeaders =
+        new LongPolls<>(
+            query -> !history.after(query.afterEvents(), 1).isEmpty(),
+            query -> new HomeCuts(history.after(query.afterEvents(), HOME_CUTS_PER_ANSWER)));
+    metrics = new ControlMetrics(host.metrics());
+    loop = host.newLoop("control");
+    log =
+        groups.open(
+            GROUP,
+            replicas(layout, dc),
+            loop,
+            folder.folder("raft"),
+            checkpointIndex,
+            new Follower());
+  }
+
+  /** Whether this replica counts toward the group's majorities. Safe on any thread. */
+  public boolean isReady() {
+    return register.get() != null && log.isCurrent();
+  }
+
+  static int[] replicas(Layout layout, Dc dc) {
+    return layout.nodes(dc, Role.CONTROL);
+  }
+
+  static long millis(Host host) {
+    return Math.floorDiv(host.nanoTime(), 1_000_000);
+  }
+
+  private static Checkpoint readCheckpoint(SmallFile<Checkpoint> file, Layout layout) {
+    try {
+      return Objects.requireNonNullElse(file.read(), Checkpoint.first(layout));
+    } catch (DamagedData e) {
+      LOG.warn("Replaying the whole control log, because {}", e.getMessage());
+      return Checkpoint.first(layout);
+    }
+  }
+
+  private void serve() {
+    host.serve(
+        ControlApi.VISIBLE,
+        (_, query) -> CompletableFuture.completedFuture(register.answer(query)));
+    onLoop(
+        ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
+    onLoop(ControlApi.FOLLOW, (from, report, answer) -> leader().follow(from, report, answer));
+    onLoop(ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report)));
+    onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
+    onLoop(PeerApi.NEWEST_CUT, (_, _, answer) -> leader().newestCut(answer));
+    onLoop(PeerApi.HOME_CUTS, this::homeCuts);
+  }
+
+  private <Q, R> void onLoop(Method<Q, R> method, LoopHandler<Q, R> handler) {
+    host.serve(
+        method,
+        (from, request) -> {
+          CompletableFuture<R> answer = new CompletableFuture<>();
+          loop.execute(() -> {
+            try {
+              handler.handle(from, request, answer);
+            } catch (Refused refusal) {
+              answer.completeExceptionally(refusal);
+            }
+          });
+          return answer;
+        });
+  }
+
+  private void begin() {
+    loop.every(
+        TICK,
+        () -> {
+          remoteLeaders.answerDue(millis(host));
+          if (leader != null) {
+            leader.tick();
+          }
+        });
+    loop.every(
+        Throttle.PERIOD,
+        () -> {
+          metrics.showReplica(leader != null, ledger.newest(), register.get());
+          if (leader != null) {
+            leader.endThrottlePeriod(metrics);
+          }
+        });
+    openRegister();
+  }
+
+  private void openRegister() {
+    int node = log.leader();
+    if (node == Refused.NO_LEADER) {
+      loop.schedule(TICK, this::openRegister);
+    } else {
+      loop.call(
+          node,
+          PeerApi.NEWEST_CUT,
+          Method.NONE,
+          JOIN_TIMEOUT,
+          register::open,
+          _ -> loop.schedule(TICK, this::openRegister));
+    }
+  }
+
+  private void homeCuts(int from, HomeCutsQuery query, CompletableFuture<HomeCuts> answer) {
+    if (!log.isCurrent()) {
+      throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
+    }
+    remoteLeaders.add(from, query, answer, millis(host));
+  }
+
+  private Leader leader() {
+    if (leader == null) {
+      throw notLeader();
+    }
+    return leader;
+  }
+
+  private Refused notLeader() {
+    return new Refused(
+        Refused.Reason.NOT_LEADER, "this control replica does not lead", log.leader());
+  }
+
+  private void checkpointIfDue(long index) {
+    if (writingCheckpoint || index - checkpointIndex < RECORDS_PER_CHECKPOINT) {
+      return;
+    }
+    writingCheckpoint = true;
+    checkpointIndex = index;
+    Checkpoint checkpoint = ledger.checkpoint(index);
+    loop.offload(
+        host.background(),
+        () -> {
+          checkpointFile.replaceDurably(checkpoint);
+          return checkpoint;
+        },
+        _ -> writingCheckpoint = false,
+        failure -> {
+          writingCheckpoint = false;
+          LOG.warn("Could not write the control checkpoint; a restart will replay more", failure);
+        });
+  }
+
+  private final class Follower implements ReplicatedLog.Listener {
+    @Override
+    public void committed(long index, byte[] entry) {
+      Decision decision = Decision.decode(entry);
+      ledger.apply(decision);
+      if (leader != null) {
+        leader.committed(decision);
+      }
+      remoteLeaders.answerDue(millis(host));
+      checkpointIfDue(index);
+    }
+
+    @Override
+    public void leading(boolean leading) {
+      if (leader != null) {
+        leader.resign(notLeader());
+      }
+      leader = leading ? new Leader(host, layout, loop, log, ledger, register) : null;
+      if (leader != null) {
+        LOG.info("Leading control from cut {}", ledger.newest().number());
+        leader.begin();
+      }
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Phase;
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.AuditEntry;
+import feedshift.core.ControlApi.Command;
+import feedshift.core.ControlApi.CopyReport;
+import feedshift.core.ControlApi.Plan;
+import feedshift.core.ControlApi.ShardPlan;
+import feedshift.core.ControlApi.ShardStatus;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The decisions of one term of leadership. It touches no clock, network or disk. */
+final class Controller {
+  private final Ledger ledger;
+  private final CutTimes times;
+  private final Fleet fleet;
+  private final CutPlanner planner;
+  private final VisibleTarget target;
+  private final Move move;
+  private final Throttle throttle = new Throttle();
+  private final String[] waitsFor;
+  private long lagMillis;
+  private @Nullable Plan plan;
+
+  Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
+    this.ledger = ledger;
+    times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
+    fleet = new Fleet(layout, dc, times, now);
+    planner = new CutPlanner(layout, dc, ledger.newest(), now);
+    target = new VisibleTarget(ledger, fleet, times);
+    move = new Move(fleet, times, inspector);
+    waitsFor = new String[layout.shards()];
+    Arrays.fill(waitsFor, "");
+  }
+
+  CutPlanner planner() {
+    return planner;
+  }
+
+  Throttle throttle() {
+    return throttle;
+  }
+
+  long lagMillis() {
+    return lagMillis;
+  }
+
+  void heard(int node, ControlApi.StoreReport report, long now) {
+    fleet.setTime(now);
+    fleet.heard(node, report);
+  }
+
+  void cutCommitted(long now) {
+    times.committed(ledger.newest().number(), now);
+  }
+
+  long cutToShow(long now) {
+    fleet.setTime(now);
+    return target.pick();
+  }
+
+  /** Throws the reason, if a command cannot be taken. */
+  void vet(Command command, long now) {
+    fleet.setTime(now);
+    for (int number : command.shards()) {
+      if (number < 0 || number >= waitsFor.length) {
+        throw new Refused(Refused.Reason.FAILED, "there is no shard " + number);
+      }
+      Phase phase = ledger.shard(number).phase();
+      boolean begins =
+          command.action() == ControlApi.Action.START
+              && (phase == Phase.IDLE || phase == Phase.FAILED);
+      if (begins && fleet.shortOfDisk(number) != 0) {
+        throw new Refused(
+            Refused.Reason.FAILED,
+            "the move needs %d MiB of free disk on every row node, and there is less on %s"
+                .formatted(
+                    Fleet.LEAST_FREE_DISK >> 20, fleet.names(number, fleet.shortOfDisk(number))));
+      }
+    }
+  }
+
+  /**
+   * The next record, which must be committed before this is called again unless it is empty.
+   *
+   * @param visibleCut a cut that a majority holds as visible, or -1 if none is known yet
+   */
+  Decision decide(List<Command> commands, long visibleCut, long now, long wallMillis) {
+    fleet.setTime(now);
+    lagMillis = fleet.servingLag(ledger);
+    long version = ledger.version() + 1;
+    Shard[] next = ledger.shards().toArray(Shard[]::new);
+    List<AuditEntry> audit = new ArrayList<>();
+    for (Command command : commands) {
+      audit.add(new AuditEntry(wallMillis, command.action(), command.shards(), command.origin()));
+      for (int number : command.shards()) {
+        next[number] =
+            stamp(next[number], Commands.apply(command, next[number], fleet.all()), version);
+      }
+    }
+    if (visibleCut >= 0) {
+      move.beginRound(ledger, visibleCut, throttle.pageP99Micros());
+      for (int number = 0; number < next.length; number++) {
+        Step step = move.step(number, next[number]);
+        next[number] = stamp(next[number], step.next(), version);
+        waitsFor[number] = step.waitsFor();
+      }
+    }
+    List<Decision.Change> changes =
+        IntStream.range(0, next.length)
+            .filter(number -> next[number].version() == version)
+            .mapToObj(number -> new Decision.Change(number, next[number]))
+            .toList();
+    return new Decision(version, advance(next, now), changes, audit);
+  }
+
+  private static Shard stamp(Shard before, Shard after, long version) {
+    return after.equals(before) ? before : after.changedIn(version);
+  }
+
+  private List<Long> advance(Shard[] shards, long now) {
+    Cut newest = ledger.newest();
+    long[] positions = planner.next(now, lagMillis);
+    boolean needed =
+        newest.number() == 0
+            || !Arrays.equals(positions, newest.positions())
+            || Arrays.stream(shards)
+                .anyMatch(
+                    shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
+    return IntStream.range(0, needed ? positions.length : 0)
+        .mapToObj(stream -> positions[stream] - newest.positions()[stream])
+        .toList();
+  }
+
+  void endThrottlePeriod(long now) {
+    fleet.setTime(now);
+    Throttle.Work work = Throttle.Work.NONE;
+    for (int number = 0; number < waitsFor.length; number++) {
+      work = Collections.max(List.of(work, work(number)));
+    }
+    throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
+  }
+
+  private Throttle.Work work(int number) {
+    Shard shard = ledger.shard(number);
+    int working = shard.holders() & fleet.reporting(number);
+    int replaying = working & ~fleet.built(number);
+    int serving = working & Shard.storeOf(shard.epoch());
+    if (serving != 0 && (serving & ~replaying) == 0) {
+      return Throttle.Work.FLAT_OUT; // its reads fail until the replay ends
+    }
+    boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
+    if (!busy || shard.wish().paused()) {
+      return Throttle.Work.NONE;
+    }
+    return shard.wish().throttled() ? Throttle.Work.THROTTLED : Throttle.Work.FLAT_OUT;
+  }
+
+  Plan plan() {
+    if (plan == null || plan.version() != ledger.planVersion()) {
+      plan =
+          new Plan(
+              ledger.planVersion(),
+              IntStream.range(0, waitsFor.length).mapToObj(this::shardPlan).toList());
+    }
+    return plan;
+  }
+
+  private ShardPlan shardPlan(int number) {
+    Shard shard = ledger.shard(number);
+    // A pause must not stop the repair of a copy that serves.
+    boolean paused = shard.wish().paused() && !shard.isOnRowStore();
+    return new ShardPlan(fleet.nodes(number, shard.holders()), paused, shard.check().cut());
+  }
+
+  Status status(Cut visible, long now) {
+    fleet.setTime(now);
+    return new Status(
+        ledger.version(),
+        visible,
+        ledger.newest().number(),
+        lagMillis,
+        IntStream.range(0, waitsFor.length)
+            .mapToObj(number -> shardStatus(number, visible))
+            .toList(),
+        fleet.nodeStatuses(),
+        throttle.pace(),
+        throttle.heldBy(),
+        throttle.pageP99Micros(),
+        throttle.ackP99Micros(),
+        ledger.audit());
+  }
+
+  private ShardStatus shardStatus(int number, Cut visible) {
+    Shard shard = ledger.shard(number);
+    String detail = waitsFor[number].isEmpty() ? shard.check().fault() : waitsFor[number];
+    if (detail.isEmpty() && target.isPassedOver(number)) {
+      detail = "no serving copy keeps up, so its reads wait or fail";
+    }
+    return new ShardStatus(
+        shard.stateAt(visible.number()),
+        visible.epochs()[number],
+        shard.wish().paused(),
+        progress(number, shard),
+        fleet.nodes(number, shard.holders()),
+        fleet.nodes(number, shard.holders() & fleet.live(number)),
+        shard.check().entries(),
+        detail);
+  }
+
+  private double progress(int number, Shard shard) {
+    return switch (shard.phase()) {
+      case IDLE, CLEARING -> 0;
+      case BACKFILLING -> replayed(number, Shard.ROWS & fleet.reachable(number));
+      case ROLLING_BACK -> replayed(number, Shard.LIST);
+      default -> 1;
+    };
+  }
+
+  private double replayed(int number, int copies) {
+    return Shard.each(copies)
+        .mapToDouble(copy -> replayed(fleet.report(number, copy)))
+        .average()
+        .orElse(0);
+  }
+
+  private static double replayed(@Nullable CopyReport report) {
+    if (report == null) {
+      return 0;
+    }
+    return report.appliedCut() >= 0 ? 1 : report.progress();
+  }
+}

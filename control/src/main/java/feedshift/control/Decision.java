@@ -1,0 +1,43 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.AuditEntry;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Codec;
+import feedshift.runtime.NewerFormat;
+import java.util.List;
+
+/**
+ * One record of the control log.
+ *
+ * @param version it takes effect only on the state with the version before this one
+ * @param advance how far a new cut moves each stream, or empty if the record makes no cut
+ */
+public record Decision(
+    long version, List<Long> advance, List<Change> changes, List<AuditEntry> commands) {
+  private static final int FORMAT = 1;
+  private static final Codec<Decision> CODEC = Codec.of(Decision.class);
+
+  /** A shard's new state. */
+  public record Change(int number, Shard shard) {}
+
+  static Decision decode(byte[] entry) {
+    ByteReader in = new ByteReader(entry);
+    NewerFormat.check("a control record", in.getByte(), FORMAT);
+    return CODEC.read(in);
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().putByte(FORMAT);
+    CODEC.write(this, out);
+    return out.toArray();
+  }
+
+  boolean makesCut() {
+    return !advance.isEmpty();
+  }
+
+  boolean isEmpty() {
+    return advance.isEmpty() && changes.isEmpty() && commands.isEmpty();
+  }
+}

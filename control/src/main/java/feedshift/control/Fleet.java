@@ -1,0 +1,255 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.CopyReport;
+import feedshift.core.ControlApi.NodeStatus;
+import feedshift.core.ControlApi.StoreReport;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader has heard from the store nodes. Sets of copies are masks, as in {@link Shard}.
+ * Every answer is as of the last {@link #setTime}.
+ */
+final class Fleet {
+  /** A row node with less free disk takes no new copies. */
+  static final long LEAST_FREE_DISK = 256L << 20;
+
+  private static final long REPORTING_MILLIS = 600;
+  private static final long LIVE_LAG_MILLIS = 500;
+  private static final long DEAD_MILLIS = 3000;
+  private static final long RECOVERY_MILLIS = 5000;
+
+  private static final class Member {
+    final int node;
+    final List<Copy> copies = new ArrayList<>();
+    boolean heard;
+    long heardAt;
+    long knownPlan = -1;
+    long freeDisk = -1;
+
+    Member(int node, long now) {
+      this.node = node;
+      heardAt = now; // a new leader counts silence from its own start
+    }
+  }
+
+  private static final class Copy {
+    final Member member;
+    @Nullable CopyReport report;
+    long recoversUntil = Long.MIN_VALUE;
+
+    Copy(Member member) {
+      this.member = member;
+    }
+
+    long applied() {
+      return report == null ? -1 : report.appliedCut();
+    }
+  }
+
+  private final Layout layout;
+  private final CutTimes times;
+  private final TreeMap<Integer, Member> members = new TreeMap<>();
+  private final Copy[][] copies;
+  private long now;
+
+  Fleet(Layout layout, Dc dc, CutTimes times, long now) {
+    this.layout = layout;
+    this.times = times;
+    this.now = now;
+    copies = new Copy[layout.shards()][];
+    for (int shard = 0; shard < copies.length; shard++) {
+      copies[shard] =
+          IntStream.concat(
+                  IntStream.of(layout.listNode(dc, shard)),
+                  Arrays.stream(layout.rowNodes(dc, shard)))
+              .mapToObj(this::addCopy)
+              .toArray(Copy[]::new);
+    }
+  }
+
+  private Copy addCopy(int node) {
+    Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
+    Copy copy = new Copy(member);
+    member.copies.add(copy);
+    return copy;
+  }
+
+  void setTime(long millis) {
+    now = millis;
+  }
+
+  long now() {
+    return now;
+  }
+
+  void heard(int node, StoreReport report) {
+    Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
+    boolean wasAway = now - member.heardAt > REPORTING_MILLIS;
+    for (Copy copy : member.copies) {
+      if (wasAway || (member.heard && copy.applied() < 0)) {
+        copy.recoversUntil = now + RECOVERY_MILLIS;
+      }
+      copy.report = null;
+    }
+    member.heard = true;
+    member.heardAt = now;
+    member.knownPlan = report.knownPlan();
+    member.freeDisk = report.freeDiskBytes();
+    for (CopyReport copyReport : report.copies()) {
+      for (Copy copy : copies[copyReport.shard()]) {
+        if (copy.member.node == node) {
+          copy.report = copyReport;
+          if (isLive(copy)) {
+            copy.recoversUntil = Long.MIN_VALUE;
+          }
+        }
+      }
+    }
+  }
+
+  /** Every copy that a shard can have. */
+  int all() {
+    return (2 << layout.config().rowCopies()) - 1;
+  }
+
+  int node(int shard, int copy) {
+    return copies[shard][copy].member.node;
+  }
+
+  int[] nodes(int shard, int set) {
+    return Shard.each(set).map(copy -> node(shard, copy)).toArray();
+  }
+
+  String names(int shard, int set) {
+    return String.join(
+        ", ", Shard.each(set).mapToObj(copy -> layout.node(node(shard, copy)).name()).toList());
+  }
+
+  @Nullable CopyReport report(int shard, int copy) {
+    return copies[shard][copy].report;
+  }
+
+  /** The copies that keep up with the cuts. */
+  int live(int shard) {
+    return where(shard, this::isLive);
+  }
+
+  /** The copies whose node has not been silent for seconds. */
+  int reachable(int shard) {
+    return where(shard, copy -> now - copy.member.heardAt <= DEAD_MILLIS);
+  }
+
+  /** The copies whose node has reported just now. */
+  int reporting(int shard) {
+    return where(shard, copy -> isReporting(copy.member));
+  }
+
+  /**
+   * The copies whose node has not reported to this leader yet, and has been silent this briefly.
+   */
+  int awaited(int shard, long millis) {
+    return where(shard, copy -> !copy.member.heard && now - copy.member.heardAt <= millis);
+  }
+
+  /** The copies that had ended their replay when last heard of. */
+  int built(int shard) {
+    return where(shard, copy -> copy.applied() >= 0);
+  }
+
+  /** The copies whose node has reported since it got a plan. */
+  int following(int shard, long plan) {
+    return where(shard, copy -> copy.member.knownPlan >= plan);
+  }
+
+  /** The copies whose node has got a plan and reports no copy. */
+  int freed(int shard, long plan) {
+    return following(shard, plan) & where(shard, copy -> copy.report == null);
+  }
+
+  int shortOfDisk(int shard) {
+    return Shard.ROWS
+        & where(shard, copy -> isReporting(copy.member) && copy.member.freeDisk < LEAST_FREE_DISK);
+  }
+
+  /** The highest cut that one of some copies has applied, or -1. */
+  long mostApplied(int shard, int set) {
+    long most = -1;
+    for (int rest = set; rest != 0; rest &= rest - 1) {
+      most = Math.max(most, copies[shard][Integer.numberOfTrailingZeros(rest)].applied());
+    }
+    return most;
+  }
+
+  /** The highest cut that all of some copies have applied. */
+  long leastApplied(int shard, int set) {
+    long least = Long.MAX_VALUE;
+    for (int rest = set; rest != 0; rest &= rest - 1) {
+      least = Math.min(least, copies[shard][Integer.numberOfTrailingZeros(rest)].applied());
+    }
+    return least;
+  }
+
+  /**
+   * The lag that nine in ten shards' best serving copies stay within. It counts a copy's lag as of
+   * its last report, and not while it recovers from an absence, so that only load can raise it.
+   */
+  long servingLag(Ledger ledger) {
+    long[] lags = new long[copies.length];
+    int count = 0;
+    for (int shard = 0; shard < copies.length; shard++) {
+      int serving = ledger.shard(shard).holders() & Shard.storeOf(ledger.shard(shard).epoch());
+      long best = Long.MAX_VALUE;
+      for (int rest = serving; rest != 0; rest &= rest - 1) {
+        Copy copy = copies[shard][Integer.numberOfTrailingZeros(rest)];
+        if (isReporting(copy.member) && copy.applied() >= 0 && now > copy.recoversUntil) {
+          best = Math.min(best, times.lag(copy.applied(), copy.member.heardAt));
+        }
+      }
+      if (best != Long.MAX_VALUE) {
+        lags[count++] = best;
+      }
+    }
+    Arrays.sort(lags, 0, count);
+    return count == 0 ? 0 : lags[count * 9 / 10];
+  }
+
+  List<NodeStatus> nodeStatuses() {
+    return members.values().stream().filter(member -> member.heard).map(this::status).toList();
+  }
+
+  private NodeStatus status(Member member) {
+    long lag = 0;
+    for (Copy copy : member.copies) {
+      if (copy.applied() >= 0) {
+        lag = Math.max(lag, times.lag(copy.applied(), now));
+      }
+    }
+    return new NodeStatus(member.node, now - member.heardAt, lag, member.freeDisk);
+  }
+
+  private boolean isReporting(Member member) {
+    return member.heard && now - member.heardAt <= REPORTING_MILLIS;
+  }
+
+  private boolean isLive(Copy copy) {
+    return isReporting(copy.member)
+        && copy.applied() >= 0
+        && times.lag(copy.applied(), now) <= LIVE_LAG_MILLIS;
+  }
+
+  private int where(int shard, Predicate<Copy> test) {
+    int set = 0;
+    for (int copy = 0; copy < copies[shard].length; copy++) {
+      set |= test.test(copies[shard][copy]) ? 1 << copy : 0;
+    }
+    return set;
+  }
+}

@@ -1,0 +1,66 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.GatewayReport;
+import java.util.Arrays;
+
+/** One kind of request's latencies: in this period, lately, and before the move. */
+final class Latencies {
+  private static final double RECENT_DECAY = 0.75;
+  private static final double BASELINE_DECAY = 0.975;
+  private static final double LEAST_BASELINE_REQUESTS = 50;
+
+  private final double[] period = new double[GatewayReport.BUCKETS];
+  private final double[] recent = new double[GatewayReport.BUCKETS];
+  private final double[] baseline = new double[GatewayReport.BUCKETS];
+
+  void add(int[] counts) {
+    for (int i = 0; i < Math.min(counts.length, period.length); i++) {
+      period[i] += counts[i];
+    }
+  }
+
+  boolean isQuiet() {
+    return count(period, 0) == 0;
+  }
+
+  /** The p99 of about the last second, or 0 without traffic. */
+  long recentP99() {
+    return count(recent, 0) < 0.1 ? 0 : p99(recent);
+  }
+
+  /** The p99 before the move, or 0 if too few requests were seen. */
+  long baselineP99() {
+    return count(baseline, 0) < LEAST_BASELINE_REQUESTS ? 0 : p99(baseline);
+  }
+
+  /** Whether more than 1% of this period's requests were slower, by more than chance explains. */
+  boolean p99Exceeds(long micros) {
+    double allowed = count(period, 0) / 100;
+    return count(period, GatewayReport.bucketOf(micros) + 1) > allowed + 3 * Math.sqrt(allowed) + 2;
+  }
+
+  void endPeriod(boolean isBaseline) {
+    boolean learns = isBaseline && !isQuiet();
+    for (int i = 0; i < period.length; i++) {
+      recent[i] = recent[i] * RECENT_DECAY + period[i];
+      if (learns) {
+        baseline[i] = baseline[i] * BASELINE_DECAY + period[i];
+      }
+    }
+    Arrays.fill(period, 0);
+  }
+
+  private static double count(double[] histogram, int fromBucket) {
+    return Arrays.stream(histogram, fromBucket, histogram.length).sum();
+  }
+
+  private static long p99(double[] histogram) {
+    double slowest = count(histogram, 0) / 100;
+    int bucket = histogram.length - 1;
+    double above = histogram[bucket];
+    while (bucket > 0 && above <= slowest) {
+      above += histogram[--bucket];
+    }
+    return GatewayReport.bucketMicros(bucket + 1);
+  }
+}

@@ -1,0 +1,235 @@
+package feedshift.control;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.Command;
+import feedshift.core.ControlApi.LogOrders;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.ControlApi.StoreOrders;
+import feedshift.core.ControlApi.StoreReport;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leadership: connects a {@link Controller} to the log, the timers and the callers. It
+ * has one record in flight at most, so each is decided on the committed state.
+ */
+final class Leader {
+  private static final Duration GATHER_REPORTS = Duration.ofMillis(1);
+  private static final int MOST_WAITING = 64;
+  private static final int MOST_CUTS_RESENT = 256;
+
+  /** A caller that waits for a record to be committed. */
+  private record Waiter(
+      @Nullable Command command, CompletableFuture<?> answer, Runnable committed) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final VisibleRegister register;
+  private final Duration cutInterval;
+  private final Controller controller;
+  private final VisiblePublisher publisher;
+  private final RemoteCuts remoteCuts;
+  private final LongPolls<StoreReport, StoreOrders> followers =
+      new LongPolls<>(this::hasNews, this::orders);
+  private final List<Waiter> forNextRecord = new ArrayList<>();
+  private final List<Waiter> forThisRecord = new ArrayList<>();
+  private boolean inFlight;
+  private boolean decisionDue;
+  private boolean raiseDue;
+  private boolean resigned;
+
+  Leader(
+      Host host,
+      Layout layout,
+      Loop loop,
+      ReplicatedLog log,
+      Ledger ledger,
+      VisibleRegister register) {
+    this.host = host;
+    this.loop = loop;
+    this.log = log;
+    this.ledger = ledger;
+    this.register = register;
+    Dc dc = layout.node(host.node()).dc();
+    cutInterval = Duration.ofMillis(Math.max(1, layout.config().cutIntervalMs()));
+    controller = new Controller(layout, dc, ledger, new BucketInspector(loop), now());
+    int[] peers =
+        Arrays.stream(ControlRole.replicas(layout, dc))
+            .filter(node -> node != host.node())
+            .toArray();
+    publisher = new VisiblePublisher(loop, register, peers);
+    remoteCuts =
+        new RemoteCuts(loop, ControlRole.replicas(layout, dc.other()), controller.planner());
+  }
+
+  void begin() {
+    remoteCuts.poll();
+    publisher.publish();
+    loop.execute(this::decide);
+  }
+
+  void resign(Refused refusal) {
+    resigned = true;
+    remoteCuts.stop();
+    followers.refuseAll(refusal);
+    forThisRecord.forEach(waiter -> waiter.answer().completeExceptionally(refusal));
+    forNextRecord.forEach(waiter -> waiter.answer().completeExceptionally(refusal));
+  }
+
+  /** The ledger has applied a record, which in this term is the one in flight. */
+  void committed(Decision decision) {
+    if (decision.makesCut()) {
+      controller.cutCommitted(now());
+    }
+    inFlight = false;
+    followers.answerDue(now());
+    forThisRecord.forEach(waiter -> waiter.committed().run());
+    forThisRecord.clear();
+    if (decisionDue) {
+      decisionDue = false;
+      loop.execute(this::decide);
+    }
+  }
+
+  void tick() {
+    raiseVisible();
+    followers.answerDue(now());
+  }
+
+  void endThrottlePeriod(ControlMetrics metrics) {
+    controller.endThrottlePeriod(now());
+    Cut held = publisher.held();
+    if (held != null) {
+      metrics.show(controller.status(held, now()), controller.planner().backlog());
+    }
+  }
+
+  void newestCut(CompletableFuture<Cut> answer) {
+    await(new Waiter(null, answer, () -> answer.complete(ledger.newest())));
+  }
+
+  LogOrders logReport(ControlApi.LogReport report) {
+    controller.planner().report(report);
+    return new LogOrders(
+        LogApi.Place.of(held().positions(), report.partition()), controller.lagMillis());
+  }
+
+  void follow(int node, StoreReport report, CompletableFuture<StoreOrders> answer) {
+    controller.heard(node, report, now());
+    requireHeld();
+    followers.add(node, report, answer, now());
+    if (!raiseDue && held().number() < ledger.newest().number()) {
+      raiseDue = true;
+      loop.schedule(
+          GATHER_REPORTS,
+          () -> {
+            raiseDue = false;
+            raiseVisible();
+          });
+    }
+  }
+
+  Status status(ControlApi.GatewayReport report) {
+    controller.throttle().add(report);
+    return controller.status(held(), now());
+  }
+
+  void command(Command command, CompletableFuture<Status> answer) {
+    requireHeld();
+    controller.vet(command, now());
+    await(new Waiter(command, answer, () -> answer.complete(controller.status(held(), now()))));
+  }
+
+  private void await(Waiter waiter) {
+    if (forNextRecord.size() >= MOST_WAITING) {
+      throw new Refused(Refused.Reason.OVERLOADED, "too many commands are waiting");
+    }
+    forNextRecord.add(waiter);
+  }
+
+  private void decide() {
+    if (resigned) {
+      return;
+    }
+    if (inFlight) {
+      decisionDue = true;
+      return;
+    }
+    loop.schedule(cutInterval, this::decide);
+    Cut held = publisher.held();
+    List<Command> commands =
+        forNextRecord.stream().map(Waiter::command).filter(Objects::nonNull).toList();
+    Decision decision =
+        controller.decide(commands, held == null ? -1 : held.number(), now(), host.wallMillis());
+    if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
+      forThisRecord.addAll(forNextRecord);
+      forNextRecord.clear();
+      inFlight = true;
+      log.append(decision.encode());
+    }
+  }
+
+  private void raiseVisible() {
+    if (resigned) {
+      return;
+    }
+    // Whatever the stores do, the cuts from the visible one on must stay at hand.
+    long cut = Math.max(controller.cutToShow(now()), ledger.newest().number() - Ledger.WINDOW / 2);
+    if (cut >= ledger.oldest()) {
+      register.raise(ledger.cut(cut));
+    }
+    publisher.publish();
+  }
+
+  private boolean hasNews(StoreReport report) {
+    return report.knownCut() < ledger.newest().number()
+        || report.knownPlan() < ledger.planVersion();
+  }
+
+  private StoreOrders orders(StoreReport report) {
+    long newest = ledger.newest().number();
+    // A peer can hold a newer cut only if a later leader has made it.
+    long visible = Math.min(held().number(), newest);
+    boolean lost =
+        report.knownCut() < 0
+            || report.knownCut() + 1 < Math.max(ledger.oldest(), visible - MOST_CUTS_RESENT);
+    long first = lost ? Math.max(visible, ledger.oldest()) : report.knownCut() + 1;
+    return new StoreOrders(
+        LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
+        visible,
+        report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
+        controller.throttle().pace());
+  }
+
+  private void requireHeld() {
+    if (publisher.held() == null) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "the new leader is learning the visible cut", host.node());
+    }
+  }
+
+  private Cut held() {
+    requireHeld();
+    return Objects.requireNonNull(publisher.held());
+  }
+
+  private long now() {
+    return ControlRole.millis(host);
+  }
+}

@@ -1,0 +1,110 @@
+package feedshift.control;
+
+import feedshift.control.PeerApi.HomeCut;
+import feedshift.core.ControlApi.AuditEntry;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+
+/** What the committed records add up to. Every replica keeps one. */
+final class Ledger {
+  /** How many of the newest cuts are at hand. */
+  static final int WINDOW = 1024;
+
+  private static final int AUDIT_ENTRIES = 50;
+
+  private final Layout layout;
+  private final Dc dc;
+  private final Shard[] shards;
+  private final ArrayDeque<AuditEntry> audit;
+  private final HomeHistory history = new HomeHistory();
+  private final Cut[] recent = new Cut[WINDOW];
+  private final long firstKnown;
+  private Cut newest;
+  private long version;
+  private long planVersion;
+
+  Ledger(Layout layout, Dc dc, Checkpoint from) {
+    this.layout = layout;
+    this.dc = dc;
+    shards = from.shards().toArray(Shard[]::new);
+    audit = new ArrayDeque<>(from.audit());
+    from.history().forEach(history::add);
+    newest = from.newest();
+    firstKnown = newest.number();
+    recent[(int) (firstKnown % WINDOW)] = newest;
+    version = from.version();
+    planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
+  }
+
+  /** Applies a record, unless it was decided on some other state. */
+  void apply(Decision decision) {
+    if (decision.version() != version + 1) {
+      return;
+    }
+    version++;
+    for (Decision.Change change : decision.changes()) {
+      shards[change.number()] = change.shard();
+      planVersion = version;
+    }
+    audit.addAll(decision.commands());
+    while (audit.size() > AUDIT_ENTRIES) {
+      audit.removeFirst();
+    }
+    if (decision.makesCut()) {
+      long[] positions = newest.positions().clone();
+      Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
+      int[] epochs = Arrays.stream(shards).mapToInt(Shard::epoch).toArray();
+      newest = new Cut(newest.number() + 1, positions, epochs);
+      recent[(int) (newest.number() % WINDOW)] = newest;
+      history.add(HomeCut.of(positions, layout, dc));
+    }
+  }
+
+  Checkpoint checkpoint(long index) {
+    return new Checkpoint(index, version, newest, shards(), audit(), history.all());
+  }
+
+  long version() {
+    return version;
+  }
+
+  long planVersion() {
+    return planVersion;
+  }
+
+  Cut newest() {
+    return newest;
+  }
+
+  /** The oldest cut that {@link #cut} can give. */
+  long oldest() {
+    return Math.max(firstKnown, newest.number() - WINDOW + 1);
+  }
+
+  Cut cut(long number) {
+    if (number < oldest() || number > newest.number()) {
+      throw new IllegalArgumentException("cut " + number + " is not at hand");
+    }
+    return recent[(int) (number % WINDOW)];
+  }
+
+  Shard shard(int number) {
+    return shards[number];
+  }
+
+  List<Shard> shards() {
+    return List.of(shards);
+  }
+
+  List<AuditEntry> audit() {
+    return List.copyOf(audit);
+  }
+
+  HomeHistory history() {
+    return history;
+  }
+}

@@ -1,0 +1,179 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Check;
+import feedshift.control.Shard.Goal;
+import feedshift.control.Shard.Phase;
+
+/**
+ * Takes shards toward the operator's wish. These are all the transitions; those marked * are made
+ * by {@link Commands}. A paused shard makes only those and the rollback's.
+ *
+ * <pre>
+ * IDLE          -> BACKFILLING   * start; the row nodes become holders
+ * BACKFILLING   -> VERIFYING     every reachable row copy is live, and at least two
+ * VERIFYING     -> READY         the digests agree
+ * VERIFYING     -> FAILED        they do not
+ * FAILED        -> CLEARING      * start; the row copies are freed
+ * CLEARING      -> BACKFILLING   every reachable row node reports none
+ * READY, FAILED -> VERIFYING     * verify
+ * READY         -> VERIFYING     a row copy that missed the verification is live
+ * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
+ *                                wished, one is live, and the list copy is lost. Epoch + 1
+ * MOVED         -> FINISHED      wished, and the epoch is visible; the list copy is freed
+ * MOVED, FINISHED -> ROLLING_BACK  rollback; the list node becomes a holder
+ * ROLLING_BACK  -> ROLLING_BACK  the list copy is live. Epoch + 1
+ * ROLLING_BACK  -> MOVED         start or cutover, before that change of epoch
+ * ROLLING_BACK  -> BACKFILLING   start, and the list's epoch is visible; the row copies stay
+ * ROLLING_BACK  -> IDLE          the list's epoch is visible; the row copies are freed
+ * any other     -> IDLE          rollback; the row copies are freed
+ * </pre>
+ *
+ * <p>MOVED and FINISHED shards verify without leaving their phase. An epoch changes only once the
+ * last change is visible, and only on reports made since the shard's last change, so an old sign of
+ * life is never trusted.
+ */
+final class Move {
+  /** Lets reads that began in the old epoch end before its copies are freed. */
+  private static final long LINGER_MILLIS = 300;
+
+  private final Fleet fleet;
+  private final CutTimes times;
+  private final Verifier verifier;
+  private final Waves waves = new Waves();
+  private long nextCut;
+  private long visibleCut;
+
+  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector) {
+    this.fleet = fleet;
+    this.times = times;
+    verifier = new Verifier(fleet, inspector);
+  }
+
+  /** Begins the steps of one record. If one changes an epoch, that record must make a cut. */
+  void beginRound(Ledger ledger, long visible, long pageP99Micros) {
+    nextCut = ledger.newest().number() + 1;
+    visibleCut = visible;
+    waves.beginRound(
+        fleet.now(),
+        (int) ledger.shards().stream().filter(Shard::isOnRowStore).count(),
+        pageP99Micros);
+  }
+
+  Step step(int number, Shard shard) {
+    if (shard.wish().goal() == Goal.LIST || shard.phase() == Phase.ROLLING_BACK) {
+      return rollBack(number, shard);
+    }
+    if (shard.wish().paused()) {
+      return Step.to(shard);
+    }
+    return switch (shard.phase()) {
+      case CLEARING -> clear(number, shard);
+      case BACKFILLING -> backfill(number, shard);
+      case VERIFYING -> verifier.step(number, shard, nextCut + 1);
+      case READY -> cutOver(number, shard);
+      case MOVED, FINISHED -> tend(number, shard);
+      case IDLE, ROLLING_BACK, FAILED -> Step.to(shard);
+    };
+  }
+
+  private Step clear(int number, Shard shard) {
+    int holding = Shard.ROWS & fleet.reachable(number) & ~fleet.freed(number, shard.version());
+    return holding != 0
+        ? new Step(
+            shard, "waiting for " + fleet.names(number, holding) + " to free the failed copy")
+        : Step.to(shard.in(Phase.BACKFILLING).heldBy(fleet.all()));
+  }
+
+  private Step backfill(int number, Shard shard) {
+    String shortage = verifier.rowShortage(number, shard);
+    return shortage.isEmpty()
+        ? Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
+        : new Step(shard, shortage);
+  }
+
+  private Step cutOver(int number, Shard shard) {
+    int fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
+    Step moved = Step.to(shard.in(Phase.MOVED).onOtherStoreFrom(nextCut));
+    if (shard.wish().wantsRow() && fit != 0 && hasLostListCopy(number)) {
+      return moved;
+    }
+    if (hasUnverifiedCopy(number, shard)) {
+      return Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
+    }
+    if (!shard.wish().wantsRow()) {
+      return Step.to(shard);
+    }
+    if (Integer.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
+      return new Step(
+          shard,
+          "cutover needs two live row copies; waiting for "
+              + fleet.names(number, shard.holders() & Shard.ROWS & ~fit));
+    }
+    String hold = waves.admit();
+    return hold.isEmpty() ? moved : new Step(shard, hold);
+  }
+
+  /** Looks after a shard that the row store serves. */
+  private Step tend(int number, Shard shard) {
+    if (shard.phase() == Phase.MOVED && shard.wish().goal() == Goal.FINISHED) {
+      if ((Shard.ROWS & shard.holders() & fleet.live(number)) == 0) {
+        return new Step(shard, "the list copy stays until a row copy is live");
+      }
+      if (oldEpochIsOver(shard)) {
+        return Step.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
+      }
+    }
+    int toRefill = Shard.ROWS & ~shard.holders() & fleet.freed(number, shard.version());
+    if (toRefill != 0) {
+      return Step.to(shard.heldBy(shard.holders() | toRefill));
+    }
+    if (shard.check().wanted()) {
+      return verifier.step(number, shard, nextCut + 1);
+    }
+    return Step.to(hasUnverifiedCopy(number, shard) ? shard.with(shard.check().at(0)) : shard);
+  }
+
+  private Step rollBack(int number, Shard shard) {
+    if (!shard.isOnRowStore()) {
+      if (shard.phase() == Phase.ROLLING_BACK && !oldEpochIsOver(shard)) {
+        return Step.to(shard);
+      }
+      return Step.to(
+          shard.wish().goal() == Goal.LIST
+              ? shard.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
+              : shard.in(Phase.BACKFILLING).heldBy(fleet.all()));
+    }
+    if (shard.wish().wantsRow()) {
+      return Step.to(shard.in(Phase.MOVED));
+    }
+    if (shard.phase() != Phase.ROLLING_BACK) {
+      return Step.to(
+          shard
+              .in(Phase.ROLLING_BACK)
+              .heldBy(shard.holders() | Shard.LIST)
+              .with(shard.check().calledOff()));
+    }
+    if ((Shard.LIST & surelyLive(number, shard)) == 0) {
+      return new Step(shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST));
+    }
+    return Step.to(visibleCut >= shard.epochCut() ? shard.onOtherStoreFrom(nextCut) : shard);
+  }
+
+  private int surelyLive(int number, Shard shard) {
+    return shard.holders() & fleet.live(number) & fleet.following(number, shard.version());
+  }
+
+  private boolean hasLostListCopy(int number) {
+    int rebuilding = fleet.reporting(number) & ~fleet.built(number);
+    return (Shard.LIST & (rebuilding | ~fleet.reachable(number))) != 0;
+  }
+
+  private boolean hasUnverifiedCopy(int number, Shard shard) {
+    return (Shard.ROWS & surelyLive(number, shard) & ~shard.check().verified()) != 0;
+  }
+
+  private boolean oldEpochIsOver(Shard shard) {
+    return visibleCut >= shard.epochCut()
+        && times.lag(shard.epochCut() - 1, fleet.now()) >= LINGER_MILLIS;
+  }
+}

@@ -1,0 +1,43 @@
+package feedshift.control;
+
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.runtime.Method;
+import java.util.Arrays;
+import java.util.List;
+
+/** Calls between control nodes. */
+public final class PeerApi {
+  private PeerApi() {}
+
+  /**
+   * Asks the leader for a cut that is at least every cut committed before the call. The leader
+   * commits a record first, which proves that it still leads.
+   */
+  static final Method<Method.None, Cut> NEWEST_CUT =
+      Method.of(45, "newest_cut", Method.None.class, Cut.class);
+
+  /** Asks any current replica of the other data center for its cuts, and waits briefly for one. */
+  static final Method<HomeCutsQuery, HomeCuts> HOME_CUTS =
+      Method.of(46, "home_cuts", HomeCutsQuery.class, HomeCuts.class);
+
+  /** Asks for the cuts that hold more than this many home events. */
+  public record HomeCutsQuery(long afterEvents) {}
+
+  /** Some committed cuts, oldest first. */
+  public record HomeCuts(List<HomeCut> cuts) {}
+
+  /** A committed cut's position in each partition's home stream. */
+  public record HomeCut(long[] positions) {
+    static HomeCut of(long[] cutPositions, Layout layout, Dc home) {
+      int first = layout.stream(home, 0);
+      return new HomeCut(Arrays.copyOfRange(cutPositions, first, first + layout.partitions()));
+    }
+
+    /** Each cut contains the one before, so this count orders them. */
+    long events() {
+      return Arrays.stream(positions).sum();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package feedshift.control;
+
+import feedshift.runtime.Loop;
+import java.time.Duration;
+
+/** Fetches the other data center's cuts for the planner, from whichever replica has news. */
+final class RemoteCuts {
+  private static final Duration TIMEOUT = Duration.ofMillis(800);
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  private final Loop loop;
+  private final int[] replicas;
+  private final CutPlanner planner;
+  private int replica;
+  private boolean stopped;
+
+  RemoteCuts(Loop loop, int[] replicas, CutPlanner planner) {
+    this.loop = loop;
+    this.replicas = replicas;
+    this.planner = planner;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  void poll() {
+    if (stopped || replicas.length == 0) {
+      return;
+    }
+    if (!planner.hasRoom()) {
+      loop.schedule(RETRY, this::poll);
+      return;
+    }
+    loop.call(
+        replicas[replica],
+        PeerApi.HOME_CUTS,
+        new PeerApi.HomeCutsQuery(planner.knownRemoteEvents()),
+        TIMEOUT,
+        answer -> {
+          answer.cuts().forEach(planner::offer);
+          if (answer.cuts().isEmpty()) {
+            turnToNext(); // this one may be cut off from its leader
+          }
+          poll();
+        },
+        _ -> {
+          turnToNext();
+          loop.schedule(RETRY, this::poll);
+        });
+  }
+
+  private void turnToNext() {
+    replica = (replica + 1) % replicas.length;
+  }
+}

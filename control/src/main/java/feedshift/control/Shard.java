@@ -1,0 +1,123 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.Role;
+import java.util.stream.IntStream;
+
+/**
+ * One shard's place in the move, as the control log records it.
+ *
+ * <p>A set of copies is a bit mask: bit 0 is the list copy, and bit k + 1 is row copy k.
+ *
+ * @param version the record that last changed it, which is also the first plan that shows this
+ * @param holders the copies that should exist
+ * @param epochCut the first cut with this epoch
+ */
+public record Shard(
+    long version, Phase phase, Wish wish, int holders, Check check, int epoch, long epochCut) {
+  static final int LIST = 1;
+  static final int ROWS = ~LIST;
+  static final Shard FIRST =
+      new Shard(0, Phase.IDLE, new Wish(Goal.LIST, false, true), LIST, Check.NONE, 1, 0);
+
+  /** See {@link Move} for the transitions. The log stores ordinals, so add only at the end. */
+  public enum Phase {
+    IDLE,
+    CLEARING,
+    BACKFILLING,
+    VERIFYING,
+    READY,
+    MOVED,
+    FINISHED,
+    ROLLING_BACK,
+    FAILED
+  }
+
+  /** Where the operator wants the shard to end. */
+  public enum Goal {
+    LIST,
+    READY,
+    ROW,
+    FINISHED
+  }
+
+  /** What the operator has asked for. */
+  public record Wish(Goal goal, boolean paused, boolean throttled) {
+    boolean wantsRow() {
+      return goal == Goal.ROW || goal == Goal.FINISHED;
+    }
+  }
+
+  /**
+   * The state of verification.
+   *
+   * @param wanted a verification is due or under way
+   * @param cut the cut that the copies digest, or 0 until one is picked
+   * @param verified the copies that agreed last time
+   * @param fault the last mismatch, or empty
+   */
+  public record Check(boolean wanted, long cut, int verified, long entries, String fault) {
+    static final Check NONE = new Check(false, 0, 0, 0, "");
+
+    Check at(long newCut) {
+      return new Check(true, newCut, verified, entries, fault);
+    }
+
+    Check calledOff() {
+      return new Check(false, 0, verified, entries, fault);
+    }
+  }
+
+  /** The copies of the store that owns a shard in an epoch. */
+  static int storeOf(int epoch) {
+    return Role.servingIn(epoch) == Role.LIST ? LIST : ROWS;
+  }
+
+  /** The numbers of the bits in a set of copies. */
+  static IntStream each(int copies) {
+    return IntStream.range(0, Integer.SIZE - Integer.numberOfLeadingZeros(copies))
+        .filter(copy -> (copies & (1 << copy)) != 0);
+  }
+
+  boolean isOnRowStore() {
+    return storeOf(epoch) == ROWS;
+  }
+
+  /** The state that operators see, which never runs ahead of the visible cut. */
+  ShardState stateAt(long visibleCut) {
+    return switch (phase) {
+      case IDLE -> ShardState.IDLE;
+      case CLEARING, BACKFILLING -> ShardState.BACKFILLING;
+      case VERIFYING -> ShardState.VERIFYING;
+      case READY -> ShardState.READY;
+      case MOVED -> visibleCut >= epochCut ? ShardState.MOVED : ShardState.READY;
+      case FINISHED -> ShardState.FINISHED;
+      case ROLLING_BACK -> ShardState.ROLLING_BACK;
+      case FAILED -> ShardState.FAILED;
+    };
+  }
+
+  Shard in(Phase next) {
+    return new Shard(version, next, wish, holders, check, epoch, epochCut);
+  }
+
+  Shard with(Wish next) {
+    return new Shard(version, phase, next, holders, check, epoch, epochCut);
+  }
+
+  Shard with(Check next) {
+    return new Shard(version, phase, wish, holders, next, epoch, epochCut);
+  }
+
+  Shard heldBy(int copies) {
+    return new Shard(version, phase, wish, copies, check, epoch, epochCut);
+  }
+
+  Shard onOtherStoreFrom(long cut) {
+    return new Shard(version, phase, wish, holders, check, epoch + 1, cut);
+  }
+
+  Shard changedIn(long record) {
+    return new Shard(record, phase, wish, holders, check, epoch, epochCut);
+  }
+}

@@ -1,0 +1,13 @@
+package feedshift.control;
+
+/**
+ * What to do with a shard now.
+ *
+ * @param next its next state, which may be the same
+ * @param waitsFor what holds it up, for operators, or empty
+ */
+record Step(Shard next, String waitsFor) {
+  static Step to(Shard next) {
+    return new Step(next, "");
+  }
+}

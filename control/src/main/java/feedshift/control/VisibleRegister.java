@@ -1,0 +1,39 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.Visible;
+import feedshift.core.ControlApi.VisibleQuery;
+import feedshift.core.Cut;
+import feedshift.runtime.Refused;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's visible cut, which only rises. It is kept in memory alone, so after a start it
+ * refuses until it is given a cut that is at least any that it held before. Safe on any thread.
+ */
+final class VisibleRegister {
+  private final AtomicReference<@Nullable Cut> visible = new AtomicReference<>();
+
+  /** The cut, or null until the register is open. */
+  @Nullable Cut get() {
+    return visible.get();
+  }
+
+  /** Opens the register with a cut from {@link PeerApi#NEWEST_CUT}. */
+  void open(Cut newestCommitted) {
+    visible.compareAndSet(null, newestCommitted);
+  }
+
+  /** Raises an open register, and returns what it then holds. */
+  @Nullable Cut raise(Cut cut) {
+    return visible.updateAndGet(held -> held != null && held.number() < cut.number() ? cut : held);
+  }
+
+  Visible answer(VisibleQuery query) {
+    Cut cut = query.raiseTo() == null ? get() : raise(query.raiseTo());
+    if (cut == null) {
+      throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
+    }
+    return new Visible(cut.number(), cut.number() > query.known() ? cut : null);
+  }
+}

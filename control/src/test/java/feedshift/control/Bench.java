@@ -1,0 +1,125 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
+import feedshift.core.ControlApi.GatewayReport;
+import feedshift.core.ControlApi.LogReport;
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.ControlApi.ShardStatus;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.ControlApi.StoreOrders;
+import feedshift.core.Dc;
+import feedshift.core.LogApi;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * A controller and its stores, stepped by hand under steady traffic. Each step checks the rules.
+ */
+final class Bench {
+  private static final long STEP_MILLIS = 50;
+
+  final Ledger ledger = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.first(Layouts.SMALL));
+  final TreeMap<Integer, FakeStore> stores = new TreeMap<>();
+  final Set<Integer> frozen = new HashSet<>();
+  final Controller controller =
+      new Controller(Layouts.SMALL, Dc.EAST, ledger, (_, _, _) -> "table home, keys 42", 0);
+  long now;
+  long visible;
+  int pageMicros = 5000;
+
+  Bench() {
+    for (int node = Layouts.LIST; node <= Layouts.ROW_C; node++) {
+      restart(node);
+    }
+    run(1500);
+  }
+
+  void restart(int node) {
+    stores.put(node, new FakeStore(node));
+  }
+
+  FakeStore store(int node) {
+    return Objects.requireNonNull(stores.get(node));
+  }
+
+  void command(Action action) {
+    command(action, true);
+  }
+
+  void command(Action action, boolean cutover) {
+    Command command = new Command(action, Layouts.allShards(), cutover, true, "test");
+    controller.vet(command, now);
+    step(List.of(command));
+  }
+
+  Status status() {
+    return controller.status(ledger.cut(visible), now);
+  }
+
+  ShardStatus shard(int number) {
+    return status().shards().get(number);
+  }
+
+  boolean allAre(ShardState state) {
+    return status().shards().stream().allMatch(shard -> shard.state() == state);
+  }
+
+  /** Returns how long it took. */
+  long runUntil(BooleanSupplier condition) {
+    long start = now;
+    while (!condition.getAsBoolean()) {
+      assertThat(now - start).as(() -> shard(0).toString()).isLessThan(30_000);
+      step(List.of());
+    }
+    return now - start;
+  }
+
+  long runUntil(ShardState state) {
+    return runUntil(() -> allAre(state));
+  }
+
+  void run(long millis) {
+    long end = now + millis;
+    runUntil(() -> now >= end);
+  }
+
+  private void step(List<Command> commands) {
+    now += STEP_MILLIS;
+    controller.planner().report(new LogReport(0, new LogApi.Place(now, 0)));
+    ledger.apply(Decision.decode(controller.decide(commands, visible, now, now).encode()));
+    controller.cutCommitted(now);
+    for (FakeStore store : stores.values()) {
+      if (!frozen.contains(store.node)) {
+        store.obey(new StoreOrders(List.of(ledger.newest()), visible, controller.plan(), 1), now);
+        controller.heard(store.node, store.report(), now);
+      }
+    }
+    checkNeededCopiesAreKept();
+    visible = Math.max(visible, controller.cutToShow(now));
+    int[] pages = new int[GatewayReport.BUCKETS];
+    pages[GatewayReport.bucketOf(pageMicros)] = 100;
+    controller.throttle().add(new GatewayReport(pages, new int[0]));
+    if (now % Throttle.PERIOD.toMillis() == 0) {
+      controller.endThrottlePeriod(now);
+    }
+  }
+
+  private void checkNeededCopiesAreKept() {
+    LongStream.rangeClosed(visible, ledger.newest().number())
+        .mapToObj(ledger::cut)
+        .forEach(cut -> {
+          for (int shard = 0; shard < Layouts.SHARDS; shard++) {
+            assertThat(ledger.shard(shard).holders() & Shard.storeOf(cut.epochs()[shard]))
+                .isNotZero();
+          }
+        });
+  }
+}

@@ -1,0 +1,97 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.CopyReport;
+import feedshift.core.ControlApi.Plan;
+import feedshift.core.ControlApi.ShardPlan;
+import feedshift.core.ControlApi.StoreOrders;
+import feedshift.core.ControlApi.StoreReport;
+import feedshift.core.StoreApi;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A store node without data. It follows plans, takes a second to replay, and reports digests. */
+final class FakeStore {
+  private static final long REPLAY_MILLIS = 1000;
+
+  private static final class Copy {
+    long builtAt;
+    long applied = -1;
+    long digestCut;
+    long[] digest = {};
+    boolean damaged;
+  }
+
+  final int node;
+  long freeDisk = 1L << 40;
+  private final TreeMap<Integer, Copy> copies = new TreeMap<>();
+  private Plan plan = new Plan(-1, List.of());
+  private long knownCut = -1;
+
+  FakeStore(int node) {
+    this.node = node;
+  }
+
+  /** Spoils a copy until it is freed. */
+  void damage(int shard) {
+    Objects.requireNonNull(copies.get(shard)).damaged = true;
+  }
+
+  boolean holds(int shard) {
+    return copies.containsKey(shard);
+  }
+
+  boolean serves(int shard) {
+    return holds(shard) && Objects.requireNonNull(copies.get(shard)).applied >= 0;
+  }
+
+  StoreApi.BucketRows bucket(int shard) {
+    boolean damaged = Objects.requireNonNull(copies.get(shard)).damaged;
+    return new StoreApi.BucketRows("home", new long[] {41, 42}, new long[] {1, damaged ? 3 : 2});
+  }
+
+  StoreReport report() {
+    List<CopyReport> reports = new ArrayList<>();
+    copies.forEach((shard, copy) ->
+        reports.add(new CopyReport(shard, copy.applied, 0.5, copy.digestCut, copy.digest, 77)));
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk);
+  }
+
+  void obey(StoreOrders orders, long now) {
+    if (orders.plan() != null && orders.plan().version() > plan.version()) {
+      plan = orders.plan();
+    }
+    if (!orders.cuts().isEmpty()) {
+      long last = orders.cuts().getLast().number();
+      assertThat(orders.cuts().getFirst().number()).isEqualTo(last - orders.cuts().size() + 1);
+      knownCut = Math.max(knownCut, last);
+    }
+    for (int shard = 0; shard < plan.shards().size(); shard++) {
+      ShardPlan wanted = plan.shards().get(shard);
+      if (Arrays.stream(wanted.holders()).noneMatch(holder -> holder == node)) {
+        copies.remove(shard);
+        continue;
+      }
+      Copy copy = copies.computeIfAbsent(shard, _ -> new Copy());
+      if (copy.builtAt == 0 || wanted.paused()) {
+        copy.builtAt = now + REPLAY_MILLIS;
+      }
+      if (copy.applied >= 0 || now >= copy.builtAt) {
+        advance(copy, wanted.verifyCut());
+      }
+    }
+  }
+
+  private void advance(Copy copy, long verifyCut) {
+    if (verifyCut > 0 && verifyCut <= knownCut && copy.digestCut != verifyCut) {
+      boolean held = copy.applied >= 0 && copy.applied < verifyCut;
+      copy.digestCut = verifyCut;
+      copy.digest = held ? new long[] {verifyCut, copy.damaged ? 1 : 0} : new long[0];
+    }
+    copy.applied = knownCut;
+  }
+}

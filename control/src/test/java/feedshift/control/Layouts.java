@@ -1,0 +1,49 @@
+package feedshift.control;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A small cluster. Each data center has a gateway, three control, one list and three row nodes. */
+final class Layouts {
+  static final int SHARDS = 8;
+  static final int PARTITIONS = 2;
+  static final int NODES_PER_DC = 8;
+  static final int LIST = 4;
+  static final int ROW_A = 5;
+  static final int ROW_B = 6;
+  static final int ROW_C = 7;
+  static final Layout SMALL = small();
+
+  private Layouts() {}
+
+  static int[] allShards() {
+    return IntStream.range(0, SHARDS).toArray();
+  }
+
+  private static Layout small() {
+    List<Role> roles =
+        List.of(
+            Role.GATEWAY,
+            Role.CONTROL,
+            Role.CONTROL,
+            Role.CONTROL,
+            Role.LIST,
+            Role.ROW,
+            Role.ROW,
+            Role.ROW);
+    List<ClusterConfig.Node> nodes = new ArrayList<>();
+    for (Dc dc : Dc.values()) {
+      for (Role role : roles) {
+        nodes.add(
+            new ClusterConfig.Node(
+                role + "-" + nodes.size(), dc, List.of(role), "", 0, 0, null, "", 1, 1, 0));
+      }
+    }
+    return new Layout(new ClusterConfig(1, "", "", "", PARTITIONS, SHARDS, 3, 50, 0, 0, nodes));
+  }
+}

@@ -1,0 +1,28 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.Dc;
+import feedshift.runtime.NewerFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private final Ledger ledger = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.first(Layouts.SMALL));
+
+  @Test
+  void recordDecidedOnAnOlderStateChangesNothing() {
+    Decision decision = new Decision(1, List.of(1L, 2L, 0L, 0L), List.of(), List.of());
+    ledger.apply(decision);
+    ledger.apply(decision);
+    assertThat(ledger.newest().positions()).containsExactly(1, 2, 0, 0);
+  }
+
+  @Test
+  void refusesANewerRecord() {
+    byte[] entry = new Decision(1, List.of(), List.of(), List.of()).encode();
+    entry[0]++;
+    assertThatThrownBy(() -> Decision.decode(entry)).isInstanceOf(NewerFormat.class);
+  }
+}

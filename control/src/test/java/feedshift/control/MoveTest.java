@@ -1,0 +1,207 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static feedshift.control.Layouts.allShards;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.AuditEntry;
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.Role;
+import feedshift.runtime.Refused;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class MoveTest {
+  private final Bench bench = new Bench();
+
+  /** Drives every shard to a state. Rolling back is reached from finished, where it lasts. */
+  private static Bench benchIn(ShardState state) {
+    Bench bench = new Bench();
+    switch (state) {
+      case IDLE -> {}
+      case BACKFILLING, VERIFYING, READY -> bench.command(Action.START, false);
+      case MOVED -> bench.command(Action.START);
+      case FINISHED -> {
+        bench = benchIn(ShardState.MOVED);
+        bench.command(Action.FINISH);
+      }
+      case ROLLING_BACK -> {
+        bench = benchIn(ShardState.FINISHED);
+        bench.command(Action.ROLLBACK);
+      }
+      case FAILED -> {
+        bench.command(Action.START);
+        Arrays.stream(allShards()).forEach(bench.store(ROW_B)::damage);
+      }
+    }
+    bench.runUntil(state);
+    return bench;
+  }
+
+  @Test
+  void afterAnyCommandInAnyStateBothEndsCanBeReached() {
+    for (ShardState state : ShardState.values()) {
+      for (Action action : Action.values()) {
+        Bench back = benchIn(state);
+        back.command(action);
+        back.command(action);
+        back.command(Action.ROLLBACK);
+        back.runUntil(ShardState.IDLE);
+        assertThat(Role.servingIn(back.shard(0).epoch())).isEqualTo(Role.LIST);
+        assertThat(back.store(LIST).serves(0)).isTrue();
+        assertThat(back.store(ROW_A).holds(0)).isFalse();
+
+        Bench on = benchIn(state);
+        on.command(action);
+        on.command(Action.RESUME);
+        on.run(500);
+        on.command(Action.START);
+        on.runUntil(() -> on.allAre(ShardState.MOVED) || on.allAre(ShardState.FINISHED));
+        on.command(Action.FINISH);
+        on.runUntil(ShardState.FINISHED);
+        assertThat(Role.servingIn(on.shard(0).epoch())).isEqualTo(Role.ROW);
+        assertThat(on.store(LIST).holds(0)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void cutsOverInDoublingWavesAndRollsBackInOneCut() {
+    bench.command(Action.START);
+    TreeSet<Long> onRow = new TreeSet<>();
+    bench.runUntil(() -> {
+      onRow.add(bench.ledger.shards().stream().filter(Shard::isOnRowStore).count());
+      return bench.allAre(ShardState.MOVED);
+    });
+    assertThat(onRow).containsExactly(0L, 1L, 2L, 4L, 8L);
+    assertThat(bench.shard(0).entries()).isEqualTo(77);
+
+    bench.command(Action.ROLLBACK);
+    assertThat(bench.runUntil(ShardState.IDLE)).isLessThan(1000);
+    assertThat(bench.ledger.shards().stream().map(Shard::epochCut).distinct()).hasSize(1);
+    assertThat(bench.status().visible().epochs()).containsOnly(3);
+  }
+
+  @Test
+  void staleReadyIsNotTrusted() {
+    Bench ready = benchIn(ShardState.READY);
+    ready.frozen.addAll(List.of(ROW_A, ROW_B, ROW_C));
+    ready.command(Action.CUTOVER);
+    ready.run(5000);
+    assertThat(ready.ledger.newest().epochs()).containsOnly(1);
+    assertThat(ready.visible).isEqualTo(ready.ledger.newest().number());
+    assertThat(ready.shard(0).detail()).contains("row-5");
+    ready.frozen.clear();
+    ready.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void rowStoreServesUntilTheListCopyIsRebuilt() {
+    Bench back = benchIn(ShardState.ROLLING_BACK);
+    back.frozen.add(LIST);
+    back.run(5000);
+    assertThat(back.allAre(ShardState.ROLLING_BACK)).isTrue();
+    back.restart(LIST);
+    back.frozen.clear();
+    back.runUntil(() -> back.store(LIST).serves(0));
+    assertThat(back.ledger.newest().epochs()).containsOnly(2);
+    back.runUntil(ShardState.IDLE);
+  }
+
+  @Test
+  void mismatchNamesTheNodeAndKeys() {
+    assertThat(benchIn(ShardState.FAILED).shard(3).detail())
+        .contains("the copy on row-6 differs", "keys 42");
+  }
+
+  @Test
+  void oddCopyOfAServingShardIsReplayedAlone() {
+    Bench done = benchIn(ShardState.FINISHED);
+    done.store(ROW_C).damage(2);
+    done.command(Action.VERIFY);
+    done.runUntil(() -> !done.store(ROW_C).holds(2));
+    assertThat(done.allAre(ShardState.FINISHED)).isTrue();
+    assertThat(done.shard(2).live()).containsExactly(ROW_A, ROW_B);
+    assertThat(done.shard(2).detail()).contains("row-7");
+    done.runUntil(() -> done.shard(2).detail().isEmpty());
+    assertThat(done.shard(2).live()).containsExactly(ROW_A, ROW_B, ROW_C);
+  }
+
+  @Test
+  void deadRowNodeDoesNotBlockAndIsVerifiedWhenItReturns() {
+    bench.frozen.add(ROW_C);
+    bench.command(Action.START);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(5000);
+    bench.frozen.clear();
+    bench.runUntil(() -> bench.ledger.shard(0).check().verified() == 0b1111);
+  }
+
+  @Test
+  void deadListNodeIsReplacedAtOnceUnlessTheOperatorHolds() {
+    Bench ready = benchIn(ShardState.READY);
+    ready.frozen.addAll(List.of(LIST, ROW_A, ROW_B));
+    ready.run(4000);
+    assertThat(ready.allAre(ShardState.READY)).isTrue();
+    ready.command(Action.CUTOVER);
+    assertThat(ready.runUntil(ShardState.MOVED)).isLessThan(200);
+  }
+
+  @Test
+  void copyThatRestartsDuringVerificationGetsANewCut() {
+    Bench verifying = benchIn(ShardState.VERIFYING);
+    verifying.runUntil(() -> verifying.ledger.shard(0).check().cut() > 0);
+    verifying.restart(LIST);
+    assertThat(verifying.runUntil(ShardState.READY)).isGreaterThan(1000);
+    assertThat(verifying.ledger.shard(0).check().verified()).isEqualTo(0b1111);
+  }
+
+  @Test
+  void slowPagesHoldTheWavesButNotForEver() {
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.ledger.shard(0).isOnRowStore());
+    bench.pageMicros = 80_000;
+    bench.run(5000);
+    assertThat(bench.shard(7).detail()).contains("page p99");
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void pauseStopsTheMove() {
+    bench.command(Action.START);
+    bench.command(Action.PAUSE);
+    bench.run(5000);
+    assertThat(bench.allAre(ShardState.BACKFILLING)).isTrue();
+    assertThat(bench.store(ROW_A).serves(0)).isFalse();
+    bench.command(Action.RESUME);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void startNamesTheNodeThatLacksDisk() {
+    bench.store(ROW_B).freeDisk = 1 << 20;
+    bench.run(100);
+    assertThatThrownBy(() -> bench.command(Action.START))
+        .isInstanceOf(Refused.class)
+        .hasMessageContaining("row-6");
+  }
+
+  @Test
+  void keepsTheLastFiftyCommands() {
+    for (int i = 0; i < 60; i++) {
+      bench.command(Action.RESUME);
+    }
+    bench.command(Action.PAUSE);
+    assertThat(bench.status().audit())
+        .hasSize(50)
+        .last()
+        .extracting(AuditEntry::action)
+        .isEqualTo(Action.PAUSE);
+  }
+}

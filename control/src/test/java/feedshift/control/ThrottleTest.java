@@ -1,0 +1,63 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.control.Throttle.Work;
+import feedshift.core.ControlApi.GatewayReport;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+  private final Throttle throttle = new Throttle();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Runs periods with log-normal acks, and returns the lowest pace. */
+  private double run(int periods, Work work, int requests, DoubleSupplier medianMicros) {
+    double lowest = 1;
+    for (int period = 0; period < periods; period++) {
+      int[] acks = new int[GatewayReport.BUCKETS];
+      double median = medianMicros.getAsDouble();
+      for (int i = 0; i < requests; i++) {
+        acks[GatewayReport.bucketOf((long) (median * Math.exp(0.4 * random.nextGaussian())))]++;
+      }
+      throttle.add(new GatewayReport(new int[0], acks));
+      throttle.endPeriod(work, false, 0);
+      lowest = Math.min(lowest, throttle.pace());
+    }
+    return lowest;
+  }
+
+  @Test
+  void chanceAndLoneHiccupsCostLittle() {
+    run(100, Work.NONE, 10, () -> 4000);
+    assertThat(run(1000, Work.THROTTLED, 10, () -> random.nextInt(20) == 0 ? 50_000 : 4000))
+        .isGreaterThan(0.5);
+  }
+
+  @Test
+  void findsThePaceThatLatencyAllows() {
+    run(100, Work.NONE, 1600, () -> 4000);
+    DoubleSupplier contended = () -> 4000 * (1 + 3 * Math.max(0, throttle.pace() - 0.4));
+    run(40, Work.THROTTLED, 1600, contended);
+    assertThat(run(200, Work.THROTTLED, 1600, contended)).isGreaterThan(0.25);
+    assertThat(throttle.pace()).isLessThan(0.7);
+    assertThat(throttle.heldBy()).isEqualTo("ack latency");
+  }
+
+  @Test
+  void slownessThatTheMoveDoesNotCauseIsAcceptedInTheEnd() {
+    run(100, Work.NONE, 500, () -> 4000);
+    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(Throttle.FLOOR);
+    assertThat(throttle.pace()).isGreaterThan(0.5);
+  }
+
+  @Test
+  void runsFlatOutWithoutTrafficOrWhenTold() {
+    run(100, Work.NONE, 500, () -> 4000);
+    assertThat(run(10, Work.FLAT_OUT, 500, () -> 40_000)).isEqualTo(1);
+    assertThat(run(5, Work.THROTTLED, 500, () -> 40_000)).isLessThan(0.5);
+    run(8, Work.THROTTLED, 0, () -> 0);
+    assertThat(throttle.pace()).isEqualTo(1);
+  }
+}

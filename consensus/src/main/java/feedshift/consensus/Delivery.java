@@ -56,7 +56,7 @@ final class Delivery {
 
   /** The next few committed entries that the listener has not had. */
   List<Entry> backlogSlice() {
-    return log.entries(delivered + 1, log.committed(), SLICE_BYTES);
+    return log.someEntries(delivered + 1, log.committed(), SLICE_BYTES);
   }
 
   void leading(boolean leading) {

@@ -168,7 +168,7 @@ final class Rejoin {
     boolean saved =
         onDisk(() -> {
           markerTerm[0] = log.termAt(markerIndex);
-          tail.addAll(log.entries(markerIndex + 1, log.last().index(), Long.MAX_VALUE));
+          tail.addAll(log.entries(markerIndex + 1, log.last().index()));
           state.ballot().replaceDurably(term, term == plan.term() ? plan.vote() : Ballot.NO_VOTE);
         });
     if (saved) {

@@ -148,7 +148,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
       throw new Refused(Refused.Reason.NOT_READY, "the logs differ at entry " + after.index());
     }
     return new Entries(
-        status(), log.entries(after.index() + 1, log.last().index(), RaftApi.BATCH_BYTES));
+        status(), log.someEntries(after.index() + 1, log.last().index(), RaftApi.BATCH_BYTES));
   }
 
   Entries serveMend(RaftApi.Mend request) {
@@ -159,7 +159,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     }
     return new Entries(
         status(),
-        log.entries(request.from(), Math.min(request.through(), shared), RaftApi.BATCH_BYTES));
+        log.someEntries(request.from(), Math.min(request.through(), shared), RaftApi.BATCH_BYTES));
   }
 
   @Override

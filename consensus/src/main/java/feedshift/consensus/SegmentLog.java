@@ -176,18 +176,33 @@ final class SegmentLog {
     return index == 0 ? 0 : seek(segmentOf(index), index).term();
   }
 
-  /** The entries in a range, but no more once they have reached {@code enoughBytes}. */
-  List<Entry> entries(long from, long through, long enoughBytes) {
+  List<Entry> entries(long from, long through) {
+    List<Entry> entries = new ArrayList<>();
+    read(from, through, record -> entries.add(record.toEntry()));
+    return entries;
+  }
+
+  /**
+   * The first entries of a range, until they reach {@code enoughBytes} or meet damage. Two replicas
+   * that are damaged in different places can thus repair each other.
+   */
+  List<Entry> someEntries(long from, long through, long enoughBytes) {
     List<Entry> entries = new ArrayList<>();
     long[] room = {enoughBytes};
-    read(
-        from,
-        through,
-        record -> {
-          entries.add(record.toEntry());
-          room[0] -= entries.getLast().size();
-          return room[0] > 0;
-        });
+    try {
+      read(
+          from,
+          through,
+          record -> {
+            entries.add(record.toEntry());
+            room[0] -= entries.getLast().size();
+            return room[0] > 0;
+          });
+    } catch (DamagedData e) {
+      if (entries.isEmpty()) {
+        throw e;
+      }
+    }
     return entries;
   }
 

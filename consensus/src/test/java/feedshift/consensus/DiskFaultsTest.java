@@ -1,0 +1,91 @@
+package feedshift.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DiskFile;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskFaultsTest {
+  private final TestGroup group = TestGroup.formed(2);
+  private final SimWorld world = group.world;
+
+  @Test
+  void tornTailsOnAllMembersAreTrimmed() {
+    for (int restart = 0; restart < 2; restart++) {
+      group.write(100, 1000);
+      byte[][] tails = {new byte[5000], new byte[777], null};
+      world.random().nextBytes(tails[1]);
+      ByteWriter record = new ByteWriter();
+      RecordCursor.encode(new Entry(group.lastIndex() + 1, 9, 0, false, new byte[900]), record);
+      tails[2] = Arrays.copyOf(record.array(), 500);
+      for (int node : TestGroup.MEMBERS) {
+        world.kill(node);
+        try (DiskFile file =
+            world
+                .disk(node)
+                .folder("raft")
+                .open(group.segments(node).getLast().replace("raft/", ""))) {
+          file.write(file.size(), tails[node], 0, tails[node].length);
+        }
+      }
+      Arrays.stream(TestGroup.MEMBERS).forEach(group::start);
+      group.assertAllAgree();
+    }
+  }
+
+  @Test
+  void membersWithDamageInDifferentPlacesRepairEachOther() {
+    group.write(220, 1000);
+    group.awaitHealthy();
+    for (int node : TestGroup.MEMBERS) {
+      world.kill(node);
+      for (String segment : group.segments(node)) {
+        world.disk(node).damage(segment, 100 + 2500 * node, 1200);
+      }
+    }
+    Arrays.stream(TestGroup.MEMBERS).forEach(group::start);
+
+    group.assertAllAgree();
+  }
+
+  @Test
+  void lostSegmentFilesAreCopiedBack() {
+    group.write(300, 1000);
+    world.kill(1);
+    List<String> segments = group.segments(1);
+    world.disk(1).folder("raft").delete(segments.get(0).replace("raft/", ""));
+    world.disk(1).folder("raft").delete(segments.get(2).replace("raft/", ""));
+    group.start(1, group.lastIndex());
+
+    group.assertAllAgree();
+  }
+
+  @Test
+  void fullDisksAcknowledgeNothingAndRejoinWhenThereIsRoom() {
+    group.write(10, 100);
+    group.awaitHealthy();
+    world.kill(2);
+    world.disk(1).setCapacity(world.disk(1).usedBytes() + 50);
+    group.leader().offer(1000);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(group.history).hasSize(10);
+    assertThat(group.members[1].log.isCurrent()).isFalse();
+
+    world.disk(1).setCapacity(Long.MAX_VALUE);
+    group.write(10, 100);
+    group.start(2);
+    group.assertAllAgree();
+  }
+
+  @Test
+  void theLargestEntriesAreReplicated() {
+    group.write(2, Entry.MAX_BYTES - Long.BYTES);
+
+    group.assertAllAgree();
+  }
+}

@@ -1,0 +1,162 @@
+package feedshift.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults under load. Set the property {@code seeds} for a longer run. */
+class RandomFaultsTest {
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsEveryCommittedEntryAndRecovers(int seed) {
+    TestGroup group = run(seed);
+
+    assertThat(group.history.size()).isGreaterThan(20);
+  }
+
+  @Test
+  void oneSeedRepeatsOneRun() {
+    assertThat(run(1).world.traceHash()).isEqualTo(run(1).world.traceHash());
+  }
+
+  private static TestGroup run(int seed) {
+    TestGroup group = new TestGroup(seed);
+    // A small heap makes followers fall behind what the leader keeps in memory.
+    group.world.setMachine(2, seed % 2 == 0 ? 256 << 10 : 256 << 20);
+    Faults faults = new Faults(group.form());
+    for (int round = 0; round < 40; round++) {
+      faults.injectOne();
+      faults.runUnderLoad();
+    }
+    faults.stop();
+    group.write(20, 100);
+    group.assertAllAgree();
+    return group;
+  }
+
+  /** Any number of nodes may fail at once, but only one at a time loses data from its disk. */
+  private static final class Faults {
+    private final TestGroup group;
+    private final SimWorld world;
+    private final RandomGenerator random;
+    private final SimDisk.Snapshot[] oldDisks = new SimDisk.Snapshot[3];
+    private final int rottingNode;
+    private int forgetful = -1;
+
+    Faults(TestGroup group) {
+      this.group = group;
+      world = group.world;
+      random = world.random();
+      // Damage stays hidden until it is read, so a run with it has no other node lose data.
+      rottingNode = world.seed() % 3 == 0 ? random.nextInt(3) : -1;
+      Arrays.setAll(oldDisks, node -> world.disk(node).snapshot());
+    }
+
+    void injectOne() {
+      int node = random.nextInt(3);
+      int other = (node + 1 + random.nextInt(2)) % 3;
+      SimDisk disk = world.disk(node);
+      switch (random.nextInt(20)) {
+        case 0 -> world.kill(node);
+        case 1 -> world.powerLoss(node);
+        case 2 -> world.pause(node);
+        case 3 -> world.partition(new int[] {node}, TestGroup.MEMBERS);
+        case 4 -> world.cut(node, other);
+        case 5 -> loseData(node, disk::wipe);
+        case 6 -> loseData(node, () -> disk.restore(oldDisks[node]));
+        case 7 -> oldDisks[node] = disk.snapshot();
+        case 8 -> disk.setCapacity(disk.usedBytes() + random.nextInt(3000));
+        case 9 -> disk.cutPowerAfter(random.nextInt(30));
+        case 10 -> damage();
+        case 11 ->
+            world.setDelay(
+                node,
+                other,
+                Duration.ofMillis(random.nextInt(30)),
+                Duration.ofMillis(random.nextInt(60)));
+        case 12 -> {
+          if (group.leader() != null) {
+            group.leader().log.handOver();
+          }
+        }
+        case 13 -> Arrays.stream(TestGroup.MEMBERS).forEach(world::powerLoss);
+        case 14 -> restart(node);
+        default -> healAll();
+      }
+    }
+
+    private void loseData(int node, Runnable loss) {
+      if (rottingNode < 0 && (forgetful < 0 || forgetful == node)) {
+        forgetful = node;
+        world.powerLoss(node);
+        loss.run();
+        restart(node);
+      }
+    }
+
+    private void damage() {
+      if (rottingNode >= 0 && !world.disk(rottingNode).files().isEmpty()) {
+        SimDisk disk = world.disk(rottingNode);
+        List<String> files = disk.files();
+        String file = files.get(random.nextInt(files.size()));
+        int size = (int) disk.size(file);
+        if (size > 0) {
+          int at = random.nextInt(size);
+          disk.damage(file, at, 1 + random.nextInt(Math.min(size - at, 2000)));
+        }
+      }
+    }
+
+    private void restart(int node) {
+      group.start(node, random.nextBoolean() ? 0 : group.members[node].log.committedIndex());
+    }
+
+    private void healAll() {
+      world.heal();
+      for (int node : TestGroup.MEMBERS) {
+        world.resume(node);
+        world.disk(node).setCapacity(Long.MAX_VALUE);
+        if (!world.isUp(node)) {
+          restart(node);
+        }
+      }
+    }
+
+    void runUnderLoad() {
+      int ticks = random.nextBoolean() ? random.nextInt(10) : random.nextInt(200);
+      for (int tick = 0; tick < ticks; tick++) {
+        for (TestGroup.Member member : group.members) {
+          for (int i = random.nextInt(3); i > 0 && world.isUp(member.node); i--) {
+            member.offer(random.nextInt(600));
+          }
+        }
+        world.runFor(Duration.ofNanos(random.nextInt(random.nextBoolean() ? 400_000 : 40_000_000)));
+      }
+      if (forgetful >= 0 && group.members[forgetful].log.isCurrent()) {
+        forgetful = -1;
+      }
+    }
+
+    void stop() {
+      for (int node : TestGroup.MEMBERS) {
+        world.disk(node).cutPowerAfter(Long.MAX_VALUE);
+      }
+      healAll();
+      world.runFor(Duration.ofSeconds(1));
+      healAll();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package feedshift.log;
+
+import feedshift.core.LogApi.Appended;
+import feedshift.runtime.Refused;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Appends on their way from network threads to the replica's loop. Safe on any thread. */
+final class Inbox {
+  /** What a request costs beyond its bytes, so that tiny ones are bounded too. */
+  private static final int REQUEST_OVERHEAD = 256;
+
+  /** One append. */
+  record Request(SizedEvents events, CompletableFuture<Appended> answer) {
+    int weight() {
+      return events.bytes().length + REQUEST_OVERHEAD;
+    }
+  }
+
+  private final long maxBytes;
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private long bytes;
+
+  Inbox(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Queues a request, or refuses it. True if it is the only one, so the loop needs waking. */
+  synchronized boolean add(Request request) {
+    if (bytes > maxBytes) {
+      throw new Refused(Refused.Reason.OVERLOADED, "too many writes are queued");
+    }
+    requests.add(request);
+    bytes += request.weight();
+    return requests.size() == 1;
+  }
+
+  /** Takes the oldest request, if any, and those after it that fit in the size. */
+  synchronized List<Request> take(long size) {
+    List<Request> taken = new ArrayList<>();
+    long room = size;
+    while (!requests.isEmpty() && (taken.isEmpty() || requests.getFirst().weight() <= room)) {
+      Request request = requests.remove();
+      room -= request.weight();
+      bytes -= request.weight();
+      taken.add(request);
+    }
+    return taken;
+  }
+
+  void refuseAll(Refused refusal) {
+    take(Long.MAX_VALUE).forEach(request -> request.answer().completeExceptionally(refusal));
+  }
+}

@@ -1,0 +1,226 @@
+package feedshift.log;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.LogApi.Appended;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One spell of leading a partition: turns queued appends and mirrored events into entries. */
+final class Leadership {
+  private static final int ENTRY_BYTES = 1 << 20;
+
+  /**
+   * For each stream. Whatever arrives while these are in flight shares the next entry and its sync.
+   */
+  private static final int MAX_IN_FLIGHT = 2;
+
+  /** An answer that is held back until everything it was judged against is committed. */
+  private record Answer(Inbox.Request request, Appended appended) {}
+
+  private record InFlight(LogEntry entry, IdentityTable identities, List<Answer> answers) {}
+
+  /** One stream's way into the log. */
+  private final class Lane {
+    final Throttle throttle = new Throttle(now());
+    int inFlight;
+    boolean paused;
+
+    boolean isOpen() {
+      long pause = throttle.pauseNanos(now());
+      if (pause > 0 && !paused) {
+        paused = true;
+        loop.schedule(
+            Duration.ofNanos(pause),
+            () -> {
+              paused = false;
+              appendWaiting();
+            });
+      }
+      return !ended && pause == 0 && inFlight < MAX_IN_FLIGHT;
+    }
+  }
+
+  private final Partition partition;
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final IndexKeeper indexKeeper;
+  private final Inbox inbox;
+  private final DiskReserve diskReserve;
+  private final ControlLink control;
+  private final Mirror mirror;
+  private final Lane homeLane;
+  private final Lane mirrorLane;
+  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+
+  /** The log's end, with the entries in flight. Raft numbers those, so the index is not kept. */
+  private LogPoint tail;
+
+  private boolean ended;
+
+  Leadership(
+      Partition partition,
+      Loop loop,
+      ReplicatedLog log,
+      IndexKeeper indexKeeper,
+      RecentEntries recent,
+      Inbox inbox,
+      DiskReserve diskReserve) {
+    this.partition = partition;
+    this.loop = loop;
+    this.log = log;
+    this.indexKeeper = indexKeeper;
+    this.inbox = inbox;
+    this.diskReserve = diskReserve;
+    tail = recent.committed();
+    homeLane = new Lane();
+    mirrorLane = new Lane();
+    control = new ControlLink(partition, loop, recent);
+    mirror =
+        new Mirror(partition, loop, partition.mirroredPosition(tail.place()), this::appendWaiting);
+    mirror.pull();
+    control.report();
+  }
+
+  ControlLink control() {
+    return control;
+  }
+
+  /** Appends what the limits allow, home events first. */
+  void appendWaiting() {
+    if (ended) {
+      return;
+    }
+    if (!indexKeeper.isComplete()) {
+      inbox.refuseAll(IdentityIndex.rebuilding());
+      return;
+    }
+    if (diskReserve.isBreached()) {
+      inbox.refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
+      return;
+    }
+    if (Throttle.refuses(control.lagMillis())) {
+      inbox.refuseAll(
+          new Refused(
+              Refused.Reason.OVERLOADED,
+              "the stores are " + control.lagMillis() + " ms behind the log"));
+    }
+    boolean more = true;
+    while (more && homeLane.isOpen()) {
+      more = appendHome();
+    }
+    more = true;
+    while (more && mirrorLane.isOpen()) {
+      more = appendMirrored();
+    }
+  }
+
+  /** Called after the index has the entry. While this replica leads, it is the oldest in flight. */
+  void committed(LogEntry entry) {
+    InFlight oldest = inFlight.remove();
+    if (!oldest.entry().after().place().equals(entry.after().place())) {
+      throw new IllegalStateException("a leader was given an entry that it did not append");
+    }
+    laneOf(entry).inFlight--;
+    oldest.answers().forEach(this::send);
+    control.report();
+    loop.execute(this::appendWaiting);
+  }
+
+  void end(Refused refusal) {
+    ended = true;
+    control.stop();
+    mirror.stop();
+    inFlight.forEach(entry ->
+        entry
+            .answers()
+            .forEach(answer -> answer.request().answer().completeExceptionally(refusal)));
+  }
+
+  private boolean appendHome() {
+    List<Inbox.Request> requests = inbox.take(ENTRY_BYTES);
+    if (requests.isEmpty()) {
+      return false;
+    }
+    int bytes = 0;
+    int events = 0;
+    for (Inbox.Request request : requests) {
+      bytes += request.events().bytes().length;
+      events += request.events().count();
+    }
+    LogEntry.Builder entry = new LogEntry.Builder(partition.home(), tail, bytes);
+    List<Answer> answers = new ArrayList<>(requests.size());
+    IdentityTable added;
+    try (Judge judge = judge(entry, events)) {
+      for (Inbox.Request request : requests) {
+        byte[] outcomes = judge.home(request.events(), control.visibleMirrored());
+        answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
+      }
+      added = judge.added();
+    } catch (Refused damagedIndex) {
+      requests.forEach(request -> request.answer().completeExceptionally(damagedIndex));
+      return false;
+    }
+    if (!entry.isEmpty()) {
+      append(entry, added, answers);
+    } else if (inFlight.isEmpty()) {
+      // What is committed stays true, so even a deposed leader may answer from it.
+      answers.forEach(this::send);
+    } else {
+      inFlight.getLast().answers().addAll(answers);
+    }
+    return true;
+  }
+
+  private boolean appendMirrored() {
+    SizedEvents slice = mirror.peek();
+    if (slice == null) {
+      return false;
+    }
+    LogEntry.Builder entry = new LogEntry.Builder(partition.remote(), tail, slice.bytes().length);
+    IdentityTable added;
+    try (Judge judge = judge(entry, slice.count())) {
+      judge.mirrored(slice);
+      added = judge.added();
+    } catch (Refused damagedIndex) {
+      return false;
+    }
+    mirror.remove();
+    append(entry, added, new ArrayList<>());
+    return true;
+  }
+
+  private Judge judge(LogEntry.Builder entry, int events) {
+    List<IdentityTable> tables = new ArrayList<>(inFlight.size());
+    inFlight.forEach(each -> tables.add(each.identities()));
+    return new Judge(partition.metrics(), indexKeeper.index(), tables, entry, events);
+  }
+
+  private void append(LogEntry.Builder builder, IdentityTable added, List<Answer> answers) {
+    byte[] bytes = builder.finish();
+    LogEntry entry = new LogEntry(0, bytes);
+    tail = entry.after();
+    inFlight.add(new InFlight(entry, added, answers));
+    Lane lane = laneOf(entry);
+    lane.inFlight++;
+    lane.throttle.appended(
+        now(), bytes.length, control.lagMillis(), indexKeeper.index().isBehind());
+    log.append(bytes);
+  }
+
+  private void send(Answer answer) {
+    partition.metrics().answered(answer.appended().outcomes());
+    answer.request().answer().complete(answer.appended());
+  }
+
+  private Lane laneOf(LogEntry entry) {
+    return entry.stream() == partition.home() ? homeLane : mirrorLane;
+  }
+
+  private long now() {
+    return partition.host().nanoTime();
+  }
+}

@@ -1,0 +1,94 @@
+package feedshift.log;
+
+import feedshift.core.Dc;
+import feedshift.core.LogApi.Outcome;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+
+/** The log role's metrics. */
+final class LogMetrics {
+  private static final String PREFIX = "feedshift_log_";
+
+  final Counter twins;
+  final Counter crossConflicts;
+  final Counter derivedEvents;
+  final Counter failedPulls;
+  final Counter handOvers;
+  final Counter indexRebuilds;
+  private final PrometheusRegistry registry;
+  private final CounterDataPoint[] byOutcome;
+
+  LogMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    twins =
+        counter(
+            "twins",
+            "Repeats of mirrored events that were saved again, as they were not yet visible");
+    crossConflicts =
+        counter(
+            "cross_dc_conflicts",
+            "Identities that both data centers accepted with different content");
+    derivedEvents =
+        counter(
+            "derived_events", "Events that were turned into changes; shared answers count once");
+    failedPulls = counter("mirror_failures", "Pulls from the other data center that got no answer");
+    handOvers =
+        counter("hand_overs", "Times that a leader gave way because it could not do its job");
+    indexRebuilds = counter("index_rebuilds", "Identity indexes that were found damaged");
+    Counter events = counter("events", "Events that were sent to this node as leader", "outcome");
+    byOutcome =
+        Arrays.stream(Outcome.values())
+            .map(outcome -> events.labelValues(outcome.name().toLowerCase(Locale.ROOT)))
+            .toArray(CounterDataPoint[]::new);
+  }
+
+  void answered(byte[] outcomes) {
+    long[] counts = new long[byOutcome.length];
+    for (byte outcome : outcomes) {
+      counts[outcome]++;
+    }
+    for (int i = 0; i < counts.length; i++) {
+      byOutcome[i].inc(counts[i]);
+    }
+  }
+
+  /** Publishes the state of the node's replicas, by partition. */
+  void watch(Map<Integer, Replica> replicas) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + "position")
+        .help("Committed events in a stream")
+        .labelNames("partition", "home")
+        .callback(out ->
+            replicas.forEach((partition, replica) -> {
+              for (Dc home : Dc.values()) {
+                out.call(
+                    (double) replica.committedPoint().place().position(home),
+                    partition.toString(),
+                    home.toString());
+              }
+            }))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name(PREFIX + "leading")
+        .help("1 if this node leads the partition")
+        .labelNames("partition")
+        .callback(out ->
+            replicas.forEach((partition, replica) ->
+                out.call(replica.isLeading() ? 1 : 0, partition.toString())))
+        .register(registry);
+  }
+
+  private Counter counter(String name, String help, String... labels) {
+    return Counter.builder()
+        .name(PREFIX + name + "_total")
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

@@ -1,0 +1,157 @@
+package feedshift.log;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.LogApi.Place;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Finds and reads ranges of committed events, from memory or from disk. Safe on any thread. */
+final class LogReader {
+  private static final int MAX_LANDMARKS = 8192;
+
+  private final Supplier<ReplicatedLog> log;
+  private final RecentEntries recent;
+
+  /** Points that searches have read from disk, in order. Guarded by itself. */
+  private final List<LogPoint> landmarks = new ArrayList<>();
+
+  LogReader(Supplier<ReplicatedLog> log, RecentEntries recent) {
+    this.log = log;
+    this.recent = recent;
+  }
+
+  /**
+   * Where a range ends if it may span about {@code bytes} of log. It is past {@code from}, if
+   * {@code to} is.
+   */
+  Place stopAfter(Place from, Place to, long bytes) {
+    return from.equals(to) ? to : stopAt(firstEntry(from, to).eventBytes() + bytes, from, to);
+  }
+
+  /**
+   * Like {@link #stopAfter}, but at a multiple of the size, so that readers from any start soon ask
+   * alike.
+   */
+  Place stopAtChunkEnd(Place from, Place to, long chunkBytes) {
+    return from.equals(to)
+        ? to
+        : stopAt(
+            Math.ceilDiv(firstEntry(from, to).eventBytes(), chunkBytes) * chunkBytes, from, to);
+  }
+
+  /** Visits a committed range's events, in the log's order. */
+  void forEach(Place from, Place to, LogEntry.Visitor visitor) {
+    if (from.equals(to)) {
+      return;
+    }
+    long first = firstEntry(from, to).index();
+    RecentEntries.Window window = recent.window();
+    long lastOnDisk = window.before().index();
+    if (first <= lastOnDisk) {
+      LogPoint last =
+          readFromDisk(
+              first,
+              entry -> {
+                entry.forEach(from, to, visitor);
+                return entry.after().index() < lastOnDisk && !finishes(entry.after(), from, to);
+              });
+      if (finishes(last, from, to)) {
+        return;
+      }
+    }
+    for (RecentEntries.Held held : window.from(point -> point.index() >= first)) {
+      held.entry().forEach(from, to, visitor);
+      if (finishes(held.entry().after(), from, to)) {
+        return;
+      }
+    }
+    throw new IllegalStateException("the range ends after the last committed entry");
+  }
+
+  private static boolean finishes(LogPoint point, Place from, Place to) {
+    return Places.clamp(point.place(), from, to).equals(to);
+  }
+
+  private LogPoint firstEntry(Place from, Place to) {
+    return find(point -> !Places.clamp(point.place(), from, to).equals(from));
+  }
+
+  private Place stopAt(long eventBytes, Place from, Place to) {
+    return Places.clamp(find(point -> point.eventBytes() >= eventBytes).place(), from, to);
+  }
+
+  /** The first entry that passes a test which all later ones pass too, or else the last. */
+  private LogPoint find(Predicate<LogPoint> test) {
+    RecentEntries.Window window = recent.window();
+    if (test.test(window.before())) {
+      return findOnDisk(test, window.before());
+    }
+    List<RecentEntries.Held> passing = window.from(test);
+    return passing.isEmpty() ? window.end() : passing.getFirst().entry().after();
+  }
+
+  private LogPoint findOnDisk(Predicate<LogPoint> test, LogPoint passing) {
+    long low;
+    LogPoint found = passing;
+    synchronized (landmarks) {
+      int at = Search.firstPassing(landmarks, test);
+      low = at == 0 ? 1 : landmarks.get(at - 1).index() + 1;
+      if (at < landmarks.size() && landmarks.get(at).index() < passing.index()) {
+        found = landmarks.get(at);
+      }
+    }
+    // Raft's own records leave gaps, so a probe may land after the index that it asked for.
+    for (long high = found.index(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      LogPoint probe = readFromDisk(middle, entry -> false);
+      remember(probe);
+      if (test.test(probe)) {
+        found = probe;
+        high = middle;
+      } else {
+        low = probe.index() + 1;
+      }
+    }
+    return found;
+  }
+
+  private void remember(LogPoint point) {
+    synchronized (landmarks) {
+      if (landmarks.size() == MAX_LANDMARKS) {
+        landmarks.clear();
+      }
+      int at = Search.firstPassing(landmarks, known -> known.index() >= point.index());
+      if (at == landmarks.size() || landmarks.get(at).index() != point.index()) {
+        landmarks.add(at, point);
+      }
+    }
+  }
+
+  /** Reads entries while {@code wantsMore} says so, and returns the point after the last. */
+  private LogPoint readFromDisk(long first, Predicate<LogEntry> wantsMore) {
+    List<LogPoint> stop = new ArrayList<>(1);
+    try {
+      log.get()
+          .read(
+              first,
+              (index, bytes, offset, length) -> {
+                LogEntry entry = new LogEntry(index, bytes, offset, length);
+                if (!wantsMore.test(entry)) {
+                  stop.add(entry.after());
+                }
+                return stop.isEmpty();
+              });
+    } catch (DamagedData damage) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "the log is being repaired: " + damage.getMessage());
+    }
+    if (stop.isEmpty()) {
+      throw new Refused(Refused.Reason.NOT_READY, "the log is still being copied");
+    }
+    return stop.getFirst();
+  }
+}

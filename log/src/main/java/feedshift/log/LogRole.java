@@ -1,0 +1,68 @@
+package feedshift.log;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.Host;
+import feedshift.runtime.Refused;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs a node's replicas of the log's partitions, and serves {@link LogApi}. */
+public final class LogRole {
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+
+  private LogRole() {}
+
+  /**
+   * Opens the replicas that the layout gives this node. Throws {@link NewerFormat} on a later
+   * release's files.
+   */
+  public static LogRole start(Host host, Layout layout, RaftGroups groups) {
+    LogRole role = new LogRole();
+    Dc home = layout.node(host.node()).dc();
+    LogMetrics metrics = new LogMetrics(host.metrics());
+    RangeService.Caches caches =
+        new RangeService.Caches(
+            new ChangeCache(Math.min(host.heapBytes() / 32, 16 << 20)),
+            new ChangeCache(host.heapBytes() / 8));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int[] members = layout.logReplicas(home, partition);
+      if (Arrays.stream(members).anyMatch(member -> member == host.node())) {
+        Replica replica =
+            new Replica(new Partition(host, layout, partition, home, metrics), caches);
+        replica.join(groups, members);
+        role.replicas.put(partition, replica);
+      }
+    }
+    metrics.watch(role.replicas);
+    role.serve(host);
+    return role;
+  }
+
+  /** Whether every replica here is current and knows its leader. Safe on any thread. */
+  public boolean isReady() {
+    return replicas.values().stream().allMatch(Replica::isReady);
+  }
+
+  private void serve(Host host) {
+    host.serve(
+        LogApi.APPEND, (from, append) -> replica(append.partition()).append(append.events()));
+    host.serve(
+        LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
+    host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
+    host.serve(LogApi.EVENTS, (from, query) -> replica(query.partition()).ranges().events(query));
+    host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).ranges().pull(pull));
+  }
+
+  private Replica replica(int partition) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "this node has no replica of partition " + partition);
+    }
+    return replica;
+  }
+}

@@ -1,0 +1,67 @@
+package feedshift.log;
+
+import feedshift.core.EventView;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The call by which one data center copies the other's home events. */
+public final class MirrorApi {
+  /** How long a replica with no news holds a pull. */
+  static final Duration LONG_POLL = Duration.ofMillis(250);
+
+  static final int MAX_BYTES = 6 << 20;
+
+  /** Small enough that a home write does not wait long behind one mirrored entry. */
+  private static final int SLICE_BYTES = 512 * 1024;
+
+  /** Committed home events, from any replica of the partition. */
+  static final Method<Pull, Pulled> PULL = Method.of(24, "mirror_pull", Pull.class, Pulled.class);
+
+  private MirrorApi() {}
+
+  /** Asks for the events from a position of the callee's home stream, up to about a size. */
+  public record Pull(int partition, long position, int maxBytes) {}
+
+  /** Consecutive events, in the slices that become entries. None if there was no news. */
+  public record Pulled(List<SizedEvents> slices) {}
+
+  /** Builds an answer, and ignores the events that come after it is full. */
+  static final class Slicer {
+    private final List<SizedEvents> slices = new ArrayList<>();
+    private final ByteWriter slice = new ByteWriter();
+    private int count;
+    private int room;
+
+    Slicer(int maxBytes) {
+      room = maxBytes;
+    }
+
+    void add(EventView event) {
+      if (room <= 0) {
+        return;
+      }
+      room -= event.length();
+      slice.putSized(event.array(), event.offset(), event.length());
+      count++;
+      if (slice.size() >= SLICE_BYTES) {
+        endSlice();
+      }
+    }
+
+    Pulled finish() {
+      if (count > 0) {
+        endSlice();
+      }
+      return new Pulled(slices);
+    }
+
+    private void endSlice() {
+      slices.add(new SizedEvents(count, slice.toArray()));
+      slice.clear();
+      count = 0;
+    }
+  }
+}

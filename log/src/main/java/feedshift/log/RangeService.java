@@ -1,0 +1,213 @@
+package feedshift.log;
+
+import feedshift.core.Dc;
+import feedshift.core.EventView;
+import feedshift.core.Layout;
+import feedshift.core.LogApi.Changes;
+import feedshift.core.LogApi.ChangesQuery;
+import feedshift.core.LogApi.Events;
+import feedshift.core.LogApi.EventsQuery;
+import feedshift.core.LogApi.Place;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Refused;
+import feedshift.views.ChangeWriter;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Serves ranges of one replica's log: as changes, as events, and to the other data center's mirror.
+ */
+final class RangeService {
+  static final long CHUNK_BYTES = 4 << 20;
+  private static final Duration COMMIT_PATIENCE = Duration.ofMillis(250);
+  private static final int MAX_OPEN_REQUESTS = 1024;
+
+  /** The caches that a node's replicas share. */
+  record Caches(ChangeCache live, ChangeCache replay) {}
+
+  @FunctionalInterface
+  private interface CountingVisitor {
+    void visit(EventView event, Dc stream, long offset, boolean counts);
+  }
+
+  private final Partition partition;
+  private final RecentEntries recent;
+  private final LogReader reader;
+  private final IndexKeeper indexKeeper;
+  private final Waiters waiters;
+  private final Caches caches;
+  private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
+  private final Semaphore backgroundRequests = new Semaphore(MAX_OPEN_REQUESTS);
+
+  RangeService(
+      Partition partition,
+      RecentEntries recent,
+      LogReader reader,
+      IndexKeeper indexKeeper,
+      Waiters waiters,
+      Caches caches) {
+    this.partition = partition;
+    this.recent = recent;
+    this.reader = reader;
+    this.indexKeeper = indexKeeper;
+    this.waiters = waiters;
+    this.caches = caches;
+  }
+
+  CompletableFuture<Changes> changes(ChangesQuery query) {
+    Place from = query.from();
+    Place to = query.to();
+    return onceCommitted(from, to, () -> query.replay() ? replay(from, to) : live(from, to))
+        .thenApply(derived -> {
+          List<byte[]> shards = new ArrayList<>(query.shards().length);
+          for (int shard : query.shards()) {
+            shards.add(derived.changes().shards()[shard]);
+          }
+          return new Changes(derived.reached(), derived.changes().headers(), shards);
+        });
+  }
+
+  CompletableFuture<Events> events(EventsQuery query) {
+    return onceCommitted(
+        query.from(),
+        query.to(),
+        () ->
+            limited(
+                backgroundRequests,
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> readEvents(query.from(), query.to()),
+                        partition.host().background())));
+  }
+
+  CompletableFuture<MirrorApi.Pulled> pull(MirrorApi.Pull pull) {
+    return waiters
+        .await(
+            () -> partition.homePosition(recent.committed().place()) > pull.position(),
+            MirrorApi.LONG_POLL)
+        .thenCompose(news ->
+            news
+                ? limited(
+                    urgentRequests,
+                    () ->
+                        CompletableFuture.supplyAsync(
+                            () -> readHomeEvents(pull), partition.host().workers()))
+                : CompletableFuture.completedFuture(new MirrorApi.Pulled(List.of())));
+  }
+
+  private CompletableFuture<ChangeCache.Derived> live(Place from, Place to) {
+    return limited(
+        urgentRequests,
+        () ->
+            caches
+                .live()
+                .get(
+                    new ChangeCache.Range(partition.number(), from, to),
+                    partition.host().workers(),
+                    () -> derive(from, reader.stopAfter(from, to, CHUNK_BYTES))));
+  }
+
+  private CompletableFuture<ChangeCache.Derived> replay(Place from, Place to) {
+    return limited(
+        backgroundRequests,
+        () ->
+            CompletableFuture.supplyAsync(
+                    () -> reader.stopAtChunkEnd(from, to, CHUNK_BYTES),
+                    partition.host().background())
+                .thenCompose(stop ->
+                    caches
+                        .replay()
+                        .get(
+                            new ChangeCache.Range(partition.number(), from, stop),
+                            partition.host().background(),
+                            () -> derive(from, stop))));
+  }
+
+  private ChangeCache.Derived derive(Place from, Place to) {
+    Layout layout = partition.layout();
+    ChangeWriter writer = new ChangeWriter(layout.shards());
+    int[] streams = {
+      layout.stream(Dc.EAST, partition.number()), layout.stream(Dc.WEST, partition.number())
+    };
+    scan(
+        from,
+        to,
+        (event, stream, offset, counts) ->
+            writer.add(event, streams[stream.ordinal()], offset, counts));
+    partition.metrics().derivedEvents.inc(to.east() - from.east() + to.west() - from.west());
+    return new ChangeCache.Derived(to, writer.finish());
+  }
+
+  private Events readEvents(Place from, Place to) {
+    Place stop = reader.stopAtChunkEnd(from, to, CHUNK_BYTES);
+    ByteWriter out = new ByteWriter();
+    scan(
+        from,
+        stop,
+        (event, stream, offset, counts) -> {
+          if (counts) {
+            out.putSized(event.array(), event.offset(), event.length());
+          }
+        });
+    return new Events(stop, out.toArray());
+  }
+
+  /** Visits a range's events. A pair of twins counts in the first range whose end holds either. */
+  private void scan(Place from, Place to, CountingVisitor visitor) {
+    LongSet countedByTwins = indexKeeper.index().countedByTwins(from, to);
+    long mirroredEnd = partition.mirroredPosition(to);
+    Dc home = partition.home();
+    reader.forEach(
+        from,
+        to,
+        (event, stream, offset, verdict) -> {
+          boolean counts =
+              stream == home
+                  ? verdict == LogEntry.FIRST || verdict >= mirroredEnd
+                  : verdict == LogEntry.FIRST
+                      && (countedByTwins.isEmpty() || !countedByTwins.contains(offset));
+          visitor.visit(event, stream, offset, counts);
+        });
+  }
+
+  private MirrorApi.Pulled readHomeEvents(MirrorApi.Pull pull) {
+    Place end = recent.committed().place();
+    Place from = Places.with(end, partition.home(), pull.position());
+    int maxBytes = Math.clamp(pull.maxBytes(), 1, MirrorApi.MAX_BYTES);
+    MirrorApi.Slicer slicer = new MirrorApi.Slicer(maxBytes);
+    // The log holds both streams, so twice the size holds about enough of one.
+    reader.forEach(
+        from,
+        reader.stopAfter(from, end, 2L * maxBytes),
+        (event, stream, offset, verdict) -> slicer.add(event));
+    return slicer.finish();
+  }
+
+  private <T> CompletableFuture<T> onceCommitted(
+      Place from, Place to, Supplier<CompletableFuture<T>> work) {
+    if (!Places.holds(from, Places.START) || !Places.holds(to, from)) {
+      throw new Refused(Refused.Reason.FAILED, "not a range: from " + from + " to " + to);
+    }
+    return waiters
+        .await(() -> Places.holds(recent.committed().place(), to), COMMIT_PATIENCE)
+        .thenCompose(committed -> {
+          if (!committed) {
+            throw new Refused(Refused.Reason.NOT_READY, "the replica has not committed " + to);
+          }
+          return work.get();
+        });
+  }
+
+  private static <T> CompletableFuture<T> limited(
+      Semaphore permits, Supplier<CompletableFuture<T>> work) {
+    if (!permits.tryAcquire()) {
+      throw new Refused(Refused.Reason.OVERLOADED, "too many reads of the log are queued");
+    }
+    return work.get().whenComplete((answer, failure) -> permits.release());
+  }
+}

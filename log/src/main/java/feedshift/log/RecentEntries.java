@@ -1,0 +1,84 @@
+package feedshift.log;
+
+import feedshift.core.Dc;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The newest committed entries, in memory. The replica's loop adds; any thread reads, with no lock.
+ */
+final class RecentEntries {
+  private static final int CAPACITY = 4096;
+  private static final long[] NO_ACTORS = {};
+
+  /** An entry, and its actors if it is of the home stream. */
+  record Held(LogEntry entry, long[] actors) {}
+
+  /** The entries after {@code before}, at one moment. */
+  static final class Window {
+    private final LogPoint before;
+
+    /** Shared with later windows, which only fill it further. */
+    private final Held[] held;
+
+    private final int size;
+
+    private Window(LogPoint before, Held[] held, int size) {
+      this.before = before;
+      this.held = held;
+      this.size = size;
+    }
+
+    LogPoint before() {
+      return before;
+    }
+
+    LogPoint end() {
+      return size == 0 ? before : held[size - 1].entry().after();
+    }
+
+    /** The entries from the first that passes a test, which all later ones pass too. */
+    List<Held> from(Predicate<LogPoint> test) {
+      List<Held> all = Arrays.asList(held).subList(0, size);
+      return all.subList(Search.firstPassing(all, each -> test.test(each.entry().after())), size);
+    }
+  }
+
+  private final Dc home;
+  private final long maxBytes;
+  private volatile Window window;
+
+  RecentEntries(Dc home, LogPoint start, long maxBytes) {
+    this.home = home;
+    this.maxBytes = maxBytes;
+    window = new Window(start, new Held[CAPACITY], 0);
+  }
+
+  Window window() {
+    return window;
+  }
+
+  LogPoint committed() {
+    return window.end();
+  }
+
+  void add(LogEntry entry) {
+    Window kept = window;
+    if (kept.size == CAPACITY || kept.end().eventBytes() - kept.before.eventBytes() > maxBytes) {
+      kept = newerHalf(kept);
+    }
+    kept.held[kept.size] = new Held(entry, entry.stream() == home ? entry.actors() : NO_ACTORS);
+    window = new Window(kept.before, kept.held, kept.size + 1);
+  }
+
+  private Window newerHalf(Window full) {
+    long keepAfter = full.end().eventBytes() - maxBytes / 2;
+    int keep =
+        Math.min(CAPACITY / 2, full.from(point -> point.eventBytes() > keepAfter).size() - 1);
+    int first = full.size - keep;
+    Held[] held = new Held[CAPACITY];
+    System.arraycopy(full.held, first, held, 0, keep);
+    return new Window(full.held[first - 1].entry().after(), held, keep);
+  }
+}

@@ -1,0 +1,201 @@
+package feedshift.log;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.LogApi.Appended;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one partition: follows the Raft log, and leads when elected. */
+final class Replica implements ReplicatedLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final long MIN_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Partition partition;
+  private final Loop loop;
+  private final Disk folder;
+  private final IndexKeeper indexKeeper;
+  private final RecentEntries recent;
+  private final Waiters waiters;
+  private final OwnWritesService ownWrites;
+  private final RangeService ranges;
+  private final Inbox inbox;
+  private final DiskReserve diskReserve;
+
+  /** Raft may call back on the loop a moment before the thread that opens it has returned. */
+  private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
+
+  private volatile @Nullable Leadership leadership;
+
+  /** How long a leader bears being unfit. It doubles, since the others may be no fitter. */
+  private long patienceNanos = MIN_PATIENCE_NANOS;
+
+  private long handedOverAt;
+
+  Replica(Partition partition, RangeService.Caches caches) {
+    this.partition = partition;
+    Host host = partition.host();
+    loop = host.newLoop("log-" + partition.number());
+    folder = host.disk().folder("log-" + partition.number());
+    indexKeeper = new IndexKeeper(partition, loop, folder, this::log);
+    recent =
+        new RecentEntries(
+            partition.home(),
+            indexKeeper.index().applied(),
+            Math.min(partition.heapShare(8), 64 << 20));
+    waiters = new Waiters(host);
+    ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
+    ranges =
+        new RangeService(
+            partition, recent, new LogReader(this::log, recent), indexKeeper, waiters, caches);
+    inbox = new Inbox(Math.min(partition.heapShare(8), 32 << 20));
+    diskReserve = new DiskReserve(host);
+    handedOverAt = host.nanoTime();
+  }
+
+  void join(RaftGroups groups, int[] members) {
+    joined.complete(
+        groups.open(
+            partition.number(),
+            members,
+            loop,
+            folder.folder("raft"),
+            recent.committed().index(),
+            this));
+    loop.execute(() -> loop.every(TICK, this::tick));
+  }
+
+  OwnWritesService ownWrites() {
+    return ownWrites;
+  }
+
+  RangeService ranges() {
+    return ranges;
+  }
+
+  LogPoint committedPoint() {
+    return recent.committed();
+  }
+
+  boolean isLeading() {
+    return leadership != null;
+  }
+
+  boolean isReady() {
+    return ownWrites.isReady() && indexKeeper.isComplete() && log().leader() != Refused.NO_LEADER;
+  }
+
+  /** Safe on any thread. */
+  CompletableFuture<Appended> append(byte[] events) {
+    if (!isLeading()) {
+      throw notLeader();
+    }
+    Inbox.Request request =
+        new Inbox.Request(SizedEvents.checked(events, partition), new CompletableFuture<>());
+    if (inbox.add(request)) {
+      loop.execute(this::appendWaiting);
+    }
+    return request.answer();
+  }
+
+  @Override
+  public void appended(long index, byte[] entry) {
+    ownWrites.appended(new LogEntry(index, entry));
+  }
+
+  @Override
+  public void truncatedFrom(long index) {
+    ownWrites.truncatedFrom(index);
+    waiters.wake();
+  }
+
+  @Override
+  public void committed(long index, byte[] bytes) {
+    LogEntry entry = new LogEntry(index, bytes);
+    // The index comes first: a reader that sees the entry as committed needs its twins.
+    indexKeeper.committed(entry);
+    recent.add(entry);
+    ownWrites.committed(index);
+    Leadership current = leadership;
+    if (current != null) {
+      current.committed(entry);
+    }
+    waiters.wake();
+  }
+
+  @Override
+  public void leading(boolean leading) {
+    Leadership previous = leadership;
+    if (previous != null) {
+      leadership = null;
+      previous.end(notLeader());
+    }
+    if (leading) {
+      leadership = new Leadership(partition, loop, log(), indexKeeper, recent, inbox, diskReserve);
+    }
+    loop.execute(this::appendWaiting);
+  }
+
+  private void appendWaiting() {
+    Leadership current = leadership;
+    if (current == null) {
+      inbox.refuseAll(notLeader());
+    } else {
+      current.appendWaiting();
+    }
+  }
+
+  private void tick() {
+    waiters.wake();
+    Leadership current = leadership;
+    if (current != null) {
+      current.control().report();
+      current.appendWaiting();
+      handOverIfUnfit(current.control());
+    }
+  }
+
+  private void handOverIfUnfit(ControlLink control) {
+    long now = partition.host().nanoTime();
+    String flaw;
+    if (!indexKeeper.isComplete()) {
+      flaw = "its identity index is being rebuilt";
+    } else if (diskReserve.isBreached()) {
+      flaw = "its disk is nearly full";
+    } else if (control.silentNanos() > patienceNanos) {
+      flaw = "it cannot reach control";
+    } else {
+      if (control.hasReported() && control.silentNanos() < MIN_PATIENCE_NANOS / 2) {
+        patienceNanos = MIN_PATIENCE_NANOS;
+      }
+      return;
+    }
+    if (now - handedOverAt > patienceNanos) {
+      LOG.warn("The leader of partition {} hands over, because {}", partition.number(), flaw);
+      handedOverAt = now;
+      patienceNanos = Math.min(patienceNanos * 2, MAX_PATIENCE_NANOS);
+      partition.metrics().handOvers.inc();
+      log().handOver();
+    }
+  }
+
+  private Refused notLeader() {
+    return new Refused(
+        Refused.Reason.NOT_LEADER,
+        "not the leader of partition " + partition.number(),
+        log().leader());
+  }
+
+  private ReplicatedLog log() {
+    return joined.join();
+  }
+}

@@ -1,0 +1,127 @@
+package feedshift.log;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.log.TestCluster.CLIENT;
+import static feedshift.log.TestCluster.EAST_LOG;
+import static feedshift.log.TestCluster.LIMIT;
+import static feedshift.log.TestCluster.WEST_LOG;
+import static feedshift.log.TestCluster.checkIns;
+import static feedshift.log.TestCluster.request;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Changes;
+import feedshift.core.LogApi.ChangesQuery;
+import feedshift.core.LogApi.Place;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Refused;
+import feedshift.views.ChangeSet;
+import feedshift.views.ChangeWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChangesTest {
+  private static final int[] SHARDS = {3, 0};
+
+  private final TestCluster cluster = new TestCluster(5);
+
+  private Changes ask(int node, Place from, Place to, boolean replay) {
+    return cluster.world.call(
+        CLIENT, node, LogApi.CHANGES, new ChangesQuery(0, from, to, SHARDS, replay));
+  }
+
+  private static void assertDerivedFrom(List<Event> eastEvents, long from, Changes changes) {
+    ChangeWriter writer = new ChangeWriter(4);
+    ByteReader in =
+        new ByteReader(
+            request(eastEvents.subList((int) from, (int) changes.reached().east())).events());
+    for (long offset = from; in.hasRemaining(); offset++) {
+      writer.add(new EventView().wrapNext(in), 0, offset, true);
+    }
+    ChangeSet expected = writer.finish();
+    assertArrayEquals(expected.headers(), changes.headers());
+    for (int i = 0; i < SHARDS.length; i++) {
+      assertArrayEquals(expected.shards()[SHARDS[i]], changes.shards().get(i));
+    }
+  }
+
+  @Test
+  void derivesALiveRangeOnceAndWaitsBrieflyForItsEnd() {
+    ChangesQuery query = new ChangesQuery(0, new Place(3, 0), new Place(17, 0), SHARDS, false);
+    assertEquals(
+        Refused.Reason.NOT_READY,
+        assertThrows(Refused.class, () -> ask(EAST_LOG[1], query.from(), query.to(), false))
+            .reason());
+    var first = cluster.start(EAST_LOG[1], LogApi.CHANGES, query);
+    var second = cluster.start(EAST_LOG[1], LogApi.CHANGES, query);
+    cluster.append(EAST, checkIns(0, 10));
+    cluster.append(EAST, checkIns(10, 10));
+    cluster.world.runUntil(() -> first.isDone() && second.isDone(), LIMIT);
+
+    for (Changes changes :
+        List.of(first.join(), second.join(), ask(EAST_LOG[1], query.from(), query.to(), false))) {
+      assertEquals(query.to(), changes.reached());
+      assertDerivedFrom(checkIns(0, 20), 3, changes);
+    }
+    assertEquals(14, cluster.counter(EAST_LOG[1], "derived_events"));
+  }
+
+  @Test
+  void longRangesStopAtTheSamePlacesFromDiskAndFromMemory() {
+    List<Event> events =
+        IntStream.range(0, 3600)
+            .mapToObj(id ->
+                new Event(
+                    id % 13,
+                    id,
+                    1_767_225_600_000L,
+                    EventType.REVIEW,
+                    7,
+                    0,
+                    5,
+                    new byte[4000],
+                    null))
+            .toList();
+    int fromDisk = EAST_LOG[2];
+    cluster.world.setMachine(2, 8 << 20);
+    cluster.boot(fromDisk);
+    for (int first = 0; first < events.size(); first += 30) {
+      cluster.append(EAST, events.subList(first, first + 30));
+    }
+    Place end = new Place(3590, 0);
+    cluster.awaitReported(WEST, 3600, 0);
+
+    List<Place> stops = stops(EAST_LOG[1], events, 0, end);
+    assertEquals(4, stops.size());
+    assertEquals(stops, stops(EAST_LOG[1], events, 0, end));
+    assertEquals(
+        3590,
+        cluster.counter(EAST_LOG[1], "derived_events"),
+        "the second replay shares the first one's scan");
+    assertEquals(stops, stops(fromDisk, events, 77, end));
+    assertEquals(end, stops(WEST_LOG[0], events, 0, end).getLast());
+
+    Changes live = ask(fromDisk, new Place(5, 0), end, false);
+    assertNotEquals(end, live.reached());
+    assertDerivedFrom(events, 5, live);
+  }
+
+  private List<Place> stops(int node, List<Event> events, long from, Place end) {
+    List<Place> stops = new ArrayList<>();
+    for (Place at = new Place(from, 0); !at.equals(end); at = stops.getLast()) {
+      Changes changes = ask(node, at, end, true);
+      assertDerivedFrom(events, at.east(), changes);
+      stops.add(changes.reached());
+    }
+    return stops;
+  }
+}

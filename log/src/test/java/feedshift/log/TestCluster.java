@@ -1,0 +1,198 @@
+package feedshift.log;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.core.ClusterConfig;
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.LogOrders;
+import feedshift.core.Dc;
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Appended;
+import feedshift.core.LogApi.Events;
+import feedshift.core.LogApi.Outcome;
+import feedshift.core.LogApi.Place;
+import feedshift.core.Role;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.simhost.SimWorld;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** One partition in each of two simulated data centers, with a control node that only listens. */
+final class TestCluster {
+  static final int[] EAST_LOG = {0, 1, 2};
+  static final int[] WEST_LOG = {4, 5, 6};
+  static final int EAST_CONTROL = 3;
+  static final int CLIENT = 8;
+  static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final int NODES_PER_DC = 4;
+
+  final SimWorld world;
+  final Layout layout;
+
+  /** By data center: what control last heard, and what it answers. */
+  final Place[] reported = {Places.START, Places.START};
+
+  final LogOrders[] orders = {new LogOrders(Places.START, 0), new LogOrders(Places.START, 0)};
+  private final int[] reporter = {-1, -1};
+  private final Map<Integer, LogRole> roles = new HashMap<>();
+
+  TestCluster(long seed) {
+    world = new SimWorld(seed);
+    List<ClusterConfig.Node> nodes = new ArrayList<>();
+    for (int n = 0; n < 2 * NODES_PER_DC; n++) {
+      Role role = n % NODES_PER_DC == EAST_CONTROL ? Role.CONTROL : Role.LOG;
+      nodes.add(
+          new ClusterConfig.Node(
+              "n" + n,
+              Dc.values()[n / NODES_PER_DC],
+              List.of(role),
+              "localhost",
+              n,
+              0,
+              null,
+              "n" + n,
+              2,
+              256,
+              0));
+    }
+    layout =
+        new Layout(
+            new ClusterConfig(
+                ClusterConfig.FORMAT, "app", "admin", "secret", 1, 4, 3, 30, 0, 0, nodes));
+    for (int east : EAST_LOG) {
+      for (int west : WEST_LOG) {
+        world.setDelay(east, west, Duration.ofMillis(30), Duration.ofMillis(2));
+        world.setDelay(west, east, Duration.ofMillis(30), Duration.ofMillis(2));
+      }
+    }
+    for (Dc dc : Dc.values()) {
+      world
+          .host(layout.nodes(dc, Role.CONTROL)[0])
+          .serve(
+              ControlApi.LOG_REPORT,
+              (from, report) -> {
+                reported[dc.ordinal()] = report.committed();
+                reporter[dc.ordinal()] = from;
+                return CompletableFuture.completedFuture(orders[dc.ordinal()]);
+              });
+      for (int node : replicas(dc)) {
+        RaftGroups.markNewCluster(world.disk(node));
+        boot(node);
+      }
+    }
+    awaitReady();
+  }
+
+  static Event checkIn(long actor, long id, long restaurant) {
+    return new Event(
+        actor, id, 1_767_225_600_000L + id, EventType.CHECKIN, restaurant, 0, 0, null, null);
+  }
+
+  /** Check-ins with the ids from {@code first} on, by many actors. */
+  static List<Event> checkIns(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(id -> checkIn(id % 1009, id, 7)).toList();
+  }
+
+  static List<Long> ids(List<Event> events) {
+    return events.stream().map(Event::id).sorted().toList();
+  }
+
+  static LogApi.Append request(List<Event> events) {
+    ByteWriter out = new ByteWriter();
+    events.forEach(event -> event.writeSized(out));
+    return new LogApi.Append(0, out.toArray());
+  }
+
+  static List<Outcome> outcomes(Appended appended) {
+    return IntStream.range(0, appended.outcomes().length)
+        .mapToObj(i -> Outcome.values()[appended.outcomes()[i]])
+        .toList();
+  }
+
+  int[] replicas(Dc dc) {
+    return layout.logReplicas(dc, 0);
+  }
+
+  /** The node that last reported to control. */
+  int leader(Dc dc) {
+    return reporter[dc.ordinal()];
+  }
+
+  void boot(int node) {
+    world.boot(node, host -> roles.put(node, LogRole.start(host, layout, new RaftGroups(host))));
+  }
+
+  void awaitReady() {
+    world.runUntil(() -> roles.values().stream().allMatch(LogRole::isReady), LIMIT);
+    world.runFor(Duration.ofMillis(300));
+  }
+
+  void awaitReported(Dc dc, long east, long west) {
+    world.runUntil(() -> reported[dc.ordinal()].equals(new Place(east, west)), LIMIT);
+  }
+
+  /** Sends events until some replica answers, as a gateway and its app would. */
+  Appended append(Dc dc, List<Event> events) {
+    LogApi.Append request = request(events);
+    LeaderFinder finder = new LeaderFinder(replicas(dc));
+    for (long end = world.nanoTime() + LIMIT.toNanos(); ; world.runFor(Duration.ofMillis(20))) {
+      try {
+        return world.call(CLIENT, finder.leader(), LogApi.APPEND, request, Duration.ofSeconds(1));
+      } catch (Refused refusal) {
+        assertTrue(world.nanoTime() < end, refusal.reason() + ": " + refusal.getMessage());
+        finder.refusedBy(finder.leader(), refusal);
+      }
+    }
+  }
+
+  /** Starts a call, and returns without running the world. */
+  <Q, R> CompletableFuture<R> start(int node, Method<Q, R> method, Q request) {
+    CompletableFuture<R> outcome = new CompletableFuture<>();
+    Loop loop = world.host(CLIENT).newLoop("client");
+    loop.execute(() ->
+        loop.call(
+            node,
+            method,
+            request,
+            Duration.ofSeconds(5),
+            outcome::complete,
+            outcome::completeExceptionally));
+    return outcome;
+  }
+
+  /** The events that count in a range, read from one replica in as many answers as it takes. */
+  List<Event> counted(int node, Place from, Place to) {
+    List<Event> events = new ArrayList<>();
+    for (Place at = from; !at.equals(to); ) {
+      Events answer = world.call(CLIENT, node, LogApi.EVENTS, new LogApi.EventsQuery(0, at, to));
+      for (ByteReader in = new ByteReader(answer.events()); in.hasRemaining(); ) {
+        events.add(Event.readSized(in));
+      }
+      at = answer.reached();
+    }
+    return events;
+  }
+
+  double counter(int node, String name) {
+    return world.host(node).metrics().scrape().stream()
+        .filter(metric -> metric.getMetadata().getName().equals("feedshift_log_" + name))
+        .flatMap(metric -> metric.getDataPoints().stream())
+        .mapToDouble(point -> ((CounterDataPointSnapshot) point).getValue())
+        .sum();
+  }
+}

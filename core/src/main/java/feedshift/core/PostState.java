@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the events about one post add up to, in any order of arrival. Its bytes are at most two
- * sized events: a delete alone, or the winning post and the winning edit. No bytes: no events.
+ * sized events: the winning post and the winning edit, or a delete and, if the post has arrived, a
+ * blank post that says so. No bytes: no events.
  */
 public final class PostState {
   private PostState() {}
@@ -39,6 +40,10 @@ public final class PostState {
     }
     if (delete != null) {
       of(delete, out);
+      if (post != null) {
+        new Event(post.actor(), post.id(), 0, EventType.CHECKIN, 0, 0, 0, null, null)
+            .writeSized(out);
+      }
       return;
     }
     if (post != null) {
@@ -67,6 +72,17 @@ public final class PostState {
   public static boolean isDeleted(byte[] state) {
     return state.length > 0
         && new EventView().wrapNext(new ByteReader(state)).type() == EventType.DELETE;
+  }
+
+  /** Whether the post itself has arrived. It may have been deleted, before or since. */
+  public static boolean hasArrived(byte[] state) {
+    EventView event = new EventView();
+    for (ByteReader in = new ByteReader(state); in.hasRemaining(); ) {
+      if (event.wrapNext(in).type().isPost()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The post with its current text, or null if it is deleted or has not arrived. */

@@ -1,0 +1,128 @@
+package feedshift.host;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DamagedData;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+
+/** Either end of a framed connection. Only its channel's thread uses it. */
+@SuppressWarnings("FutureReturnValueIgnored") // a failed write or close shows as the channel's end
+abstract class Connection extends ChannelInboundHandlerAdapter {
+  /** New work is refused above this many unsent bytes. */
+  private static final int BACKLOG_BYTES = 16 << 20;
+
+  final Transport transport;
+  final Channel channel;
+  private final FrameReader reader = new FrameReader();
+  private final Outbox outbox = new Outbox();
+  private final Runnable flush = this::flush;
+  private boolean flushQueued;
+  private boolean established;
+
+  Connection(Transport transport, Channel channel) {
+    this.transport = transport;
+    this.channel = channel;
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(BACKLOG_BYTES / 2, BACKLOG_BYTES))
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10));
+  }
+
+  abstract void onHandshakeFrame(ByteReader frame);
+
+  abstract void onFrame(ByteReader frame);
+
+  /** Bytes have arrived, though perhaps not a whole frame. */
+  abstract void onHeard();
+
+  /** The socket failed, or the peer broke the protocol. */
+  abstract void onBroken(Throwable cause);
+
+  final boolean isEstablished() {
+    return established;
+  }
+
+  final boolean isBackedUp() {
+    return outbox.bytes() >= BACKLOG_BYTES || (established && !channel.isWritable());
+  }
+
+  /** Ends the handshake, and lets out the frames that waited for it. */
+  final void establish() {
+    established = true;
+    reader.trustPeer();
+    flush();
+  }
+
+  final void sendHandshake(ByteWriter body) {
+    Outbox direct = new Outbox();
+    direct.add(body.array(), body.size());
+    transport.traffic().count(Integer.BYTES + body.size());
+    direct.drainTo(channel::writeAndFlush);
+  }
+
+  final void send(ByteWriter body) {
+    send(body.array(), body.size());
+  }
+
+  /** Sends a frame once the tasks now queued on this thread have added theirs. */
+  void send(byte[] body, int length) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    outbox.add(body, length);
+    transport.traffic().count(Integer.BYTES + length);
+    if (established && !flushQueued) {
+      flushQueued = true;
+      transport.threads().execute(channel.eventLoop(), flush);
+    }
+  }
+
+  final void close() {
+    channel.close();
+    outbox.drainTo(ByteBuf::release);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      byte[] frame;
+      while (channel.isOpen() && (frame = reader.next(input)) != null) {
+        transport.traffic().count(Integer.BYTES + frame.length);
+        if (established) {
+          onFrame(new ByteReader(frame));
+        } else {
+          onHandshakeFrame(new ByteReader(frame));
+        }
+      }
+      onHeard();
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DamagedData) {
+      onBroken(cause);
+    } else {
+      transport.threads().crash().accept(cause);
+    }
+    close();
+  }
+
+  private void flush() {
+    flushQueued = false;
+    outbox.drainTo(buffer -> channel.write(buffer, channel.voidPromise()));
+    channel.flush();
+  }
+}

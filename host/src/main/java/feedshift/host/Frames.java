@@ -1,0 +1,79 @@
+package feedshift.host;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Codec;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import io.netty.util.concurrent.FastThreadLocal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bodies of frames after the handshake. An empty one is a sign of life. The writers returned
+ * belong to the thread, and are good until it encodes the next frame.
+ */
+final class Frames {
+  static final int MAX_BYTES = 64 << 20;
+
+  /** The call id of a request that wants no answer. */
+  static final long ONE_WAY = 0;
+
+  private static final int KEPT_SCRATCH_BYTES = 1 << 20;
+  private static final int MAX_DETAIL_CHARS = 4096;
+  private static final Codec<Refusal> REFUSAL = Codec.of(Refusal.class);
+  private static final FastThreadLocal<ByteWriter> SCRATCH =
+      new FastThreadLocal<>() {
+        @Override
+        protected ByteWriter initialValue() {
+          return new ByteWriter(4096);
+        }
+      };
+
+  private record Refusal(Refused.Reason reason, int leader, String detail) {}
+
+  private Frames() {}
+
+  static ByteWriter signOfLife() {
+    return scratch();
+  }
+
+  static <Q> ByteWriter request(long callId, Method<Q, ?> method, Q request) {
+    ByteWriter out = scratch().putVarLong(callId).putVarLong(method.id());
+    method.request().write(request, out);
+    return out;
+  }
+
+  static <R> ByteWriter answer(long callId, Method<?, R> method, R answer) {
+    ByteWriter out = scratch().putVarLong(callId).putByte(0);
+    method.answer().write(answer, out);
+    return out.size() > MAX_BYTES ? refusal(callId, tooLarge(method)) : out;
+  }
+
+  static ByteWriter refusal(long callId, Refused refusal) {
+    ByteWriter out = scratch().putVarLong(callId).putByte(1);
+    String detail = String.valueOf(refusal.getMessage());
+    detail = detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS));
+    REFUSAL.write(new Refusal(refusal.reason(), refusal.leader(), detail), out);
+    return out;
+  }
+
+  /** Reads what follows an outcome's call id: the refusal, or null if the answer comes next. */
+  static @Nullable Refused readRefusal(ByteReader in) {
+    if (in.getByte() == 0) {
+      return null;
+    }
+    Refusal refusal = REFUSAL.read(in);
+    return new Refused(refusal.reason(), refusal.detail(), refusal.leader());
+  }
+
+  static Refused tooLarge(Method<?, ?> method) {
+    return new Refused(Refused.Reason.FAILED, "a " + method.name() + " message exceeds 64 MiB");
+  }
+
+  private static ByteWriter scratch() {
+    if (SCRATCH.get().array().length > KEPT_SCRATCH_BYTES) {
+      SCRATCH.remove();
+    }
+    return SCRATCH.get().clear();
+  }
+}

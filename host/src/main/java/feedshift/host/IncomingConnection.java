@@ -1,0 +1,156 @@
+package feedshift.host;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The serving end of a connection: checks the caller, and runs handlers on the network thread. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class IncomingConnection extends Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(IncomingConnection.class);
+  private static final long HANDSHAKE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A caller whose ping is stuck behind a long upload still hears from this end this often. */
+  private static final long LONGEST_QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Server server;
+  private final Handshake.Challenge challenge;
+  private Handshake.@Nullable Caller caller;
+  private long lastSpoke = System.nanoTime();
+
+  IncomingConnection(Transport transport, Channel channel, Server server) {
+    super(transport, channel);
+    this.server = server;
+    challenge = new Handshake.Challenge(transport.handshake().newNonce());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    sendHandshake(Handshake.challenge(challenge));
+    transport
+        .threads()
+        .schedule(
+            channel.eventLoop(),
+            HANDSHAKE_NANOS,
+            () -> {
+              if (!isEstablished()) {
+                close();
+              }
+            });
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  void onHandshakeFrame(ByteReader frame) {
+    if (caller != null) {
+      throw new DamagedData("a request came before the welcome");
+    }
+    Handshake.Caller proven = transport.handshake().checkHello(challenge, transport.self(), frame);
+    caller = proven;
+    Runnable welcome =
+        () -> {
+          sendHandshake(transport.handshake().welcome(challenge, proven));
+          establish();
+        };
+    server.supersede(proven.loop(), channel, () -> server.latency().after(() -> onThread(welcome)));
+  }
+
+  @Override
+  void onFrame(ByteReader frame) {
+    if (!frame.hasRemaining()) {
+      send(Frames.signOfLife());
+      return;
+    }
+    long callId = frame.getVarLong();
+    long methodId = frame.getVarLong();
+    Server.Service<?, ?> service = server.service(methodId);
+    if (service != null && (callId == Frames.ONE_WAY || !isBackedUp())) {
+      handle(callId, service, frame);
+    } else if (callId != Frames.ONE_WAY) {
+      Refused refusal =
+          service == null
+              ? new Refused(Refused.Reason.NOT_READY, "method " + methodId + " is not served")
+              : new Refused(Refused.Reason.OVERLOADED, "earlier answers have not been read");
+      send(Frames.refusal(callId, refusal));
+    }
+  }
+
+  @Override
+  void onHeard() {
+    if (isEstablished() && System.nanoTime() - lastSpoke > LONGEST_QUIET_NANOS) {
+      send(Frames.signOfLife());
+    }
+  }
+
+  @Override
+  void onBroken(Throwable cause) {
+    LOG.debug("Dropping the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    if (caller == null && cause instanceof DamagedData) {
+      sendHandshake(Handshake.objection(String.valueOf(cause.getMessage())));
+    }
+  }
+
+  @Override
+  void send(byte[] body, int length) {
+    lastSpoke = System.nanoTime();
+    super.send(body, length);
+  }
+
+  private <Q, R> void handle(long callId, Server.Service<Q, R> service, ByteReader frame) {
+    Method<Q, R> method = service.method();
+    CompletableFuture<R> outcome;
+    try {
+      int from = Objects.requireNonNull(caller).from();
+      outcome =
+          Objects.requireNonNull(service.handler().handle(from, method.request().read(frame)));
+    } catch (RuntimeException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    outcome.whenComplete((answer, failure) ->
+        transport.threads().guard(() -> respond(callId, method, answer, failure)));
+  }
+
+  /** Runs on the thread that completed the call, and so also encodes there. */
+  private <R> void respond(
+      long callId, Method<?, R> method, R answer, @Nullable Throwable failure) {
+    if (failure != null && (failure instanceof Error || failure.getCause() instanceof Error)) {
+      transport.threads().crash().accept(failure);
+    }
+    Refused refusal = failure == null ? null : Refused.forFailure(method, failure);
+    if (callId == Frames.ONE_WAY) {
+      return;
+    }
+    ByteWriter frame =
+        refusal == null ? Frames.answer(callId, method, answer) : Frames.refusal(callId, refusal);
+    boolean delayed = method.storeRead() && server.latency().isInjected();
+    if (!delayed && channel.eventLoop().inEventLoop()) {
+      send(frame);
+      return;
+    }
+    byte[] body = frame.toArray();
+    Runnable sending = () -> send(body, body.length);
+    if (delayed) {
+      server.latency().after(() -> onThread(sending));
+    } else {
+      onThread(sending);
+    }
+  }
+
+  private void onThread(Runnable task) {
+    transport.threads().execute(channel.eventLoop(), task);
+  }
+}

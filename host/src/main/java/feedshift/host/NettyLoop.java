@@ -1,0 +1,108 @@
+package feedshift.host;
+
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A loop on one Netty thread, which also owns the loop's sockets, so a reply needs no hand-off. */
+public final class NettyLoop implements Loop {
+  private static final Duration SILENCE_TICK = Duration.ofMillis(400);
+
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private final long id;
+  private final PendingCalls calls;
+  private final @Nullable Peer[] peers;
+  private final List<Peer> usedPeers = new ArrayList<>();
+  private final RandomGenerator random;
+
+  NettyLoop(Transport transport, String name) {
+    this.transport = transport;
+    eventLoop = transport.threads().eventLoop(name);
+    id = transport.handshake().newLoopId();
+    random = new SplittableRandom(transport.handshake().newLoopId());
+    peers = new Peer[transport.layout().config().nodes().size()];
+    calls = new PendingCalls(this, transport.threads());
+  }
+
+  /** The thread itself, on which other channels may be registered. */
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    transport.threads().execute(eventLoop, task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Future<?> scheduled = transport.threads().schedule(eventLoop, delay.toNanos(), task);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public <Q, R> void call(
+      int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
+    if (!eventLoop.inEventLoop()) {
+      execute(() -> call(node, method, request, timeout, reply));
+      return;
+    }
+    Peer peer = peer(node);
+    long callId = calls.nextId();
+    Refused refusal = peer.send(callId, method, request);
+    if (refusal == null) {
+      calls.add(callId, peer, method, timeout, reply);
+    } else {
+      execute(() -> reply.refused(refusal));
+    }
+  }
+
+  @Override
+  public <Q> void send(int node, Method<Q, ?> method, Q request) {
+    if (eventLoop.inEventLoop()) {
+      peer(node).send(Frames.ONE_WAY, method, request);
+    } else {
+      execute(() -> send(node, method, request));
+    }
+  }
+
+  @Override
+  public void keepWarm(int node) {
+    execute(() -> peer(node).keepWarm());
+  }
+
+  long id() {
+    return id;
+  }
+
+  void close() {
+    Threads.stop(eventLoop);
+  }
+
+  private Peer peer(int node) {
+    Peer peer = peers[node];
+    if (peer == null) {
+      peer = new Peer(transport, this, calls, node);
+      peers[node] = peer;
+      if (usedPeers.isEmpty()) {
+        every(SILENCE_TICK, () -> usedPeers.forEach(Peer::tick));
+      }
+      usedPeers.add(peer);
+    }
+    return peer;
+  }
+}

@@ -1,0 +1,108 @@
+package feedshift.host;
+
+import feedshift.runtime.ByteReader;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to reach a peer, from connecting until it breaks. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class OutgoingConnection extends Connection {
+  /** Under a second, since the kernel would space its retries ever wider. */
+  private static final int CONNECT_MILLIS = 900;
+
+  private static final int TICKS_BEFORE_PING = 2;
+  private static final int TICKS_BEFORE_GIVING_UP = 6;
+
+  private final Peer peer;
+  private final PendingCalls calls;
+  private final Handshake.Caller caller;
+  private Handshake.@Nullable Challenge challenge;
+  private boolean owedAWord = true;
+  private int silentTicks;
+
+  OutgoingConnection(Transport transport, Peer peer, PendingCalls calls, Handshake.Caller caller) {
+    super(transport, new NioSocketChannel());
+    this.peer = peer;
+    this.calls = calls;
+    this.caller = caller;
+  }
+
+  void connect(EventLoop loop) {
+    channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    channel.pipeline().addLast(this);
+    loop.register(channel);
+    transport.locate(
+        caller.to(), address -> transport.threads().execute(loop, () -> connectTo(address)));
+  }
+
+  /** Pings a peer that should have spoken, and gives up on one that stays silent. */
+  void tick(boolean callsWait) {
+    if (!owedAWord && !callsWait) {
+      return;
+    }
+    silentTicks++;
+    if (silentTicks > TICKS_BEFORE_GIVING_UP) {
+      peer.lost(this, "it has gone silent");
+    } else if (silentTicks > TICKS_BEFORE_PING && isEstablished()) {
+      send(Frames.signOfLife());
+    }
+  }
+
+  @Override
+  void send(byte[] body, int length) {
+    owedAWord = true;
+    super.send(body, length);
+  }
+
+  @Override
+  void onHandshakeFrame(ByteReader frame) {
+    if (challenge == null) {
+      challenge = Handshake.readChallenge(frame);
+      sendHandshake(transport.handshake().hello(challenge, caller));
+    } else {
+      transport.handshake().checkVerdict(challenge, caller, frame);
+      peer.connected();
+      establish();
+    }
+  }
+
+  @Override
+  void onFrame(ByteReader frame) {
+    owedAWord = false;
+    if (frame.hasRemaining()) {
+      calls.complete(peer, frame);
+    }
+  }
+
+  @Override
+  void onHeard() {
+    silentTicks = 0;
+  }
+
+  @Override
+  void onBroken(Throwable cause) {
+    peer.lost(this, String.valueOf(cause.getMessage()));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    peer.lost(this, "the connection closed");
+  }
+
+  private void connectTo(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      peer.lost(this, "its host name does not resolve");
+      return;
+    }
+    channel
+        .connect(address)
+        .addListener(result -> {
+          if (!result.isSuccess()) {
+            onBroken(result.cause());
+          }
+        });
+  }
+}

@@ -1,0 +1,119 @@
+package feedshift.host;
+
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import io.netty.channel.ChannelException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One loop's way to one node: a connection, or the wait before the next attempt. */
+final class Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(10);
+  private static final int MAX_DOUBLINGS = 5;
+
+  private final Transport transport;
+  private final NettyLoop loop;
+  private final PendingCalls calls;
+  private final int node;
+  private @Nullable OutgoingConnection connection;
+  private @Nullable Refused backingOff;
+  private String lastTrouble = "";
+  private int failures;
+  private boolean warm;
+
+  /** How many of the loop's pending calls are to this peer. */
+  int waitingCalls;
+
+  Peer(Transport transport, NettyLoop loop, PendingCalls calls, int node) {
+    this.transport = transport;
+    this.loop = loop;
+    this.calls = calls;
+    this.node = node;
+  }
+
+  /** Queues a request, or says why it cannot go. */
+  <Q> @Nullable Refused send(long callId, Method<Q, ?> method, Q request) {
+    connectIfIdle();
+    if (connection == null) {
+      return backingOff;
+    }
+    if (connection.isBackedUp()) {
+      return new Refused(Refused.Reason.OVERLOADED, "too much waits to be sent to " + name());
+    }
+    ByteWriter frame = Frames.request(callId, method, request);
+    if (frame.size() > Frames.MAX_BYTES) {
+      return Frames.tooLarge(method);
+    }
+    connection.send(frame);
+    return null;
+  }
+
+  void keepWarm() {
+    warm = true;
+    connectIfIdle();
+  }
+
+  void tick() {
+    if (connection != null) {
+      connection.tick(waitingCalls > 0);
+    }
+  }
+
+  void connected() {
+    failures = 0;
+    lastTrouble = "";
+  }
+
+  void lost(OutgoingConnection broken, String why) {
+    broken.close();
+    if (broken.equals(connection)) {
+      connection = null;
+      backOff(why);
+    }
+  }
+
+  String name() {
+    return transport.layout().node(node).name();
+  }
+
+  private void connectIfIdle() {
+    if (connection != null || backingOff != null) {
+      return;
+    }
+    var caller =
+        new Handshake.Caller(transport.self(), node, loop.id(), transport.handshake().newNonce());
+    try {
+      connection = new OutgoingConnection(transport, this, calls, caller);
+      connection.connect(loop.eventLoop());
+    } catch (ChannelException e) {
+      connection = null;
+      backOff("no socket can be opened: " + e.getCause());
+    }
+  }
+
+  private void backOff(String why) {
+    Refused refusal = new Refused(Refused.Reason.UNREACHABLE, name() + " is unreachable: " + why);
+    backingOff = refusal;
+    if (loop.eventLoop().isShuttingDown()) {
+      return;
+    }
+    if (!why.equals(lastTrouble) && transport.self() != Transport.TOOL) {
+      LOG.info("{}", refusal.getMessage());
+    }
+    lastTrouble = why;
+    loop.schedule(
+        FIRST_BACKOFF.multipliedBy(1L << failures),
+        () -> {
+          backingOff = null;
+          if (warm) {
+            connectIfIdle();
+          }
+        });
+    failures = Math.min(failures + 1, MAX_DOUBLINGS);
+    calls.refuseAll(this, refusal);
+  }
+}

@@ -1,0 +1,159 @@
+package feedshift.host;
+
+import feedshift.core.Layout;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Handler;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node on real threads, sockets and files. It listens from the moment it is made. */
+public final class RealHost implements Host, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
+  private static final int CRASH_EXIT_CODE = 70;
+
+  private final int node;
+  private final int cores;
+  private final Consumer<Throwable> onCrash;
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+  private final FileDisk disk;
+  private final FolderLock lock;
+  private final Transport transport;
+  private final Server server;
+  private final ThreadPoolExecutor workers;
+  private final ThreadPoolExecutor background;
+  private volatile boolean closed;
+
+  public RealHost(Layout layout, int node) {
+    this(layout, node, RealHost::logAndHalt);
+  }
+
+  RealHost(Layout layout, int node, Consumer<Throwable> onCrash) {
+    this.node = node;
+    this.onCrash = onCrash;
+    cores = Math.max(1, layout.node(node).cores());
+    Path folder = Path.of(layout.node(node).dataDir());
+    disk = new FileDisk(folder);
+    lock = new FolderLock(folder);
+    Threads threads = new Threads(this::crash);
+    transport = new Transport(layout, node, threads);
+    try {
+      server = new Server(transport, cores);
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+    workers = threads.pool("worker", cores, () -> {});
+    background = threads.pool("background", Math.max(1, cores - 1), Linux::lowerThreadPriority);
+    transport.traffic().register(metrics);
+  }
+
+  @Override
+  public int node() {
+    return node;
+  }
+
+  @Override
+  public int cores() {
+    return cores;
+  }
+
+  @Override
+  public long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public NettyLoop newLoop(String name) {
+    NettyLoop loop = new NettyLoop(transport, name);
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public Executor workers() {
+    return workers;
+  }
+
+  @Override
+  public Executor background() {
+    return background;
+  }
+
+  @Override
+  public void rest(long nanos) {
+    long end = System.nanoTime() + nanos;
+    for (long left = nanos; left > 0 && !closed; left = end - System.nanoTime()) {
+      LockSupport.parkNanos(left);
+    }
+  }
+
+  @Override
+  public Disk disk() {
+    return disk;
+  }
+
+  @Override
+  public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
+    server.serve(method, handler);
+  }
+
+  /** Answers {@link NodeApi}. {@code ready} is asked on another thread. */
+  public void serveNodeApi(BooleanSupplier ready) {
+    new NodeService(disk, transport, metrics, ready).serveOn(this);
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void crash(Throwable cause) {
+    if (!closed) {
+      onCrash.accept(cause);
+    }
+  }
+
+  /** Stops serving and ends the threads. Nothing is saved: roles must survive a kill anyway. */
+  @Override
+  public void close() {
+    closed = true;
+    server.close();
+    loops.forEach(NettyLoop::close);
+    transport.close();
+    Threads.stop(workers);
+    Threads.stop(background);
+    disk.closeFiles();
+    lock.close();
+  }
+
+  private static void logAndHalt(Throwable cause) {
+    try {
+      LOG.error("The node stops, because it can no longer trust its memory", cause);
+    } finally {
+      Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package feedshift.host;
+
+import feedshift.core.ClusterConfig;
+import feedshift.runtime.Handler;
+import feedshift.runtime.Method;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for peers, and spreads their connections over the network threads. */
+final class Server implements AutoCloseable {
+  private static final int MAX_THREADS = 4;
+
+  /** A method and its handler. */
+  record Service<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
+
+  private final Transport transport;
+  private final Map<Long, Service<?, ?>> services = new ConcurrentHashMap<>();
+  private final Map<Long, Channel> newestByLoop = new ConcurrentHashMap<>();
+  private final List<EventLoop> threads;
+  private final StoreLatency latency;
+
+  Server(Transport transport, int cores) {
+    this.transport = transport;
+    ClusterConfig.Node self = transport.layout().node(transport.self());
+    latency = new StoreLatency(transport.layout().config(), self, transport.threads());
+    threads =
+        IntStream.range(0, Math.min(cores, MAX_THREADS))
+            .mapToObj(i -> transport.threads().eventLoop("network" + i))
+            .toList();
+    InetSocketAddress address =
+        Transport.isLoopback(self.host())
+            ? new InetSocketAddress(self.host(), self.port())
+            : new InetSocketAddress(self.port());
+    try {
+      Listener.open(
+          address,
+          threads,
+          channel -> channel.pipeline().addLast(new IncomingConnection(transport, channel, this)));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
+    if (services.putIfAbsent((long) method.id(), new Service<>(method, handler)) != null) {
+      throw new IllegalStateException("method " + method.id() + " is served twice");
+    }
+  }
+
+  @Nullable Service<?, ?> service(long methodId) {
+    return services.get(methodId);
+  }
+
+  StoreLatency latency() {
+    return latency;
+  }
+
+  /**
+   * Closes the calling loop's earlier connection before {@code then} runs, on any thread, so that
+   * requests held up in it cannot arrive after those on the new one.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void supersede(long loop, Channel channel, Runnable then) {
+    Channel earlier = newestByLoop.put(loop, channel);
+    channel.closeFuture().addListener(_ -> newestByLoop.remove(loop, channel));
+    if (earlier == null) {
+      then.run();
+    } else {
+      earlier.close().addListener(_ -> then.run());
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Threads::stop);
+    latency.close();
+  }
+}

@@ -1,0 +1,83 @@
+package feedshift.host;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+
+/** What all connections of one process share. */
+final class Transport implements AutoCloseable {
+  static final int TOOL = -1;
+  private static final int CHORE_THREADS = 4;
+
+  private final Layout layout;
+  private final int self;
+  private final Threads threads;
+  private final Handshake handshake;
+  private final Traffic traffic = new Traffic();
+  private final ThreadPoolExecutor chores;
+
+  Transport(Layout layout, int self, Threads threads) {
+    this.layout = layout;
+    this.self = self;
+    this.threads = threads;
+    handshake = new Handshake(layout.config().secret());
+    chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  int self() {
+    return self;
+  }
+
+  Threads threads() {
+    return threads;
+  }
+
+  Handshake handshake() {
+    return handshake;
+  }
+
+  Traffic traffic() {
+    return traffic;
+  }
+
+  /** Threads for rare work that blocks, such as looking up a name. */
+  Executor chores() {
+    return chores;
+  }
+
+  /** Finds where this process reaches a node, and passes that on, from any thread. */
+  void locate(int node, Consumer<InetSocketAddress> then) {
+    ClusterConfig.Node target = layout.node(node);
+    boolean relayed =
+        self != TOOL && target.dc() != layout.node(self).dc() && target.relayPort() != 0;
+    Runnable lookUp =
+        () ->
+            then.accept(
+                new InetSocketAddress(target.host(), relayed ? target.relayPort() : target.port()));
+    if (NetUtil.createByteArrayFromIpAddressString(target.host()) != null) {
+      lookUp.run();
+    } else {
+      chores.execute(lookUp);
+    }
+  }
+
+  /** Whether a host is loopback as written. A machine's own name often resolves to one too. */
+  static boolean isLoopback(String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
+  }
+
+  @Override
+  public void close() {
+    Threads.stop(chores);
+  }
+}

@@ -77,6 +77,10 @@ final class IndexKeeper {
           .read(
               start.index() + 1,
               (at, bytes, offset, length) -> {
+                // The log may hold entries that are yet to be delivered.
+                if (at > committedIndex) {
+                  return false;
+                }
                 index.add(new LogEntry(at, bytes, offset, length));
                 return index.applied().eventBytes() - start.eventBytes() < SLICE_BYTES;
               });

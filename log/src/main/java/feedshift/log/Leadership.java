@@ -7,6 +7,7 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** One spell of leading a partition: turns queued appends and mirrored events into entries. */
@@ -21,7 +22,7 @@ final class Leadership {
   /** An answer that is held back until everything it was judged against is committed. */
   private record Answer(Inbox.Request request, Appended appended) {}
 
-  private record InFlight(LogEntry entry, IdentityTable identities, List<Answer> answers) {}
+  private record InFlight(byte[] bytes, IdentityTable identities, List<Answer> answers) {}
 
   /** One stream's way into the log. */
   private final class Lane {
@@ -118,12 +119,15 @@ final class Leadership {
     }
   }
 
-  /** Called after the index has the entry. While this replica leads, it is the oldest in flight. */
+  /** Whether a committed entry is the oldest in flight. Any other comes from a later leader. */
+  boolean isNext(byte[] entry) {
+    return !inFlight.isEmpty() && Arrays.equals(inFlight.getFirst().bytes(), entry);
+  }
+
+  /** The oldest entry in flight is committed, and the index has it. */
   void committed(LogEntry entry) {
     InFlight oldest = inFlight.remove();
-    if (!oldest.entry().after().place().equals(entry.after().place())) {
-      throw new IllegalStateException("a leader was given an entry that it did not append");
-    }
+
     laneOf(entry).inFlight--;
     oldest.answers().forEach(this::send);
     control.report();
@@ -203,7 +207,7 @@ final class Leadership {
     byte[] bytes = builder.finish();
     LogEntry entry = new LogEntry(0, bytes);
     tail = entry.after();
-    inFlight.add(new InFlight(entry, added, answers));
+    inFlight.add(new InFlight(bytes, added, answers));
     Lane lane = laneOf(entry);
     lane.inFlight++;
     lane.throttle.appended(

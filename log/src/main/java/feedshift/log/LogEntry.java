@@ -62,10 +62,6 @@ final class LogEntry {
     return after;
   }
 
-  int size() {
-    return end - verdictsAt;
-  }
-
   /** Each event's actor, in order. */
   long[] actors() {
     long[] actors = new long[count];

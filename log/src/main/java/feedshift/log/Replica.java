@@ -126,8 +126,10 @@ final class Replica implements ReplicatedLog.Listener {
     recent.add(entry);
     ownWrites.committed(index);
     Leadership current = leadership;
-    if (current != null) {
+    if (current != null && current.isNext(bytes)) {
       current.committed(entry);
+    } else if (current != null) {
+      leading(false);
     }
     waiters.wake();
   }

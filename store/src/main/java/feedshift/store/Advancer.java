@@ -1,0 +1,193 @@
+package feedshift.store;
+
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which copies advance next, and how. Idle copies that stand at the same positions and want
+ * the same cut share one {@link Step}, so copies that have drifted apart fall in again by themselves.
+ */
+final class Advancer implements Step.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Advancer.class);
+
+  /** A replay turns live once it is this few events behind, or after this many rounds regardless. */
+  private static final long LIVE_GAP_EVENTS = 200_000;
+  private static final int MOST_REPLAY_ROUNDS = 5;
+
+  /** A live step takes one more thread for each this many events, leaving the others to reads. */
+  private static final long EVENTS_PER_BUILDER = 25_000;
+  private static final int MOST_BUILDERS = 8;
+  private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Host host;
+  private final Loop loop;
+  private final Layout layout;
+  private final Role role;
+  private final Copies copies;
+  private final CutHistory cuts;
+  private final Throttle throttle;
+  private final LogClient log;
+  private final IntFunction<ControlApi.ShardPlan> plans;
+  private final Runnable onStepEnded;
+
+  /** One replay at a time, since it may take most of the node's memory. */
+  private @Nullable Step replay;
+
+  private long steps;
+  private long resumeAt;
+
+  Advancer(Host host, Loop loop, Layout layout, Role role, Copies copies, CutHistory cuts, Throttle throttle, IntFunction<ControlApi.ShardPlan> plans, Runnable onStepEnded) {
+    this.host = host;
+    this.loop = loop;
+    this.layout = layout;
+    this.role = role;
+    this.copies = copies;
+    this.cuts = cuts;
+    this.throttle = throttle;
+    this.plans = plans;
+    this.onStepEnded = onStepEnded;
+    log = new LogClient(loop, layout, host.node());
+    resumeAt = host.nanoTime();
+  }
+
+  /** Starts whatever can start. */
+  void advance() {
+    if (replay != null) {
+      replay.resume();
+    }
+    if (host.nanoTime() - resumeAt < 0) {
+      return;
+    }
+    for (Copy first : copies.all()) {
+      Cut target = targetOf(first);
+      if (target == null) {
+        continue;
+      }
+      if (!first.isLive && replay != null) {
+        if (replay.isHeld()) {
+          replay.cancel();
+        }
+        continue;
+      }
+      List<Copy> group = copies.all().stream().filter(copy -> copy.isLive == first.isLive && Arrays.equals(copy.positions, first.positions) && target.equals(targetOf(copy))).toList();
+      if (group.stream().noneMatch(copy -> copy.store.isBehind())) {
+        start(group, target);
+      }
+    }
+  }
+
+  /** How much of its replay a copy has done, from 0 to 1. */
+  double progress(Copy copy) {
+    Cut newest = cuts.newest();
+    if (copy.isLive || newest == null) {
+      return copy.isLive ? 1 : 0;
+    }
+    double done = copy.step == null ? Arrays.stream(copy.positions).sum() : copy.step.progressEvents();
+    return Math.min(1, done / Math.max(1, newest.events()));
+  }
+
+  private @Nullable Cut targetOf(Copy copy) {
+    return copy.step != null || isPaused(copy) ? null : cuts.next(copy, plans.apply(copy.shard).verifyCut());
+  }
+
+  private void start(List<Copy> group, Cut target) {
+    Copy first = group.getFirst();
+    long heap = host.heapBytes();
+    int threads = Math.clamp(host.cores() - 1L, 1, MOST_BUILDERS);
+    Step.Manner manner;
+    Spool.Limits limits = new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128);
+    Disk scratch = first.isLive ? null : copies.scratch();
+    if (first.isLive) {
+      long events = target.events() - Arrays.stream(first.positions).sum();
+      manner = new Step.Manner(false, host.workers(), Math.clamp(Math.ceilDiv(events, EVENTS_PER_BUILDER), 1, threads), null);
+    } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
+      // Reads fail until this is done, so it yields to nothing.
+      manner = new Step.Manner(true, host.workers(), threads, null);
+    } else {
+      // Later rounds chase live traffic, and would never catch it at the throttle's floor.
+      manner = new Step.Manner(true, host.background(), threads, first.replayRounds == 0 ? throttle : null);
+    }
+    if (scratch != null) {
+      limits = new Spool.Limits(heap / 6, Math.max(heap / 32, scratch.freeBytes() * 3 / 5), heap / 8 / threads, heap / 128);
+    }
+    Step step = new Step(host, loop, layout, log, this, group, target, manner, new Spool(group.size(), limits, scratch, "step-" + steps++));
+    group.forEach(copy -> copy.step = step);
+    if (manner.isReplay()) {
+      replay = step;
+      LOG.info("replaying {} shards from event {} to event {}", group.size(), Arrays.stream(first.positions).sum(), target.events());
+    }
+    step.start();
+  }
+
+  private boolean serves(Copy copy, Cut cut) {
+    return Role.servingIn(cut.epochs()[copy.shard]) == role;
+  }
+
+  @Override
+  public boolean isPaused(Copy copy) {
+    Cut newest = cuts.newest();
+    return role == Role.ROW && !copy.isLive && plans.apply(copy.shard).paused() && newest != null && !serves(copy, newest);
+  }
+
+  @Override
+  public void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds) {
+    if (copy.isClosed()) {
+      return;
+    }
+    boolean isOneStep = copy.standsAtCut();
+    copy.positions = positions;
+    if (copy.isLive && Arrays.equals(positions, step.target.positions())) {
+      copy.publish(step.target, isOneStep ? changedFeeds : Version.ANYTHING_CHANGED, cuts.oldestReadable());
+    }
+  }
+
+  @Override
+  public void failed(Copy copy, RuntimeException failure) {
+    if (copy.isClosed() || failure instanceof CancellationException) {
+      return;
+    }
+    switch (failure) {
+      case DamagedData damage -> copies.damaged(copy, damage);
+      case UncheckedIOException full -> waitForDisk(full);
+      default -> host.crash(failure);
+    }
+  }
+
+  void waitForDisk(UncheckedIOException failure) {
+    if (host.nanoTime() - resumeAt >= 0) {
+      LOG.warn("waiting for the disk: {}", failure.getMessage());
+    }
+    resumeAt = host.nanoTime() + FULL_DISK_WAIT_NANOS;
+  }
+
+  @Override
+  public void ended(Step step) {
+    long gap = Objects.requireNonNull(cuts.newest()).events() - step.target.events();
+    for (Copy copy : step.copies) {
+      copy.step = null;
+      if (!copy.isLive && Arrays.equals(copy.positions, step.target.positions())) {
+        copy.isLive = ++copy.replayRounds >= MOST_REPLAY_ROUNDS || gap <= LIVE_GAP_EVENTS;
+      }
+    }
+    if (step.manner.isReplay()) {
+      replay = null;
+    }
+    onStepEnded.run();
+  }
+}

@@ -1,0 +1,120 @@
+package feedshift.store;
+
+import feedshift.core.Layout;
+import feedshift.engine.Store;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Loop;
+import feedshift.views.DamagedDirectory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/** Opens and frees a node's copies, and replaces those that turn out damaged. */
+final class Copies {
+  private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+
+  private final Loop loop;
+  private final Layout layout;
+  private final Supplier<Storage> storages;
+  private final AtomicReferenceArray<@Nullable Copy> byShard;
+  private final List<Copy> all = new ArrayList<>();
+
+  /** Null while there is no copy, so that a node which holds nothing keeps no directory either. */
+  private @Nullable Storage storage;
+
+  private boolean hasOpenedSaved;
+
+  Copies(Loop loop, Layout layout, Supplier<Storage> storages) {
+    this.loop = loop;
+    this.layout = layout;
+    this.storages = storages;
+    byShard = new AtomicReferenceArray<>(layout.shards());
+  }
+
+  /** Safe on any thread. */
+  @Nullable Copy get(int shard) {
+    return byShard.get(shard);
+  }
+
+  List<Copy> all() {
+    return all;
+  }
+
+  /** Opens what an earlier run left, once. All of it, so that each copy is checked against the directory before that grows. */
+  void openSaved() {
+    if (!hasOpenedSaved) {
+      for (int shard : storage().savedShards()) {
+        open(shard);
+      }
+      hasOpenedSaved = true;
+    }
+  }
+
+  /** Opens and frees copies until they are the wanted ones. On a full disk it throws, and can be called again. */
+  void keepOnly(BitSet wanted) {
+    openSaved();
+    for (Copy copy : List.copyOf(all)) {
+      if (!wanted.get(copy.shard)) {
+        free(copy);
+      }
+    }
+    dropUnusedStorage();
+    wanted.stream().forEach(this::open);
+  }
+
+  /** Frees what the damage spoils; the next {@link #keepOnly} replays it. Safe on any thread. */
+  void damaged(Copy copy, DamagedData damage) {
+    loop.execute(() -> {
+      if (copy.isClosed()) {
+        return;
+      }
+      LOG.warn("shard {} will be replayed from the log: {}", copy.shard, damage.getMessage());
+      (damage instanceof DamagedDirectory ? List.copyOf(all) : List.of(copy)).forEach(this::free);
+      dropUnusedStorage();
+    });
+  }
+
+  @Nullable Disk scratch() {
+    return storage().scratch();
+  }
+
+  private Storage storage() {
+    if (storage == null) {
+      storage = storages.get();
+    }
+    return storage;
+  }
+
+  private void dropUnusedStorage() {
+    if (all.isEmpty() && storage != null) {
+      Storage unused = storage;
+      storage = null;
+      unused.close();
+    }
+  }
+
+  private void open(int shard) {
+    if (get(shard) != null) {
+      return;
+    }
+    Copy[] opened = new Copy[1];
+    Store store = storage().open(shard, damage -> loop.execute(() -> damaged(opened[0], damage)));
+    opened[0] = new Copy(shard, store, storage().reader(), Mark.of(store, layout).positions());
+    all.add(opened[0]);
+    byShard.set(shard, opened[0]);
+  }
+
+  private void free(Copy copy) {
+    all.remove(copy);
+    byShard.set(copy.shard, null);
+    copy.close();
+    storage().erase(copy.shard);
+  }
+}

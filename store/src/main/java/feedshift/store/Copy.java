@@ -1,0 +1,94 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import feedshift.engine.Store;
+import feedshift.views.ShardReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one shard. It <em>replays</em> in large steps until it is near the newest cut,
+ * and is then <em>live</em>: it applies each cut and keeps a window of them for reads. The node's
+ * loop owns it; other threads use only the store, the window and the closed flag.
+ */
+final class Copy {
+  /** Bounds memory while the visible cut stands still. */
+  private static final int MOST_VERSIONS = 400;
+
+  final int shard;
+  final Store store;
+  final ShardReader reader;
+
+  /** How much of each stream the store holds. Between two cuts after a step that stopped short. */
+  long[] positions;
+
+  /** The step that is advancing it. */
+  @Nullable Step step;
+
+  boolean isLive;
+
+  /** How often its replay has reached the cut that it aimed for. */
+  int replayRounds;
+
+  private volatile List<Version> window = List.of();
+  private volatile boolean isClosed;
+
+  Copy(int shard, Store store, ShardReader reader, long[] positions) {
+    this.shard = shard;
+    this.store = store;
+    this.reader = reader;
+    this.positions = positions;
+  }
+
+  /** The readable versions, oldest first. */
+  List<Version> window() {
+    return window;
+  }
+
+  long appliedCut() {
+    List<Version> versions = window;
+    return versions.isEmpty() ? -1 : versions.getLast().cut().number();
+  }
+
+  /** The cut's place in a window, or -1. */
+  static int indexOf(List<Version> window, long cut) {
+    int index = window.size() - 1;
+    while (index >= 0 && window.get(index).cut().number() != cut) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Makes the store's newest version readable, and drops those before {@code oldestCut}. */
+  void publish(Cut cut, long[] @Nullable [] changedFeeds, long oldestCut) {
+    List<Version> versions = new ArrayList<>(window);
+    versions.add(new Version(cut, store.version(), changedFeeds));
+    int first = Math.max(0, versions.size() - MOST_VERSIONS);
+    while (first < versions.size() - 1 && versions.get(first).cut().number() < oldestCut) {
+      first++;
+    }
+    window = List.copyOf(versions.subList(first, versions.size()));
+  }
+
+  /** Whether the store stands exactly at the newest version of the window. */
+  boolean standsAtCut() {
+    return !window.isEmpty() && Arrays.equals(positions, window.getLast().cut().positions());
+  }
+
+  long oldestStoreVersion() {
+    List<Version> versions = window;
+    return versions.isEmpty() ? store.version() : versions.getFirst().storeVersion();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    window = List.of();
+    store.close();
+  }
+}

@@ -1,0 +1,70 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The cuts that a node may still need, and how far back its readers may still ask. */
+final class CutHistory {
+  /** A read takes its cut a moment before it reaches a store, so old cuts stay for a while. */
+  private static final long READ_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Raise(long nanoTime, long cut) {}
+
+  private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
+  private final ArrayDeque<Raise> raises = new ArrayDeque<>();
+  private long visible;
+  private long oldestReadable;
+
+  void add(List<Cut> news, long visibleCut, long nanoTime) {
+    news.forEach(cut -> cuts.put(cut.number(), cut));
+    if (visibleCut > visible) {
+      visible = visibleCut;
+      raises.add(new Raise(nanoTime, visible));
+    }
+    while (!raises.isEmpty() && nanoTime - raises.getFirst().nanoTime() > READ_GRACE_NANOS) {
+      oldestReadable = raises.removeFirst().cut();
+    }
+    cuts.headMap(Math.min(oldestReadable, newestNumber())).clear();
+  }
+
+  @Nullable Cut newest() {
+    return cuts.isEmpty() ? null : cuts.lastEntry().getValue();
+  }
+
+  long newestNumber() {
+    return cuts.isEmpty() ? -1 : cuts.lastKey();
+  }
+
+  long oldestReadable() {
+    return oldestReadable;
+  }
+
+  /**
+   * The cut that a copy should reach next, if any. It skips those that nobody will ask for: the ones
+   * before the visible cut, except one that is to be verified.
+   */
+  @Nullable Cut next(Copy copy, long verifyCut) {
+    long applied = copy.appliedCut();
+    long first = Math.max(applied + 1, copy.isLive && verifyCut > applied ? Math.min(visible, verifyCut) : visible);
+    for (Cut cut : cuts.tailMap(first).values()) {
+      if (holds(cut, copy.positions)) {
+        return cut;
+      }
+    }
+    return null;
+  }
+
+  private static boolean holds(Cut cut, long[] positions) {
+    for (int stream = 0; stream < positions.length; stream++) {
+      if (cut.positions()[stream] < positions[stream]) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

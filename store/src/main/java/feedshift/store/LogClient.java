@@ -1,0 +1,63 @@
+package feedshift.store;
+
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.Role;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Fetches changes from a partition's replicas, trying one after another until one answers. */
+final class LogClient {
+  private static final Duration LIVE_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final int MOST_TIMEOUT_DOUBLINGS = 3;
+
+  /** Up to this many store nodes ask the same replica, which then derives each range only once. */
+  private static final int NODES_FOR_ONE_REPLICA = 32;
+
+  private final Loop loop;
+  private final int[][] replicas;
+
+  /** For each partition, the replica to ask for live ranges, and the one for replays. */
+  private final int[] live;
+  private final int[] replay;
+
+  LogClient(Loop loop, Layout layout, int node) {
+    this.loop = loop;
+    Dc dc = layout.node(node).dc();
+    replicas = new int[layout.partitions()][];
+    Arrays.setAll(replicas, partition -> layout.logReplicas(dc, partition));
+    live = new int[layout.partitions()];
+    replay = new int[layout.partitions()];
+    // Both start on followers, to spare the preferred leader, which acknowledges writes.
+    boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
+    Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
+    Arrays.fill(replay, isLarge ? 1 + node % 2 : 2);
+  }
+
+  /** Calls exactly one of the callbacks: the second if {@code isWanted} turns false between tries. */
+  void fetch(LogApi.ChangesQuery query, BooleanSupplier isWanted, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp) {
+    fetch(query, isWanted, onChanges, onGivenUp, 0);
+  }
+
+  private void fetch(LogApi.ChangesQuery query, BooleanSupplier isWanted, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp, int failures) {
+    if (!isWanted.getAsBoolean()) {
+      onGivenUp.run();
+      return;
+    }
+    int partition = query.partition();
+    int[] choices = query.replay() ? replay : live;
+    int choice = choices[partition];
+    int doublings = Math.min(failures / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
+    Duration timeout = (query.replay() ? REPLAY_TIMEOUT : LIVE_TIMEOUT).multipliedBy(1L << doublings);
+    loop.call(replicas[partition][choice], LogApi.CHANGES, query, timeout, onChanges, _ -> {
+      choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
+      loop.schedule(failures == 0 ? Duration.ZERO : RETRY_DELAY, () -> fetch(query, isWanted, onChanges, onGivenUp, failures + 1));
+    });
+  }
+}

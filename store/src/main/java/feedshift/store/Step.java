@@ -1,0 +1,233 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Pacer;
+import feedshift.views.PostChanges;
+import feedshift.views.PostDirectory;
+import feedshift.views.ShardAdvance;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances copies that stand at the same positions toward a cut: it fetches the range's changes
+ * until they are all here or its spool is full, and then builds and appends one run for each copy.
+ */
+final class Step {
+  /**
+   * How a step runs.
+   *
+   * @param throttle paces it, if it is to be paced
+   * @param builders how many copies are built at once
+   */
+  record Manner(boolean isReplay, Executor threads, int builders, @Nullable Throttle throttle) {}
+
+  /** What a step needs from the node. Called on the loop. */
+  interface Owner {
+    boolean isPaused(Copy copy);
+
+    /** The copy's store now holds the positions. */
+    void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds);
+
+    void failed(Copy copy, RuntimeException failure);
+
+    /** Nothing of the step is running any more. */
+    void ended(Step step);
+  }
+
+  final List<Copy> copies;
+  final Cut target;
+  final Manner manner;
+
+  private final Host host;
+  private final Loop loop;
+  private final Layout layout;
+  private final LogClient log;
+  private final Owner owner;
+  private final Spool spool;
+  private final PostDirectory directory;
+  private final int[] shards;
+  private final long[] from;
+  private final long[] reached;
+
+  /** Work that waits for the step to be resumed. */
+  private final List<Runnable> held = new ArrayList<>();
+
+  private volatile boolean isCancelled;
+  private int fetching;
+  private int building;
+  private int nextCopy;
+
+  Step(Host host, Loop loop, Layout layout, LogClient log, Owner owner, List<Copy> copies, Cut target, Manner manner, Spool spool) {
+    this.host = host;
+    this.loop = loop;
+    this.layout = layout;
+    this.log = log;
+    this.owner = owner;
+    this.copies = copies;
+    this.target = target;
+    this.manner = manner;
+    this.spool = spool;
+    directory = copies.getFirst().reader.directory();
+    shards = copies.stream().mapToInt(copy -> copy.shard).toArray();
+    from = copies.getFirst().positions;
+    reached = from.clone();
+  }
+
+  void start() {
+    if (Arrays.equals(from, target.positions())) {
+      copies.forEach(copy -> owner.advanced(this, copy, from, Version.NOTHING_CHANGED));
+      loop.execute(() -> owner.ended(this));
+      return;
+    }
+    fetching = layout.partitions();
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      fetch(partition);
+    }
+  }
+
+  /** Whether every copy that it still works for is paused. */
+  boolean isHeld() {
+    return !isAbandoned() && copies.stream().allMatch(copy -> copy.isClosed() || owner.isPaused(copy));
+  }
+
+  /** Carries on with held work, if it may. */
+  void resume() {
+    List<Runnable> waiting = List.copyOf(held);
+    held.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  void cancel() {
+    isCancelled = true;
+    resume();
+  }
+
+  /** How many events' worth of the log the copies have behind them, counting this step's work. */
+  double progressEvents() {
+    long start = Arrays.stream(from).sum();
+    double built = (double) (nextCopy - building) / copies.size();
+    return start + (Arrays.stream(reached).sum() - start) * (1 + built) / 2;
+  }
+
+  private boolean isAbandoned() {
+    return isCancelled || copies.stream().allMatch(Copy::isClosed);
+  }
+
+  private Pacer pacer(BooleanSupplier cancelled) {
+    Throttle throttle = manner.throttle();
+    return throttle == null ? Throttle.unpaced(cancelled) : throttle.pacer(cancelled);
+  }
+
+  private void fetch(int partition) {
+    LogApi.Place start = LogApi.Place.of(reached, partition);
+    LogApi.Place end = LogApi.Place.of(target.positions(), partition);
+    if (start.equals(end) || spool.isFull()) {
+      fetched();
+    } else if (isHeld()) {
+      held.add(() -> fetch(partition));
+    } else {
+      long began = host.nanoTime();
+      log.fetch(new LogApi.ChangesQuery(partition, start, end, shards, manner.isReplay()), () -> !isAbandoned(), changes -> keep(partition, changes, began), this::fetched);
+    }
+  }
+
+  private void keep(int partition, LogApi.Changes changes, long began) {
+    Supplier<Boolean> keeper = () -> {
+      IntArrayList ordinals = new IntArrayList();
+      directory.learn(changes.headers(), ordinals);
+      spool.add(ordinals, changes.shards());
+      return true;
+    };
+    loop.offload(manner.threads(), keeper, _ -> {
+      for (Dc home : Dc.values()) {
+        reached[layout.stream(home, partition)] = changes.reached().position(home);
+      }
+      Throttle throttle = manner.throttle();
+      long rest = throttle == null ? 0 : throttle.restAfter(Math.min(host.nanoTime() - began, TimeUnit.MILLISECONDS.toNanos(250)));
+      if (rest == 0) {
+        fetch(partition);
+      } else {
+        loop.schedule(Duration.ofNanos(rest), () -> fetch(partition));
+      }
+    }, failure -> {
+      failAll(failure);
+      fetched();
+    });
+  }
+
+  private void fetched() {
+    if (--fetching > 0) {
+      return;
+    }
+    if (isAbandoned()) {
+      end();
+      return;
+    }
+    loop.offload(manner.threads(), () -> new PostChanges(directory, from, reached, spool.takeOrdinals(), shards, layout.shards(), pacer(this::isAbandoned)), this::buildMore, failure -> {
+      failAll(failure);
+      end();
+    });
+  }
+
+  private void buildMore(PostChanges posts) {
+    if (nextCopy < copies.size() && isHeld()) {
+      if (building == 0) {
+        held.add(() -> buildMore(posts));
+      }
+      return;
+    }
+    while (building < manner.builders() && nextCopy < copies.size()) {
+      int index = nextCopy++;
+      Copy copy = copies.get(index);
+      if (!isCancelled && !copy.isClosed() && !owner.isPaused(copy)) {
+        build(posts, index, copy);
+      }
+    }
+    if (building == 0) {
+      end();
+    }
+  }
+
+  private void build(PostChanges posts, int index, Copy copy) {
+    building++;
+    loop.offload(manner.threads(), () -> {
+      Pacer pacer = pacer(() -> isCancelled || copy.isClosed());
+      copy.store.forgetBefore(copy.oldestStoreVersion());
+      ShardAdvance.Result result = new ShardAdvance(copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer).build(copy.store);
+      copy.store.append(result.run(), Mark.encode(reached, directory.size()));
+      return result;
+    }, result -> {
+      building--;
+      owner.advanced(this, copy, reached, result.changedFeeds());
+      buildMore(posts);
+    }, failure -> {
+      building--;
+      owner.failed(copy, failure);
+      buildMore(posts);
+    });
+  }
+
+  private void failAll(RuntimeException failure) {
+    isCancelled = true;
+    copies.forEach(copy -> owner.failed(copy, failure));
+    loop.execute(this::resume);
+  }
+
+  private void end() {
+    spool.discard();
+    loop.execute(() -> owner.ended(this));
+  }
+}

@@ -1,0 +1,30 @@
+package feedshift.store;
+
+import feedshift.engine.Store;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.views.ShardReader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where a node keeps its post directory and its copies: all that differs between the two stores. */
+interface Storage extends AutoCloseable {
+  /** The node's directory, and the tables that refer to it. */
+  ShardReader reader();
+
+  /** The shards that an earlier run of this node left behind. */
+  int[] savedShards();
+
+  /** Opens a shard's saved store, or an empty one. */
+  Store open(int shard, Consumer<DamagedData> onDamage);
+
+  /** Forgets a shard whose store is closed. */
+  void erase(int shard);
+
+  /** A folder for a replay's overflow, or null if there is no disk. */
+  @Nullable Disk scratch();
+
+  /** Forgets the directory, once no store is open. */
+  @Override
+  void close();
+}

@@ -1,0 +1,162 @@
+package feedshift.store;
+
+import java.util.function.ToLongFunction;
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+
+/** A list or row node: it holds the copies that control's plan gives it, and keeps them current. */
+public final class StoreRole {
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(600);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+  /** The longest that a report waits for a live step to end. */
+  private static final long REPORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** A node is ready while its copies are within this many cuts of the newest. */
+  private static final long READY_CUTS = 20;
+
+  private final Host host;
+  private final Loop loop;
+  private final Role role;
+  private final LeaderFinder control;
+  private final Throttle throttle;
+  private final CutHistory cuts = new CutHistory();
+  private final Copies copies;
+  private final Advancer advancer;
+  private final Verifier verifier;
+  private final Reads reads;
+  private final BitSet wanted = new BitSet();
+
+  private ControlApi.@Nullable Plan plan;
+  private long calls;
+  private boolean isCalling;
+  private long lastCall;
+  private long freeDiskBytes;
+  private volatile boolean isReady;
+
+  private StoreRole(Host host, Layout layout, Role role) {
+    this.host = host;
+    this.role = role;
+    loop = host.newLoop(role.toString());
+    control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
+    throttle = new Throttle(host);
+    copies = new Copies(loop, layout, () -> role == Role.LIST ? new ListStorage(host, layout) : new RowStorage(host, layout, throttle));
+    advancer = new Advancer(host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
+    verifier = new Verifier(host, loop, throttle, advancer, this::report);
+    reads = new Reads(host, loop, layout, role, copies);
+    registerGauge(layout, "feedshift_store_applied_cut", "The newest cut that a copy can serve; -1 while it replays", Copy::appliedCut);
+    registerGauge(layout, "feedshift_store_bytes", "Memory and disk that a copy takes", copy -> copy.store.bytes());
+  }
+
+  public static StoreRole start(Host host, Layout layout, Role role) {
+    StoreRole store = new StoreRole(host, layout, role);
+    store.loop.execute(() -> {
+      store.tick();
+      store.report();
+      store.loop.every(TICK, store::tick);
+    });
+    return store;
+  }
+
+  /** Whether it has heard from control, and every copy that owns its shard keeps up. */
+  public boolean isReady() {
+    return isReady;
+  }
+
+  private ControlApi.ShardPlan planOf(int shard) {
+    return Objects.requireNonNull(plan).shards().get(shard);
+  }
+
+  private void tick() {
+    freeDiskBytes = host.disk().freeBytes();
+    work();
+    if (!isCalling && host.nanoTime() - lastCall > REPORT_WAIT_NANOS) {
+      report();
+    }
+  }
+
+  private void workAndReport() {
+    work();
+    report();
+  }
+
+  private void work() {
+    try {
+      copies.openSaved();
+      if (plan != null) {
+        copies.keepOnly(wanted);
+        verifier.follow(copies.all(), this::planOf);
+        advancer.advance();
+      }
+    } catch (UncheckedIOException e) {
+      advancer.waitForDisk(e);
+    }
+    reads.retryWaiting();
+    Cut newest = cuts.newest();
+    isReady = newest != null && copies.all().size() == wanted.cardinality() && copies.all().stream().allMatch(copy -> Role.servingIn(newest.epochs()[copy.shard]) != role || copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS));
+  }
+
+  /** Reports, and waits for news. A newer call replaces the one in flight. */
+  private void report() {
+    long call = ++calls;
+    int leader = control.leader();
+    isCalling = true;
+    lastCall = host.nanoTime();
+    List<ControlApi.CopyReport> reports = copies.all().stream().map(copy -> verifier.report(copy, advancer.progress(copy))).toList();
+    loop.call(leader, ControlApi.FOLLOW, new ControlApi.StoreReport(cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes), FOLLOW_TIMEOUT, orders -> {
+      isCalling &= call != calls;
+      obey(orders);
+      // The end of a live step reports anyway, so each cut costs control one call from this node.
+      if (!isCalling && copies.all().stream().noneMatch(copy -> copy.isLive && copy.step != null)) {
+        report();
+      }
+    }, refusal -> {
+      control.refusedBy(leader, refusal);
+      loop.schedule(RETRY_DELAY, () -> {
+        if (call == calls) {
+          report();
+        }
+      });
+    });
+  }
+
+  private void obey(ControlApi.StoreOrders orders) {
+    cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
+    throttle.setPace(orders.pace());
+    ControlApi.Plan news = orders.plan();
+    if (news != null && (plan == null || news.version() > plan.version())) {
+      plan = news;
+      for (int shard = 0; shard < news.shards().size(); shard++) {
+        wanted.set(shard, Arrays.stream(planOf(shard).holders()).anyMatch(node -> node == host.node()));
+      }
+    }
+    work();
+  }
+
+  private void registerGauge(Layout layout, String name, String help, ToLongFunction<Copy> value) {
+    GaugeWithCallback.builder().name(name).help(help).labelNames("shard").callback(gauge -> {
+      for (int shard = 0; shard < layout.shards(); shard++) {
+        Copy copy = copies.get(shard);
+        if (copy != null) {
+          gauge.call((double) value.applyAsLong(copy), Integer.toString(shard));
+        }
+      }
+    }).register(host.metrics());
+  }
+}

@@ -1,0 +1,59 @@
+package feedshift.store;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+
+/** Holds background work to the share of time that control allows. */
+final class Throttle {
+  private static final long LEAST_REST_NANOS = 500_000;
+
+  /** Time spent waiting for a core or a disk is no reason to rest longer. */
+  private static final long MOST_COUNTED_NANOS = 10_000_000;
+
+  private final Host host;
+  private volatile double pace = 1;
+
+  Throttle(Host host) {
+    this.host = host;
+  }
+
+  void setPace(double pace) {
+    this.pace = pace;
+  }
+
+  /** How long to rest after working this long. */
+  long restAfter(long workNanos) {
+    return (long) (workNanos * (1 / pace - 1));
+  }
+
+  /** A pacer for one task on one thread. */
+  Pacer pacer(BooleanSupplier cancelled) {
+    Pacer canceller = unpaced(cancelled);
+    return new Pacer() {
+      private long resumed = host.nanoTime();
+
+      @Override
+      public void step() {
+        canceller.step();
+        long worked = host.nanoTime() - resumed;
+        if (worked >= LEAST_REST_NANOS) {
+          long rest = restAfter(Math.min(worked, MOST_COUNTED_NANOS));
+          if (rest > 0) {
+            host.rest(rest);
+          }
+          resumed = host.nanoTime();
+        }
+      }
+    };
+  }
+
+  static Pacer unpaced(BooleanSupplier cancelled) {
+    return () -> {
+      if (cancelled.getAsBoolean()) {
+        throw new CancellationException();
+      }
+    };
+  }
+}

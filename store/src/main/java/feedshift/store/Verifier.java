@@ -1,0 +1,140 @@
+package feedshift.store;
+
+import java.util.function.BiFunction;
+import feedshift.core.ControlApi;
+import feedshift.core.StoreApi;
+import feedshift.engine.Snapshot;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Pacer;
+import feedshift.runtime.Refused;
+import feedshift.views.Digest;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Pins the cuts that the plan wants verified, and digests the copies at them in the background. */
+final class Verifier {
+  private static final long[] NO_DIGEST = {};
+
+  private final Host host;
+  private final Loop loop;
+  private final Throttle throttle;
+  private final Step.Owner failures;
+  private final Runnable onDigest;
+  private final Map<Integer, Check> checks = new TreeMap<>();
+
+  Verifier(Host host, Loop loop, Throttle throttle, Step.Owner failures, Runnable onDigest) {
+    this.host = host;
+    this.loop = loop;
+    this.throttle = throttle;
+    this.failures = failures;
+    this.onDigest = onDigest;
+    host.serve(StoreApi.BUCKET, (_, query) -> {
+      CompletableFuture<StoreApi.BucketRows> answer = new CompletableFuture<>();
+      loop.execute(() -> nameRows(query, answer));
+      return answer;
+    });
+  }
+
+  /** Starts and ends checks, after the plan or a copy has changed. */
+  void follow(List<Copy> copies, IntFunction<ControlApi.ShardPlan> plans) {
+    checks.values().removeIf(check -> {
+      if (check.copy.isClosed() || plans.apply(check.copy.shard).verifyCut() != check.cut) {
+        check.drop();
+      }
+      return check.isDropped;
+    });
+    for (Copy copy : copies) {
+      long cut = plans.apply(copy.shard).verifyCut();
+      if (cut > 0 && copy.appliedCut() >= cut && !checks.containsKey(copy.shard)) {
+        Check check = new Check(copy, cut);
+        checks.put(copy.shard, check);
+        check.start();
+      }
+    }
+  }
+
+  ControlApi.CopyReport report(Copy copy, double progress) {
+    Check check = checks.get(copy.shard);
+    Digest digest = check == null ? null : check.digest;
+    if (check == null || digest == null) {
+      return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0);
+    }
+    return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, check.cut, digest.buckets(), digest.entries());
+  }
+
+  private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {
+    Check check = checks.get(query.shard());
+    Refused refusal = new Refused(Refused.Reason.NOT_READY, "cut " + query.cut() + " is not pinned");
+    if (check == null || check.cut != query.cut() || check.snapshot == null || check.isReading) {
+      answer.completeExceptionally(refusal);
+      return;
+    }
+    check.read((snapshot, pacer) -> Digest.rows(check.copy.reader, snapshot, query.bucket(), pacer), answer::complete, () -> answer.completeExceptionally(refusal));
+  }
+
+  private final class Check {
+    final Copy copy;
+    final long cut;
+    @Nullable Snapshot snapshot;
+    @Nullable Digest digest;
+    boolean isReading;
+    volatile boolean isDropped;
+
+    Check(Copy copy, long cut) {
+      this.copy = copy;
+      this.cut = cut;
+      List<Version> window = copy.window();
+      int index = Copy.indexOf(window, cut);
+      snapshot = index < 0 ? null : copy.store.pin(window.get(index).storeVersion());
+    }
+
+    void start() {
+      Digest missed = new Digest(NO_DIGEST, 0);
+      if (snapshot == null) {
+        digest = missed;
+        return;
+      }
+      read((pinned, pacer) -> Digest.of(copy.reader, pinned, pacer), this::finish, () -> finish(missed));
+    }
+
+    private void finish(Digest result) {
+      digest = result;
+      onDigest.run();
+    }
+
+    <T> void read(BiFunction<Snapshot, Pacer, T> work, Consumer<T> onDone, Runnable onFailure) {
+      Snapshot pinned = Objects.requireNonNull(snapshot);
+      isReading = true;
+      loop.offload(host.background(), () -> work.apply(pinned, throttle.pacer(() -> isDropped)), result -> {
+        endReading();
+        onDone.accept(result);
+      }, failure -> {
+        endReading();
+        failures.failed(copy, failure);
+        onFailure.run();
+      });
+    }
+
+    private void endReading() {
+      isReading = false;
+      if (isDropped) {
+        drop();
+      }
+    }
+
+    void drop() {
+      isDropped = true;
+      if (!isReading && snapshot != null) {
+        snapshot.close();
+        snapshot = null;
+      }
+    }
+  }
+}

@@ -21,17 +21,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which copies advance next, and how. Idle copies that stand at the same positions and want
- * the same cut share one {@link Step}, so copies that have drifted apart fall in again by themselves.
+ * the same cut share one {@link Step}, so copies that have drifted apart fall in again by
+ * themselves.
  */
 final class Advancer implements Step.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Advancer.class);
 
-  /** A replay turns live once it is this few events behind, or after this many rounds regardless. */
+  /**
+   * A replay turns live once it is this few events behind, or after this many rounds regardless.
+   */
   private static final long LIVE_GAP_EVENTS = 200_000;
+
   private static final int MOST_REPLAY_ROUNDS = 5;
 
   /** A live step takes one more thread for each this many events, leaving the others to reads. */
   private static final long EVENTS_PER_BUILDER = 25_000;
+
   private static final int MOST_BUILDERS = 8;
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -52,7 +57,16 @@ final class Advancer implements Step.Owner {
   private long steps;
   private long resumeAt;
 
-  Advancer(Host host, Loop loop, Layout layout, Role role, Copies copies, CutHistory cuts, Throttle throttle, IntFunction<ControlApi.ShardPlan> plans, Runnable onStepEnded) {
+  Advancer(
+      Host host,
+      Loop loop,
+      Layout layout,
+      Role role,
+      Copies copies,
+      CutHistory cuts,
+      Throttle throttle,
+      IntFunction<ControlApi.ShardPlan> plans,
+      Runnable onStepEnded) {
     this.host = host;
     this.loop = loop;
     this.layout = layout;
@@ -85,7 +99,13 @@ final class Advancer implements Step.Owner {
         }
         continue;
       }
-      List<Copy> group = copies.all().stream().filter(copy -> copy.isLive == first.isLive && Arrays.equals(copy.positions, first.positions) && target.equals(targetOf(copy))).toList();
+      List<Copy> group =
+          copies.all().stream()
+              .filter(copy ->
+                  copy.isLive == first.isLive
+                      && Arrays.equals(copy.positions, first.positions)
+                      && target.equals(targetOf(copy)))
+              .toList();
       if (group.stream().noneMatch(copy -> copy.store.isBehind())) {
         start(group, target);
       }
@@ -98,12 +118,15 @@ final class Advancer implements Step.Owner {
     if (copy.isLive || newest == null) {
       return copy.isLive ? 1 : 0;
     }
-    double done = copy.step == null ? Arrays.stream(copy.positions).sum() : copy.step.progressEvents();
+    double done =
+        copy.step == null ? Arrays.stream(copy.positions).sum() : copy.step.progressEvents();
     return Math.min(1, done / Math.max(1, newest.events()));
   }
 
   private @Nullable Cut targetOf(Copy copy) {
-    return copy.step != null || isPaused(copy) ? null : cuts.next(copy, plans.apply(copy.shard).verifyCut());
+    return copy.step != null || isPaused(copy)
+        ? null
+        : cuts.next(copy, plans.apply(copy.shard).verifyCut());
   }
 
   private void start(List<Copy> group, Cut target) {
@@ -115,22 +138,48 @@ final class Advancer implements Step.Owner {
     Disk scratch = first.isLive ? null : copies.scratch();
     if (first.isLive) {
       long events = target.events() - Arrays.stream(first.positions).sum();
-      manner = new Step.Manner(false, host.workers(), Math.clamp(Math.ceilDiv(events, EVENTS_PER_BUILDER), 1, threads), null);
+      manner =
+          new Step.Manner(
+              false,
+              host.workers(),
+              Math.clamp(Math.ceilDiv(events, EVENTS_PER_BUILDER), 1, threads),
+              null);
     } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
       manner = new Step.Manner(true, host.workers(), threads, null);
     } else {
       // Later rounds chase live traffic, and would never catch it at the throttle's floor.
-      manner = new Step.Manner(true, host.background(), threads, first.replayRounds == 0 ? throttle : null);
+      manner =
+          new Step.Manner(
+              true, host.background(), threads, first.replayRounds == 0 ? throttle : null);
     }
     if (scratch != null) {
-      limits = new Spool.Limits(heap / 6, Math.max(heap / 32, scratch.freeBytes() * 3 / 5), heap / 8 / threads, heap / 128);
+      limits =
+          new Spool.Limits(
+              heap / 6,
+              Math.max(heap / 32, scratch.freeBytes() * 3 / 5),
+              heap / 8 / threads,
+              heap / 128);
     }
-    Step step = new Step(host, loop, layout, log, this, group, target, manner, new Spool(group.size(), limits, scratch, "step-" + steps++));
+    Step step =
+        new Step(
+            host,
+            loop,
+            layout,
+            log,
+            this,
+            group,
+            target,
+            manner,
+            new Spool(group.size(), limits, scratch, "step-" + steps++));
     group.forEach(copy -> copy.step = step);
     if (manner.isReplay()) {
       replay = step;
-      LOG.info("replaying {} shards from event {} to event {}", group.size(), Arrays.stream(first.positions).sum(), target.events());
+      LOG.info(
+          "replaying {} shards from event {} to event {}",
+          group.size(),
+          Arrays.stream(first.positions).sum(),
+          target.events());
     }
     step.start();
   }
@@ -142,7 +191,11 @@ final class Advancer implements Step.Owner {
   @Override
   public boolean isPaused(Copy copy) {
     Cut newest = cuts.newest();
-    return role == Role.ROW && !copy.isLive && plans.apply(copy.shard).paused() && newest != null && !serves(copy, newest);
+    return role == Role.ROW
+        && !copy.isLive
+        && plans.apply(copy.shard).paused()
+        && newest != null
+        && !serves(copy, newest);
   }
 
   @Override
@@ -153,7 +206,8 @@ final class Advancer implements Step.Owner {
     boolean isOneStep = copy.standsAtCut();
     copy.positions = positions;
     if (copy.isLive && Arrays.equals(positions, step.target.positions())) {
-      copy.publish(step.target, isOneStep ? changedFeeds : Version.ANYTHING_CHANGED, cuts.oldestReadable());
+      copy.publish(
+          step.target, isOneStep ? changedFeeds : Version.ANYTHING_CHANGED, cuts.oldestReadable());
     }
   }
 

@@ -9,12 +9,11 @@ import feedshift.views.DamagedDirectory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Opens and frees a node's copies, and replaces those that turn out damaged. */
 final class Copies {
@@ -47,7 +46,10 @@ final class Copies {
     return all;
   }
 
-  /** Opens what an earlier run left, once. All of it, so that each copy is checked against the directory before that grows. */
+  /**
+   * Opens what an earlier run left, once. All of it, so that each copy is checked against the
+   * directory before that grows.
+   */
   void openSaved() {
     if (!hasOpenedSaved) {
       for (int shard : storage().savedShards()) {
@@ -57,7 +59,10 @@ final class Copies {
     }
   }
 
-  /** Opens and frees copies until they are the wanted ones. On a full disk it throws, and can be called again. */
+  /**
+   * Opens and frees copies until they are the wanted ones. On a full disk it throws, and can be
+   * called again.
+   */
   void keepOnly(BitSet wanted) {
     openSaved();
     for (Copy copy : List.copyOf(all)) {

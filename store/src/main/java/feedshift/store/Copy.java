@@ -9,9 +9,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of one shard. It <em>replays</em> in large steps until it is near the newest cut,
- * and is then <em>live</em>: it applies each cut and keeps a window of them for reads. The node's
- * loop owns it; other threads use only the store, the window and the closed flag.
+ * This node's copy of one shard. It <em>replays</em> in large steps until it is near the newest
+ * cut, and is then <em>live</em>: it applies each cut and keeps a window of them for reads. The
+ * node's loop owns it; other threads use only the store, the window and the closed flag.
  */
 final class Copy {
   /** Bounds memory while the visible cut stands still. */

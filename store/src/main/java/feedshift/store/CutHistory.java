@@ -45,12 +45,15 @@ final class CutHistory {
   }
 
   /**
-   * The cut that a copy should reach next, if any. It skips those that nobody will ask for: the ones
-   * before the visible cut, except one that is to be verified.
+   * The cut that a copy should reach next, if any. It skips those that nobody will ask for: the
+   * ones before the visible cut, except one that is to be verified.
    */
   @Nullable Cut next(Copy copy, long verifyCut) {
     long applied = copy.appliedCut();
-    long first = Math.max(applied + 1, copy.isLive && verifyCut > applied ? Math.min(visible, verifyCut) : visible);
+    long first =
+        Math.max(
+            applied + 1,
+            copy.isLive && verifyCut > applied ? Math.min(visible, verifyCut) : visible);
     for (Cut cut : cuts.tailMap(first).values()) {
       if (holds(cut, copy.positions)) {
         return cut;

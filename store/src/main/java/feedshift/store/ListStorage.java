@@ -2,6 +2,7 @@ package feedshift.store;
 
 import feedshift.core.Layout;
 import feedshift.engine.Store;
+import feedshift.liststore.ListStore;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -9,8 +10,6 @@ import feedshift.views.PostDirectory;
 import feedshift.views.ShardReader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import feedshift.liststore.ListStore;
 
 /** Everything in memory, so nothing survives a restart. */
 final class ListStorage implements Storage {
@@ -23,10 +22,14 @@ final class ListStorage implements Storage {
   }
 
   @Override
-  public ShardReader reader() { return reader; }
+  public ShardReader reader() {
+    return reader;
+  }
 
   @Override
-  public int[] savedShards() { return new int[0]; }
+  public int[] savedShards() {
+    return new int[0];
+  }
 
   @Override
   public Store open(int shard, Consumer<DamagedData> onDamage) {
@@ -37,7 +40,9 @@ final class ListStorage implements Storage {
   public void erase(int shard) {}
 
   @Override
-  public @Nullable Disk scratch() { return null; }
+  public @Nullable Disk scratch() {
+    return null;
+  }
 
   @Override
   public void close() {}

@@ -25,6 +25,7 @@ final class LogClient {
 
   /** For each partition, the replica to ask for live ranges, and the one for replays. */
   private final int[] live;
+
   private final int[] replay;
 
   LogClient(Loop loop, Layout layout, int node) {
@@ -40,12 +41,23 @@ final class LogClient {
     Arrays.fill(replay, isLarge ? 1 + node % 2 : 2);
   }
 
-  /** Calls exactly one of the callbacks: the second if {@code isWanted} turns false between tries. */
-  void fetch(LogApi.ChangesQuery query, BooleanSupplier isWanted, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp) {
+  /**
+   * Calls exactly one of the callbacks: the second if {@code isWanted} turns false between tries.
+   */
+  void fetch(
+      LogApi.ChangesQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.Changes> onChanges,
+      Runnable onGivenUp) {
     fetch(query, isWanted, onChanges, onGivenUp, 0);
   }
 
-  private void fetch(LogApi.ChangesQuery query, BooleanSupplier isWanted, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp, int failures) {
+  private void fetch(
+      LogApi.ChangesQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.Changes> onChanges,
+      Runnable onGivenUp,
+      int failures) {
     if (!isWanted.getAsBoolean()) {
       onGivenUp.run();
       return;
@@ -54,10 +66,19 @@ final class LogClient {
     int[] choices = query.replay() ? replay : live;
     int choice = choices[partition];
     int doublings = Math.min(failures / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
-    Duration timeout = (query.replay() ? REPLAY_TIMEOUT : LIVE_TIMEOUT).multipliedBy(1L << doublings);
-    loop.call(replicas[partition][choice], LogApi.CHANGES, query, timeout, onChanges, _ -> {
-      choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
-      loop.schedule(failures == 0 ? Duration.ZERO : RETRY_DELAY, () -> fetch(query, isWanted, onChanges, onGivenUp, failures + 1));
-    });
+    Duration timeout =
+        (query.replay() ? REPLAY_TIMEOUT : LIVE_TIMEOUT).multipliedBy(1L << doublings);
+    loop.call(
+        replicas[partition][choice],
+        LogApi.CHANGES,
+        query,
+        timeout,
+        onChanges,
+        _ -> {
+          choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
+          loop.schedule(
+              failures == 0 ? Duration.ZERO : RETRY_DELAY,
+              () -> fetch(query, isWanted, onChanges, onGivenUp, failures + 1));
+        });
   }
 }

@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import java.util.function.BiFunction;
 import feedshift.core.Counters;
 import feedshift.core.Layout;
 import feedshift.core.Role;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -28,7 +28,8 @@ final class Reads {
   private static final int MOST_WAITING = 4096;
 
   /** The copy is live and has yet to apply the cut. */
-  private static final Refused NOT_YET = new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
+  private static final Refused NOT_YET =
+      new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
 
   private record Waiting(long deadline, BooleanSupplier attempt, CompletableFuture<?> answer) {}
 
@@ -51,23 +52,28 @@ final class Reads {
 
   /** Tries the reads that wait for a cut again. */
   void retryWaiting() {
-    waiting.removeIf(read -> read.attempt().getAsBoolean() || (host.nanoTime() - read.deadline() > 0 && read.answer().completeExceptionally(NOT_YET)));
+    waiting.removeIf(read ->
+        read.attempt().getAsBoolean()
+            || (host.nanoTime() - read.deadline() > 0
+                && read.answer().completeExceptionally(NOT_YET)));
   }
 
   @SuppressWarnings("ReferenceEquality") // NOT_YET is a marker
   private <R> CompletableFuture<R> answer(Supplier<R> read) {
     CompletableFuture<R> answer = new CompletableFuture<>();
-    BooleanSupplier attempt = () -> {
-      try {
-        return answer.complete(read.get());
-      } catch (RuntimeException e) {
-        return e != NOT_YET && answer.completeExceptionally(e);
-      }
-    };
+    BooleanSupplier attempt =
+        () -> {
+          try {
+            return answer.complete(read.get());
+          } catch (RuntimeException e) {
+            return e != NOT_YET && answer.completeExceptionally(e);
+          }
+        };
     if (!attempt.getAsBoolean()) {
       loop.execute(() -> {
         if (waiting.size() >= MOST_WAITING) {
-          answer.completeExceptionally(new Refused(Refused.Reason.OVERLOADED, "too many reads wait for a cut"));
+          answer.completeExceptionally(
+              new Refused(Refused.Reason.OVERLOADED, "too many reads wait for a cut"));
         } else if (!attempt.getAsBoolean()) {
           waiting.add(new Waiting(host.nanoTime() + LONGEST_WAIT.toNanos(), attempt, answer));
         }
@@ -78,10 +84,13 @@ final class Reads {
 
   private StoreApi.FeedRow feed(StoreApi.FeedQuery query) {
     try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch())) {
-      long[] entries = shard.read((reader, snapshot) -> reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
+      long[] entries =
+          shard.read((reader, snapshot) ->
+              reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
       long validThrough = query.cut();
       for (Version later : shard.later) {
-        if (later.cut().epochs()[shard.copy.shard] != query.epoch() || later.mayHaveChanged(query.kind(), query.subject())) {
+        if (later.cut().epochs()[shard.copy.shard] != query.epoch()
+            || later.mayHaveChanged(query.kind(), query.subject())) {
           break;
         }
         validThrough = later.cut().number();
@@ -92,7 +101,12 @@ final class Reads {
 
   private StoreApi.Gathered gather(StoreApi.GatherQuery query) {
     long[] posts = query.posts();
-    StoreApi.Gathered gathered = new StoreApi.Gathered(new long[posts.length / 2 * Counters.Subject.POST.slots()], query.bodies() ? Arrays.asList(new byte[posts.length / 2][]) : List.of(), new long[query.users().length * Counters.Subject.USER.slots()], new long[query.restaurants().length * Counters.Subject.RESTAURANT.slots()]);
+    StoreApi.Gathered gathered =
+        new StoreApi.Gathered(
+            new long[posts.length / 2 * Counters.Subject.POST.slots()],
+            query.bodies() ? Arrays.asList(new byte[posts.length / 2][]) : List.of(),
+            new long[query.users().length * Counters.Subject.USER.slots()],
+            new long[query.restaurants().length * Counters.Subject.RESTAURANT.slots()]);
     long[] keys = keysByShard(query);
     for (int start = 0, end; start < keys.length; start = end) {
       int shardNumber = (int) (keys[start] >>> 32);
@@ -113,26 +127,44 @@ final class Reads {
     return gathered;
   }
 
-  /** Numbers the query's posts, users and restaurants in turn, and sorts them by shard, the upper half. */
+  /**
+   * Numbers the query's posts, users and restaurants in turn, and sorts them by shard, the upper
+   * half.
+   */
   private long[] keysByShard(StoreApi.GatherQuery query) {
     int posts = query.posts().length / 2;
     int users = posts + query.users().length;
     long[] keys = new long[users + query.restaurants().length];
     for (int key = 0; key < keys.length; key++) {
-      long subject = key < posts ? query.posts()[2 * key] : key < users ? query.users()[key - posts] : query.restaurants()[key - users];
+      long subject =
+          key < posts
+              ? query.posts()[2 * key]
+              : key < users ? query.users()[key - posts] : query.restaurants()[key - users];
       keys[key] = (long) layout.shardOf(subject) << 32 | key;
     }
     Arrays.sort(keys);
     return keys;
   }
 
-  private static void gatherKey(ShardReader reader, Snapshot snapshot, StoreApi.GatherQuery query, int key, StoreApi.Gathered into) {
+  private static void gatherKey(
+      ShardReader reader,
+      Snapshot snapshot,
+      StoreApi.GatherQuery query,
+      int key,
+      StoreApi.Gathered into) {
     int user = key - query.posts().length / 2;
     int restaurant = user - query.users().length;
     if (restaurant >= 0) {
-      reader.counters(snapshot, Counters.Subject.RESTAURANT, query.restaurants()[restaurant], 0, into.restaurantCounters(), restaurant);
+      reader.counters(
+          snapshot,
+          Counters.Subject.RESTAURANT,
+          query.restaurants()[restaurant],
+          0,
+          into.restaurantCounters(),
+          restaurant);
     } else if (user >= 0) {
-      reader.counters(snapshot, Counters.Subject.USER, query.users()[user], 0, into.userCounters(), user);
+      reader.counters(
+          snapshot, Counters.Subject.USER, query.users()[user], 0, into.userCounters(), user);
     } else {
       long author = query.posts()[2 * key];
       long id = query.posts()[2 * key + 1];
@@ -145,7 +177,8 @@ final class Reads {
 
   private Opened open(int shard, long cut, int epoch) {
     if (Role.servingIn(epoch) != role) {
-      throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not the " + role + " store's");
+      throw new Refused(
+          Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not the " + role + " store's");
     }
     Copy copy = copies.get(shard);
     List<Version> window = copy == null ? List.of() : copy.window();
@@ -157,11 +190,14 @@ final class Reads {
     }
     int index = Copy.indexOf(window, cut);
     if (index >= 0 && window.get(index).cut().epochs()[shard] != epoch) {
-      throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
+      throw new Refused(
+          Refused.Reason.STALE_EPOCH,
+          "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
     }
     Snapshot snapshot = index < 0 ? null : copy.store.read(window.get(index).storeVersion());
     if (snapshot == null) {
-      throw new Refused(Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
+      throw new Refused(
+          Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
     }
     return new Opened(copy, snapshot, window.subList(index + 1, window.size()));
   }
@@ -185,7 +221,9 @@ final class Reads {
         throw new Refused(Refused.Reason.NOT_READY, "shard " + copy.shard + " is damaged here");
       } catch (IllegalStateException e) {
         // A freed copy's directory may be unmapped under a read.
-        throw copy.isClosed() ? new Refused(Refused.Reason.NOT_READY, "shard " + copy.shard + " was freed") : e;
+        throw copy.isClosed()
+            ? new Refused(Refused.Reason.NOT_READY, "shard " + copy.shard + " was freed")
+            : e;
       }
     }
 

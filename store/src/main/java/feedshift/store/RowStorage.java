@@ -44,17 +44,22 @@ final class RowStorage implements Storage {
     directoryFile = folder.open(DIRECTORY);
     reader = new ShardReader(new PostDirectory(layout.streams(), directoryFile));
     folder.sync();
-    int nodesPerCopy = layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
+    int nodesPerCopy =
+        layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
     memoryPerShard = host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);
   }
 
   @Override
-  public ShardReader reader() { return reader; }
+  public ShardReader reader() {
+    return reader;
+  }
 
   @Override
   public int[] savedShards() {
     List<String> names = folder.list();
-    return IntStream.range(0, layout.shards()).filter(shard -> names.contains(SHARD + shard)).toArray();
+    return IntStream.range(0, layout.shards())
+        .filter(shard -> names.contains(SHARD + shard))
+        .toArray();
   }
 
   @Override
@@ -69,7 +74,13 @@ final class RowStorage implements Storage {
   }
 
   private Store openChecked(int shard, Consumer<DamagedData> onDamage) {
-    Store store = RowStore.open(host, new AfterDirectory(folder.folder(SHARD + shard), directoryFile), reader.tables().all(), new RowStore.Options(memoryPerShard, FLUSH_EVERY, () -> throttle.pacer(() -> false), onDamage));
+    Store store =
+        RowStore.open(
+            host,
+            new AfterDirectory(folder.folder(SHARD + shard), directoryFile),
+            reader.tables().all(),
+            new RowStore.Options(
+                memoryPerShard, FLUSH_EVERY, () -> throttle.pacer(() -> false), onDamage));
     if (Mark.of(store, layout).directorySize() > reader.directory().size()) {
       store.close();
       throw new DamagedData("it refers to posts that the directory has lost");
@@ -105,21 +116,33 @@ final class RowStorage implements Storage {
     }
 
     @Override
-    public Disk folder(String name) { return disk.folder(name); }
+    public Disk folder(String name) {
+      return disk.folder(name);
+    }
 
     @Override
-    public List<String> list() { return disk.list(); }
+    public List<String> list() {
+      return disk.list();
+    }
 
     @Override
-    public DiskFile open(String name) { return disk.open(name); }
+    public DiskFile open(String name) {
+      return disk.open(name);
+    }
 
     @Override
-    public void delete(String name) { disk.delete(name); }
+    public void delete(String name) {
+      disk.delete(name);
+    }
 
     @Override
-    public void sync() { disk.sync(); }
+    public void sync() {
+      disk.sync();
+    }
 
     @Override
-    public long freeBytes() { return disk.freeBytes(); }
+    public long freeBytes() {
+      return disk.freeBytes();
+    }
   }
 }

@@ -78,7 +78,10 @@ final class Spool {
     }
   }
 
-  /** A stretch of a scratch file. Its checksum stays in memory, since the file never outlives the node. */
+  /**
+   * A stretch of a scratch file. Its checksum stays in memory, since the file never outlives the
+   * node.
+   */
   private record Block(int length, int checksum) {}
 
   private final class Shard {

@@ -70,7 +70,16 @@ final class Step {
   private int building;
   private int nextCopy;
 
-  Step(Host host, Loop loop, Layout layout, LogClient log, Owner owner, List<Copy> copies, Cut target, Manner manner, Spool spool) {
+  Step(
+      Host host,
+      Loop loop,
+      Layout layout,
+      LogClient log,
+      Owner owner,
+      List<Copy> copies,
+      Cut target,
+      Manner manner,
+      Spool spool) {
     this.host = host;
     this.loop = loop;
     this.layout = layout;
@@ -100,7 +109,8 @@ final class Step {
 
   /** Whether every copy that it still works for is paused. */
   boolean isHeld() {
-    return !isAbandoned() && copies.stream().allMatch(copy -> copy.isClosed() || owner.isPaused(copy));
+    return !isAbandoned()
+        && copies.stream().allMatch(copy -> copy.isClosed() || owner.isPaused(copy));
   }
 
   /** Carries on with held work, if it may. */
@@ -140,32 +150,45 @@ final class Step {
       held.add(() -> fetch(partition));
     } else {
       long began = host.nanoTime();
-      log.fetch(new LogApi.ChangesQuery(partition, start, end, shards, manner.isReplay()), () -> !isAbandoned(), changes -> keep(partition, changes, began), this::fetched);
+      log.fetch(
+          new LogApi.ChangesQuery(partition, start, end, shards, manner.isReplay()),
+          () -> !isAbandoned(),
+          changes -> keep(partition, changes, began),
+          this::fetched);
     }
   }
 
   private void keep(int partition, LogApi.Changes changes, long began) {
-    Supplier<Boolean> keeper = () -> {
-      IntArrayList ordinals = new IntArrayList();
-      directory.learn(changes.headers(), ordinals);
-      spool.add(ordinals, changes.shards());
-      return true;
-    };
-    loop.offload(manner.threads(), keeper, _ -> {
-      for (Dc home : Dc.values()) {
-        reached[layout.stream(home, partition)] = changes.reached().position(home);
-      }
-      Throttle throttle = manner.throttle();
-      long rest = throttle == null ? 0 : throttle.restAfter(Math.min(host.nanoTime() - began, TimeUnit.MILLISECONDS.toNanos(250)));
-      if (rest == 0) {
-        fetch(partition);
-      } else {
-        loop.schedule(Duration.ofNanos(rest), () -> fetch(partition));
-      }
-    }, failure -> {
-      failAll(failure);
-      fetched();
-    });
+    Supplier<Boolean> keeper =
+        () -> {
+          IntArrayList ordinals = new IntArrayList();
+          directory.learn(changes.headers(), ordinals);
+          spool.add(ordinals, changes.shards());
+          return true;
+        };
+    loop.offload(
+        manner.threads(),
+        keeper,
+        _ -> {
+          for (Dc home : Dc.values()) {
+            reached[layout.stream(home, partition)] = changes.reached().position(home);
+          }
+          Throttle throttle = manner.throttle();
+          long rest =
+              throttle == null
+                  ? 0
+                  : throttle.restAfter(
+                      Math.min(host.nanoTime() - began, TimeUnit.MILLISECONDS.toNanos(250)));
+          if (rest == 0) {
+            fetch(partition);
+          } else {
+            loop.schedule(Duration.ofNanos(rest), () -> fetch(partition));
+          }
+        },
+        failure -> {
+          failAll(failure);
+          fetched();
+        });
   }
 
   private void fetched() {
@@ -176,10 +199,22 @@ final class Step {
       end();
       return;
     }
-    loop.offload(manner.threads(), () -> new PostChanges(directory, from, reached, spool.takeOrdinals(), shards, layout.shards(), pacer(this::isAbandoned)), this::buildMore, failure -> {
-      failAll(failure);
-      end();
-    });
+    loop.offload(
+        manner.threads(),
+        () ->
+            new PostChanges(
+                directory,
+                from,
+                reached,
+                spool.takeOrdinals(),
+                shards,
+                layout.shards(),
+                pacer(this::isAbandoned)),
+        this::buildMore,
+        failure -> {
+          failAll(failure);
+          end();
+        });
   }
 
   private void buildMore(PostChanges posts) {
@@ -203,21 +238,28 @@ final class Step {
 
   private void build(PostChanges posts, int index, Copy copy) {
     building++;
-    loop.offload(manner.threads(), () -> {
-      Pacer pacer = pacer(() -> isCancelled || copy.isClosed());
-      copy.store.forgetBefore(copy.oldestStoreVersion());
-      ShardAdvance.Result result = new ShardAdvance(copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer).build(copy.store);
-      copy.store.append(result.run(), Mark.encode(reached, directory.size()));
-      return result;
-    }, result -> {
-      building--;
-      owner.advanced(this, copy, reached, result.changedFeeds());
-      buildMore(posts);
-    }, failure -> {
-      building--;
-      owner.failed(copy, failure);
-      buildMore(posts);
-    });
+    loop.offload(
+        manner.threads(),
+        () -> {
+          Pacer pacer = pacer(() -> isCancelled || copy.isClosed());
+          copy.store.forgetBefore(copy.oldestStoreVersion());
+          ShardAdvance.Result result =
+              new ShardAdvance(
+                      copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
+                  .build(copy.store);
+          copy.store.append(result.run(), Mark.encode(reached, directory.size()));
+          return result;
+        },
+        result -> {
+          building--;
+          owner.advanced(this, copy, reached, result.changedFeeds());
+          buildMore(posts);
+        },
+        failure -> {
+          building--;
+          owner.failed(copy, failure);
+          buildMore(posts);
+        });
   }
 
   private void failAll(RuntimeException failure) {

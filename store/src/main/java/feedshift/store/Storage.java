@@ -7,7 +7,9 @@ import feedshift.views.ShardReader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Where a node keeps its post directory and its copies: all that differs between the two stores. */
+/**
+ * Where a node keeps its post directory and its copies: all that differs between the two stores.
+ */
 interface Storage extends AutoCloseable {
   /** The node's directory, and the tables that refer to it. */
   ShardReader reader();

@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import java.util.function.ToLongFunction;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
@@ -8,6 +7,7 @@ import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,9 +15,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 
 /** A list or row node: it holds the copies that control's plan gives it, and keeps them current. */
 public final class StoreRole {
@@ -56,12 +55,29 @@ public final class StoreRole {
     loop = host.newLoop(role.toString());
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
     throttle = new Throttle(host);
-    copies = new Copies(loop, layout, () -> role == Role.LIST ? new ListStorage(host, layout) : new RowStorage(host, layout, throttle));
-    advancer = new Advancer(host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
+    copies =
+        new Copies(
+            loop,
+            layout,
+            () ->
+                role == Role.LIST
+                    ? new ListStorage(host, layout)
+                    : new RowStorage(host, layout, throttle));
+    advancer =
+        new Advancer(
+            host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
     verifier = new Verifier(host, loop, throttle, advancer, this::report);
     reads = new Reads(host, loop, layout, role, copies);
-    registerGauge(layout, "feedshift_store_applied_cut", "The newest cut that a copy can serve; -1 while it replays", Copy::appliedCut);
-    registerGauge(layout, "feedshift_store_bytes", "Memory and disk that a copy takes", copy -> copy.store.bytes());
+    registerGauge(
+        layout,
+        "feedshift_store_applied_cut",
+        "The newest cut that a copy can serve; -1 while it replays",
+        Copy::appliedCut);
+    registerGauge(
+        layout,
+        "feedshift_store_bytes",
+        "Memory and disk that a copy takes",
+        copy -> copy.store.bytes());
   }
 
   public static StoreRole start(Host host, Layout layout, Role role) {
@@ -109,7 +125,13 @@ public final class StoreRole {
     }
     reads.retryWaiting();
     Cut newest = cuts.newest();
-    isReady = newest != null && copies.all().size() == wanted.cardinality() && copies.all().stream().allMatch(copy -> Role.servingIn(newest.epochs()[copy.shard]) != role || copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS));
+    isReady =
+        newest != null
+            && copies.all().size() == wanted.cardinality()
+            && copies.all().stream()
+                .allMatch(copy ->
+                    Role.servingIn(newest.epochs()[copy.shard]) != role
+                        || copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS));
   }
 
   /** Reports, and waits for news. A newer call replaces the one in flight. */
@@ -118,22 +140,34 @@ public final class StoreRole {
     int leader = control.leader();
     isCalling = true;
     lastCall = host.nanoTime();
-    List<ControlApi.CopyReport> reports = copies.all().stream().map(copy -> verifier.report(copy, advancer.progress(copy))).toList();
-    loop.call(leader, ControlApi.FOLLOW, new ControlApi.StoreReport(cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes), FOLLOW_TIMEOUT, orders -> {
-      isCalling &= call != calls;
-      obey(orders);
-      // The end of a live step reports anyway, so each cut costs control one call from this node.
-      if (!isCalling && copies.all().stream().noneMatch(copy -> copy.isLive && copy.step != null)) {
-        report();
-      }
-    }, refusal -> {
-      control.refusedBy(leader, refusal);
-      loop.schedule(RETRY_DELAY, () -> {
-        if (call == calls) {
-          report();
-        }
-      });
-    });
+    List<ControlApi.CopyReport> reports =
+        copies.all().stream().map(copy -> verifier.report(copy, advancer.progress(copy))).toList();
+    loop.call(
+        leader,
+        ControlApi.FOLLOW,
+        new ControlApi.StoreReport(
+            cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes),
+        FOLLOW_TIMEOUT,
+        orders -> {
+          isCalling &= call != calls;
+          obey(orders);
+          // The end of a live step reports anyway, so each cut costs control one call from this
+          // node.
+          if (!isCalling
+              && copies.all().stream().noneMatch(copy -> copy.isLive && copy.step != null)) {
+            report();
+          }
+        },
+        refusal -> {
+          control.refusedBy(leader, refusal);
+          loop.schedule(
+              RETRY_DELAY,
+              () -> {
+                if (call == calls) {
+                  report();
+                }
+              });
+        });
   }
 
   private void obey(ControlApi.StoreOrders orders) {
@@ -143,20 +177,26 @@ public final class StoreRole {
     if (news != null && (plan == null || news.version() > plan.version())) {
       plan = news;
       for (int shard = 0; shard < news.shards().size(); shard++) {
-        wanted.set(shard, Arrays.stream(planOf(shard).holders()).anyMatch(node -> node == host.node()));
+        wanted.set(
+            shard, Arrays.stream(planOf(shard).holders()).anyMatch(node -> node == host.node()));
       }
     }
     work();
   }
 
   private void registerGauge(Layout layout, String name, String help, ToLongFunction<Copy> value) {
-    GaugeWithCallback.builder().name(name).help(help).labelNames("shard").callback(gauge -> {
-      for (int shard = 0; shard < layout.shards(); shard++) {
-        Copy copy = copies.get(shard);
-        if (copy != null) {
-          gauge.call((double) value.applyAsLong(copy), Integer.toString(shard));
-        }
-      }
-    }).register(host.metrics());
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("shard")
+        .callback(gauge -> {
+          for (int shard = 0; shard < layout.shards(); shard++) {
+            Copy copy = copies.get(shard);
+            if (copy != null) {
+              gauge.call((double) value.applyAsLong(copy), Integer.toString(shard));
+            }
+          }
+        })
+        .register(host.metrics());
   }
 }

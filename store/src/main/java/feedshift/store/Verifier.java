@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import java.util.function.BiFunction;
 import feedshift.core.ControlApi;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +35,25 @@ final class Verifier {
     this.throttle = throttle;
     this.failures = failures;
     this.onDigest = onDigest;
-    host.serve(StoreApi.BUCKET, (_, query) -> {
-      CompletableFuture<StoreApi.BucketRows> answer = new CompletableFuture<>();
-      loop.execute(() -> nameRows(query, answer));
-      return answer;
-    });
+    host.serve(
+        StoreApi.BUCKET,
+        (_, query) -> {
+          CompletableFuture<StoreApi.BucketRows> answer = new CompletableFuture<>();
+          loop.execute(() -> nameRows(query, answer));
+          return answer;
+        });
   }
 
   /** Starts and ends checks, after the plan or a copy has changed. */
   void follow(List<Copy> copies, IntFunction<ControlApi.ShardPlan> plans) {
-    checks.values().removeIf(check -> {
-      if (check.copy.isClosed() || plans.apply(check.copy.shard).verifyCut() != check.cut) {
-        check.drop();
-      }
-      return check.isDropped;
-    });
+    checks
+        .values()
+        .removeIf(check -> {
+          if (check.copy.isClosed() || plans.apply(check.copy.shard).verifyCut() != check.cut) {
+            check.drop();
+          }
+          return check.isDropped;
+        });
     for (Copy copy : copies) {
       long cut = plans.apply(copy.shard).verifyCut();
       if (cut > 0 && copy.appliedCut() >= cut && !checks.containsKey(copy.shard)) {
@@ -66,17 +70,22 @@ final class Verifier {
     if (check == null || digest == null) {
       return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0);
     }
-    return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, check.cut, digest.buckets(), digest.entries());
+    return new ControlApi.CopyReport(
+        copy.shard, copy.appliedCut(), progress, check.cut, digest.buckets(), digest.entries());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {
     Check check = checks.get(query.shard());
-    Refused refusal = new Refused(Refused.Reason.NOT_READY, "cut " + query.cut() + " is not pinned");
+    Refused refusal =
+        new Refused(Refused.Reason.NOT_READY, "cut " + query.cut() + " is not pinned");
     if (check == null || check.cut != query.cut() || check.snapshot == null || check.isReading) {
       answer.completeExceptionally(refusal);
       return;
     }
-    check.read((snapshot, pacer) -> Digest.rows(check.copy.reader, snapshot, query.bucket(), pacer), answer::complete, () -> answer.completeExceptionally(refusal));
+    check.read(
+        (snapshot, pacer) -> Digest.rows(check.copy.reader, snapshot, query.bucket(), pacer),
+        answer::complete,
+        () -> answer.completeExceptionally(refusal));
   }
 
   private final class Check {
@@ -101,7 +110,10 @@ final class Verifier {
         digest = missed;
         return;
       }
-      read((pinned, pacer) -> Digest.of(copy.reader, pinned, pacer), this::finish, () -> finish(missed));
+      read(
+          (pinned, pacer) -> Digest.of(copy.reader, pinned, pacer),
+          this::finish,
+          () -> finish(missed));
     }
 
     private void finish(Digest result) {
@@ -112,14 +124,18 @@ final class Verifier {
     <T> void read(BiFunction<Snapshot, Pacer, T> work, Consumer<T> onDone, Runnable onFailure) {
       Snapshot pinned = Objects.requireNonNull(snapshot);
       isReading = true;
-      loop.offload(host.background(), () -> work.apply(pinned, throttle.pacer(() -> isDropped)), result -> {
-        endReading();
-        onDone.accept(result);
-      }, failure -> {
-        endReading();
-        failures.failed(copy, failure);
-        onFailure.run();
-      });
+      loop.offload(
+          host.background(),
+          () -> work.apply(pinned, throttle.pacer(() -> isDropped)),
+          result -> {
+            endReading();
+            onDone.accept(result);
+          },
+          failure -> {
+            endReading();
+            failures.failed(copy, failure);
+            onFailure.run();
+          });
     }
 
     private void endReading() {

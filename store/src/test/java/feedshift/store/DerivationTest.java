@@ -1,5 +1,7 @@
 package feedshift.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import feedshift.core.Counters;
 import feedshift.core.Event;
 import feedshift.core.EventType;
@@ -11,9 +13,11 @@ import feedshift.core.PostState;
 import feedshift.engine.RowStore;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Store;
+import feedshift.liststore.ListStore;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
+import feedshift.simhost.SimWorld;
 import feedshift.views.ChangeSet;
 import feedshift.views.ChangeWriter;
 import feedshift.views.Digest;
@@ -33,14 +37,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import feedshift.liststore.ListStore;
-import feedshift.simhost.SimWorld;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** Any order of arrival, any repeats and any ranges give the contract's answers on both stores. */
 class DerivationTest {
@@ -59,15 +58,34 @@ class DerivationTest {
     SimWorld world = new SimWorld(seed);
     Host host = world.host(0);
     Node list = new Node(new PostDirectory(2, null), (tables, _) -> new ListStore(host, tables));
-    Node row = new Node(new PostDirectory(2, host.disk().open("directory")), (tables, shard) -> RowStore.open(host, host.disk().folder("s" + shard), tables.all(), new RowStore.Options(random.nextInt(4096), Duration.ofMillis(20), () -> Pacer.NONE, damage -> { throw damage; })));
+    Node row =
+        new Node(
+            new PostDirectory(2, host.disk().open("directory")),
+            (tables, shard) ->
+                RowStore.open(
+                    host,
+                    host.disk().folder("s" + shard),
+                    tables.all(),
+                    new RowStore.Options(
+                        random.nextInt(4096),
+                        Duration.ofMillis(20),
+                        () -> Pacer.NONE,
+                        damage -> {
+                          throw damage;
+                        })));
     for (Node node : List.of(list, row)) {
       List<List<Logged>> streams = arrivals(events, random);
       // Shard by shard, so that the second replays against a directory that is already ahead.
       for (int shard = 0; shard < SHARDS; shard++) {
         int longestRange = random.nextBoolean() ? 10 : 1000;
-        for (long[] from = new long[2]; from[0] < streams.get(0).size() || from[1] < streams.get(1).size(); ) {
+        for (long[] from = new long[2];
+            from[0] < streams.get(0).size() || from[1] < streams.get(1).size(); ) {
           long[] start = from;
-          from = IntStream.range(0, 2).mapToLong(s -> Math.min(streams.get(s).size(), start[s] + random.nextInt(longestRange))).toArray();
+          from =
+              IntStream.range(0, 2)
+                  .mapToLong(
+                      s -> Math.min(streams.get(s).size(), start[s] + random.nextInt(longestRange)))
+                  .toArray();
           node.advance(shard, streams, start, from);
           world.runFor(Duration.ofMillis(5));
         }
@@ -83,7 +101,8 @@ class DerivationTest {
   void digestTellsAMissingEventApart() {
     List<Event> events = events(new SplittableRandom(1), 50);
     Host host = new SimWorld(1).host(0);
-    List<List<Logged>> streams = List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
+    List<List<Logged>> streams =
+        List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
     Set<List<Long>> digests = new HashSet<>();
     for (int count = 0; count <= events.size(); count++) {
       Node node = new Node(new PostDirectory(2, null), (tables, _) -> new ListStore(host, tables));
@@ -103,11 +122,29 @@ class DerivationTest {
     for (int id = 0; id < count; id++) {
       EventType type = EventType.values()[random.nextInt(random.nextBoolean() ? 3 : 9)];
       long actor = random.nextInt(USERS);
-      long subject = type.isPost() ? random.nextInt(RESTAURANTS) : type == EventType.EDIT || type == EventType.DELETE ? actor : (actor + 1 + random.nextInt(USERS - 1)) % USERS;
-      byte[] text = type.isPost() || type == EventType.EDIT ? ("text " + id).getBytes(StandardCharsets.UTF_8) : null;
+      long subject =
+          type.isPost()
+              ? random.nextInt(RESTAURANTS)
+              : type == EventType.EDIT || type == EventType.DELETE
+                  ? actor
+                  : (actor + 1 + random.nextInt(USERS - 1)) % USERS;
+      byte[] text =
+          type.isPost() || type == EventType.EDIT
+              ? ("text " + id).getBytes(StandardCharsets.UTF_8)
+              : null;
       // Some posts take an identity that is in use, as when both data centers accept one.
       long identity = type.isPost() && random.nextInt(4) == 0 ? random.nextInt(1 + count / 8) : id;
-      events.add(new Event(actor, identity, EPOCH + random.nextLong(timeSpread), type, subject, type.namesPost() ? random.nextInt(1 + count / 4) : 0, 0, text, null));
+      events.add(
+          new Event(
+              actor,
+              identity,
+              EPOCH + random.nextLong(timeSpread),
+              type,
+              subject,
+              type.namesPost() ? random.nextInt(1 + count / 4) : 0,
+              0,
+              text,
+              null));
     }
     return events;
   }
@@ -145,15 +182,32 @@ class DerivationTest {
           Logged logged = streams.get(stream).get(offset);
           ByteWriter bytes = new ByteWriter();
           logged.event().write(bytes);
-          writer.add(new EventView().wrap(bytes.array(), 0, bytes.size()), stream, offset, logged.counts());
+          writer.add(
+              new EventView().wrap(bytes.array(), 0, bytes.size()),
+              stream,
+              offset,
+              logged.counts());
         }
       }
       ChangeSet changes = writer.finish();
       IntArrayList ordinals = new IntArrayList();
       reader.directory().learn(changes.headers(), ordinals);
-      PostChanges posts = new PostChanges(reader.directory(), from, to, List.of(ordinals), new int[] {shard}, SHARDS, Pacer.NONE);
+      PostChanges posts =
+          new PostChanges(
+              reader.directory(),
+              from,
+              to,
+              List.of(ordinals),
+              new int[] {shard},
+              SHARDS,
+              Pacer.NONE);
       Store store = stores[shard];
-      store.append(new ShardAdvance(reader.tables(), posts, shard, List.of(changes.shards()[shard]), Pacer.NONE).build(store).run(), Mark.encode(to, 0));
+      store.append(
+          new ShardAdvance(
+                  reader.tables(), posts, shard, List.of(changes.shards()[shard]), Pacer.NONE)
+              .build(store)
+              .run(),
+          Mark.encode(to, 0));
       store.forgetBefore(store.version() - 2);
     }
 
@@ -171,20 +225,24 @@ class DerivationTest {
       for (long subject = 0; subject < USERS; subject++) {
         try (Snapshot snapshot = newest(Layout.bucket(subject, SHARDS))) {
           for (FeedKind kind : FeedKind.values()) {
-            assertThat(pageThrough(snapshot, kind, subject, random.nextInt(1, 200))).as("%s of %d", kind, subject).isEqualTo(model.feed(kind, subject));
+            assertThat(pageThrough(snapshot, kind, subject, random.nextInt(1, 200)))
+                .as("%s of %d", kind, subject)
+                .isEqualTo(model.feed(kind, subject));
           }
           long[] counters = new long[Counters.Subject.USER.slots()];
           reader.counters(snapshot, Counters.Subject.USER, subject, 0, counters, 0);
           assertThat(counters).isEqualTo(model.userCounters(subject));
           for (List<Long> entry : model.feed(FeedKind.POSTS, subject)) {
             Event post = PostState.shown(reader.post(snapshot, subject, entry.get(1)));
-            assertThat(List.of(post.time(), post.id(), post.actor(), post.subject())).isEqualTo(entry);
+            assertThat(List.of(post.time(), post.id(), post.actor(), post.subject()))
+                .isEqualTo(entry);
           }
         }
       }
     }
 
-    private List<List<Long>> pageThrough(Snapshot snapshot, FeedKind kind, long subject, int limit) {
+    private List<List<Long>> pageThrough(
+        Snapshot snapshot, FeedKind kind, long subject, int limit) {
       List<List<Long>> entries = new ArrayList<>();
       FeedKey after = null;
       while (true) {

@@ -10,22 +10,33 @@ import java.util.Map;
 
 /** The contract's answers, computed the slow and obvious way from a set of distinct events. */
 record NaiveViews(List<Event> events) {
-  private static final Comparator<Event> BY_TIME_AND_ID = Comparator.comparingLong(Event::time).thenComparingLong(Event::id);
+  private static final Comparator<Event> BY_TIME_AND_ID =
+      Comparator.comparingLong(Event::time).thenComparingLong(Event::id);
 
   /** Time, id, author and restaurant of each entry. */
   List<List<Long>> feed(FeedKind kind, long subject) {
     Map<List<Long>, Event> shown = new HashMap<>();
     for (Event event : events) {
       if (event.type().isPost() && !isDeleted(event)) {
-        shown.merge(List.of(event.actor(), event.id()), event, (a, b) -> Comparator.comparingLong(Event::time).thenComparingLong(Event::subject).compare(a, b) >= 0 ? a : b);
+        shown.merge(
+            List.of(event.actor(), event.id()),
+            event,
+            (a, b) ->
+                Comparator.comparingLong(Event::time)
+                            .thenComparingLong(Event::subject)
+                            .compare(a, b)
+                        >= 0
+                    ? a
+                    : b);
       }
     }
     return shown.values().stream()
-        .filter(post -> switch (kind) {
-          case HOME -> post.actor() == subject || follows(subject, post.actor());
-          case POSTS -> post.actor() == subject;
-          case RESTAURANT -> post.subject() == subject;
-        })
+        .filter(post ->
+            switch (kind) {
+              case HOME -> post.actor() == subject || follows(subject, post.actor());
+              case POSTS -> post.actor() == subject;
+              case RESTAURANT -> post.subject() == subject;
+            })
         .sorted(BY_TIME_AND_ID.thenComparingLong(Event::actor).reversed())
         .map(post -> List.of(post.time(), post.id(), post.actor(), post.subject()))
         .toList();
@@ -42,12 +53,17 @@ record NaiveViews(List<Event> events) {
   }
 
   boolean isDeleted(Event post) {
-    return events.stream().anyMatch(e -> e.type() == EventType.DELETE && e.actor() == post.actor() && e.post() == post.id());
+    return events.stream()
+        .anyMatch(e ->
+            e.type() == EventType.DELETE && e.actor() == post.actor() && e.post() == post.id());
   }
 
   private boolean follows(long user, long author) {
     return events.stream()
-        .filter(e -> (e.type() == EventType.FOLLOW || e.type() == EventType.UNFOLLOW) && e.actor() == user && e.subject() == author)
+        .filter(e ->
+            (e.type() == EventType.FOLLOW || e.type() == EventType.UNFOLLOW)
+                && e.actor() == user
+                && e.subject() == author)
         .max(BY_TIME_AND_ID)
         .filter(e -> e.type() == EventType.FOLLOW)
         .isPresent();

@@ -2,13 +2,12 @@ package feedshift.views;
 
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-
 /**
- * One small part of the directory's indexes, for the authors that hash to it. Small parts keep
- * each rehash short. The caller holds its lock.
+ * One small part of the directory's indexes, for the authors that hash to it. Small parts keep each
+ * rehash short. The caller holds its lock.
  */
 final class AuthorIndex {
   private static final long[] NONE = {};
@@ -18,6 +17,7 @@ final class AuthorIndex {
 
   /** Open addressing. A slot has half of an identity's hash above its ordinal plus one. */
   private long[] slots = new long[4];
+
   private int used;
 
   long[] postsOf(long author) {

@@ -26,7 +26,9 @@ final class CounterSums {
 
   static void write(Counters.Subject subject, ShardChanges changes, CellSink out) {
     ShardChanges.Section section = ShardChanges.Section.counting(subject);
-    CounterSums sums = new CounterSums(subject, Integer.highestOneBit(Math.clamp(changes.bytes(section) / 3, 4, 1 << 14)));
+    CounterSums sums =
+        new CounterSums(
+            subject, Integer.highestOneBit(Math.clamp(changes.bytes(section) / 3, 4, 1 << 14)));
     changes.forEach(section, (_, in) -> sums.addAll(in));
     sums.write(out, changes.pacer());
   }
@@ -44,7 +46,9 @@ final class CounterSums {
 
   private int place(long key, long post) {
     int mask = keys.length / 2 - 1;
-    for (int at = (int) Bytes.mix(key + 31 * Long.rotateLeft(post, 32)) & mask; ; at = (at + 1) & mask) {
+    for (int at = (int) Bytes.mix(key + 31 * Long.rotateLeft(post, 32)) & mask;
+        ;
+        at = (at + 1) & mask) {
       if (keys[2 * at] == FREE) {
         keys[2 * at] = key;
         keys[2 * at + 1] = post;
@@ -66,7 +70,12 @@ final class CounterSums {
     used = 0;
     for (int at = 0; at < oldKeys.length / 2; at++) {
       if (oldKeys[2 * at] != FREE) {
-        System.arraycopy(oldCounts, at * slots, counts, place(oldKeys[2 * at], oldKeys[2 * at + 1]) * slots, slots);
+        System.arraycopy(
+            oldCounts,
+            at * slots,
+            counts,
+            place(oldKeys[2 * at], oldKeys[2 * at + 1]) * slots,
+            slots);
       }
     }
   }

@@ -27,23 +27,31 @@ public record Digest(long[] buckets, long entries) {
     long[] buckets = new long[tables.size() * BUCKETS_PER_TABLE];
     long entries = 0;
     for (Table table : tables) {
-      long count = hashRows(reader, snapshot, table, pacer, (row, hash) -> buckets[bucketOf(table, row)] += hash);
+      long count =
+          hashRows(
+              reader, snapshot, table, pacer, (row, hash) -> buckets[bucketOf(table, row)] += hash);
       entries += table.equals(reader.tables().feed(FeedKind.HOME)) ? count : 0;
     }
     return new Digest(buckets, entries);
   }
 
   /** The rows behind one bucket, for naming the keys on which two copies differ. */
-  public static StoreApi.BucketRows rows(ShardReader reader, Snapshot snapshot, int bucket, Pacer pacer) {
+  public static StoreApi.BucketRows rows(
+      ShardReader reader, Snapshot snapshot, int bucket, Pacer pacer) {
     Table table = reader.tables().all().get(bucket / BUCKETS_PER_TABLE);
     LongArrayList keys = new LongArrayList();
     LongArrayList hashes = new LongArrayList();
-    hashRows(reader, snapshot, table, pacer, (row, hash) -> {
-      if (bucketOf(table, row) == bucket) {
-        keys.add(row);
-        hashes.add(hash);
-      }
-    });
+    hashRows(
+        reader,
+        snapshot,
+        table,
+        pacer,
+        (row, hash) -> {
+          if (bucketOf(table, row) == bucket) {
+            keys.add(row);
+            hashes.add(hash);
+          }
+        });
     return new StoreApi.BucketRows(table.name(), keys.toLongArray(), hashes.toLongArray());
   }
 
@@ -56,7 +64,8 @@ public record Digest(long[] buckets, long entries) {
   }
 
   /** Returns the number of feed entries that it met. */
-  private static long hashRows(ShardReader reader, Snapshot snapshot, Table table, Pacer pacer, RowSink out) {
+  private static long hashRows(
+      ShardReader reader, Snapshot snapshot, Table table, Pacer pacer, RowSink out) {
     RowHasher hasher = new RowHasher(reader.directory(), table.merger() instanceof FeedMerger, out);
     snapshot.scan(table, hasher, pacer);
     hasher.endRow();
@@ -91,7 +100,9 @@ public record Digest(long[] buckets, long entries) {
       long sum = hash;
       for (int at = offset; at < offset + length; at += Integer.BYTES) {
         int entry = Bytes.getInt(value, at);
-        sum = sum * MULTIPLIER + (directory.fingerprint(FeedCells.ordinal(entry)) | (entry & Integer.MIN_VALUE));
+        sum =
+            sum * MULTIPLIER
+                + (directory.fingerprint(FeedCells.ordinal(entry)) | (entry & Integer.MIN_VALUE));
       }
       hash = sum;
       entries += length / Integer.BYTES;

@@ -8,13 +8,14 @@ import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Joins a range's post changes with one shard's follows. Whoever follows an author at both ends gets
- * the author's changes. A gained follower gets the author's posts as of the end. A lost one drops
- * them as of the start: the end would strand a post that was deleted in the same range.
+ * Joins a range's post changes with one shard's follows. Whoever follows an author at both ends
+ * gets the author's changes. A gained follower gets the author's posts as of the end. A lost one
+ * drops them as of the start: the end would strand a post that was deleted in the same range.
  */
 final class FanOut {
   /** Past one lookup for this many bytes of the store, reading all its follows is quicker. */
   private static final int STORE_BYTES_PER_LOOKUP = 2048;
+
   private static final int PACE_MASK = (1 << 10) - 1;
 
   private final PostChanges posts;
@@ -48,7 +49,10 @@ final class FanOut {
       pace(author);
     }
     for (int pair = 0; pair < follows.size(); pair++) {
-      ByteReader cell = finder.spanOf(follows.followee(pair)) == Span.EMPTY ? before.get(table, follows.followee(pair), follows.follower(pair)) : null;
+      ByteReader cell =
+          finder.spanOf(follows.followee(pair)) == Span.EMPTY
+              ? before.get(table, follows.followee(pair), follows.follower(pair))
+              : null;
       if (cell != null) {
         follows.meet(pair, cell);
       }

@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads part of a feed by merging its runs, touching only the entries that it returns or cancels. */
+/**
+ * Reads part of a feed by merging its runs, touching only the entries that it returns or cancels.
+ */
 final class FeedReader {
   private FeedReader() {}
 
   /** Entries in the form of {@link StoreApi.FeedRow}. */
-  static long[] read(PostDirectory directory, List<Cells> runs, long row, @Nullable FeedKey after, int limit) {
+  static long[] read(
+      PostDirectory directory, List<Cells> runs, long row, @Nullable FeedKey after, int limit) {
     List<Cursor> cursors = new ArrayList<>(runs.size());
     for (Cells cells : runs) {
       Cursor cursor = new Cursor(directory, cells, row);
@@ -95,11 +98,17 @@ final class FeedReader {
     }
 
     boolean seekAfter(FeedKey key) {
-      int column = Search.gallop(0, Integer.MAX_VALUE, c -> seek(c) && isAtOrBefore(chunk.remaining() / Integer.BYTES - 1, key));
+      int column =
+          Search.gallop(
+              0,
+              Integer.MAX_VALUE,
+              c -> seek(c) && isAtOrBefore(chunk.remaining() / Integer.BYTES - 1, key));
       if (!seek(column)) {
         return false;
       }
-      chunk.skip(Integer.BYTES * Search.gallop(0, chunk.remaining() / Integer.BYTES, i -> isAtOrBefore(i, key)));
+      chunk.skip(
+          Integer.BYTES
+              * Search.gallop(0, chunk.remaining() / Integer.BYTES, i -> isAtOrBefore(i, key)));
       return advance();
     }
 
@@ -112,8 +121,12 @@ final class FeedReader {
     }
 
     private boolean isAtOrBefore(int index, FeedKey key) {
-      directory.read(FeedCells.ordinal(Bytes.getInt(chunk.array(), chunk.position() + index * Integer.BYTES)), header);
-      return FeedKey.compare(header.time, header.id, header.author, key.time(), key.id(), key.author()) <= 0;
+      directory.read(
+          FeedCells.ordinal(Bytes.getInt(chunk.array(), chunk.position() + index * Integer.BYTES)),
+          header);
+      return FeedKey.compare(
+              header.time, header.id, header.author, key.time(), key.id(), key.author())
+          <= 0;
     }
   }
 }

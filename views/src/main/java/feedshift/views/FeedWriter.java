@@ -34,7 +34,9 @@ final class FeedWriter {
     void expand(long delivery, LongArrayList into);
   }
 
-  /** Writes records of a subject and a delivery. Returns the rows, sorted, or null if they are many. */
+  /**
+   * Writes records of a subject and a delivery. Returns the rows, sorted, or null if they are many.
+   */
   long @Nullable [] write(Records deliveries, Expander expander) {
     deliveries.sort(1, pacer);
     for (int start = 0, end; start < deliveries.size(); start = end) {
@@ -57,7 +59,11 @@ final class FeedWriter {
       entries.add(SortKey.entry(sorted[i]));
       if (i == 0 || !SortKey.sameStep(sorted[i], sorted[i - 1])) {
         if (entries.size() - tieStart > 1) {
-          IntArrays.quickSort(entries.elements(), tieStart, entries.size(), (a, b) -> order.compare(FeedCells.ordinal(a), FeedCells.ordinal(b)));
+          IntArrays.quickSort(
+              entries.elements(),
+              tieStart,
+              entries.size(),
+              (a, b) -> order.compare(FeedCells.ordinal(a), FeedCells.ordinal(b)));
         }
         tieStart = entries.size();
       }

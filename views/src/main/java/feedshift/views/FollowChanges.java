@@ -5,7 +5,9 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import java.util.BitSet;
 
-/** A shard's follows and unfollows in a range: for each pair the deciding one, sorted by followee. */
+/**
+ * A shard's follows and unfollows in a range: for each pair the deciding one, sorted by followee.
+ */
 final class FollowChanges {
   private static final int FOLLOWEE = 0;
   private static final int FOLLOWER = 1;
@@ -20,17 +22,21 @@ final class FollowChanges {
 
   FollowChanges(ShardChanges changes) {
     pairs = new Records(4, changes.bytes(ShardChanges.Section.FOLLOWS) / SMALLEST_CHANGE_BYTES);
-    changes.forEach(ShardChanges.Section.FOLLOWS, (_, in) -> {
-      while (in.hasRemaining()) {
-        int pair = pairs.add(in.getLong(), in.getLong());
-        pairs.set(pair, STAMP, in.getVarLong());
-        pairs.set(pair, ID, in.getLong());
-      }
-    });
+    changes.forEach(
+        ShardChanges.Section.FOLLOWS,
+        (_, in) -> {
+          while (in.hasRemaining()) {
+            int pair = pairs.add(in.getLong(), in.getLong());
+            pairs.set(pair, STAMP, in.getVarLong());
+            pairs.set(pair, ID, in.getLong());
+          }
+        });
     pairs.sort(2, changes.pacer());
     int kept = 0;
     for (int pair = 0; pair < pairs.size(); pair++) {
-      if (kept == 0 || followee(pair) != followee(kept - 1) || follower(pair) != follower(kept - 1)) {
+      if (kept == 0
+          || followee(pair) != followee(kept - 1)
+          || follower(pair) != follower(kept - 1)) {
         pairs.copy(pair, kept++);
       } else {
         offer(kept - 1, pairs.get(pair, STAMP), pairs.get(pair, ID));

@@ -24,13 +24,17 @@ final class HeaderFile {
   private static final int PAGE_RECORDS = 1 << PAGE_BITS;
   private static final int PAGE_BYTES = PAGE_RECORDS * RECORD_BYTES;
   private static final int OFFSET_BITS = 48;
-  private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private final @Nullable DiskFile file;
   private volatile MemorySegment[] pages = new MemorySegment[16];
+
   /** The pages from the one that holds record {@code written} on. */
   private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
+
   private int size;
   private int written;
 
@@ -84,7 +88,10 @@ final class HeaderFile {
     if (size == Integer.MAX_VALUE) {
       throw new IllegalStateException("a store node holds at most 2^31 - 1 posts and deletes");
     }
-    byte[] page = size >>> PAGE_BITS == (written >>> PAGE_BITS) + unwritten.size() ? startPage() : unwritten.getLast();
+    byte[] page =
+        size >>> PAGE_BITS == (written >>> PAGE_BITS) + unwritten.size()
+            ? startPage()
+            : unwritten.getLast();
     int at = size % PAGE_RECORDS * RECORD_BYTES;
     long place = (2L * header.stream + (header.delete ? 1 : 0)) << OFFSET_BITS | header.offset;
     Bytes.setLong(page, at, header.time);
@@ -101,7 +108,8 @@ final class HeaderFile {
     while (file != null && written < size) {
       int first = written % PAGE_RECORDS;
       int count = Math.min(size - written, PAGE_RECORDS - first);
-      file.write(positionOf(written), unwritten.getFirst(), first * RECORD_BYTES, count * RECORD_BYTES);
+      file.write(
+          positionOf(written), unwritten.getFirst(), first * RECORD_BYTES, count * RECORD_BYTES);
       written += count;
       if (written % PAGE_RECORDS == 0) {
         retirePage(file);
@@ -125,14 +133,19 @@ final class HeaderFile {
     into.restaurant = page.get(LONG, at + 24);
     long place = page.get(LONG, at + 32);
     into.offset = place & ((1L << OFFSET_BITS) - 1);
-    into.delete = (place >>> OFFSET_BITS & 1) != 0;
-    into.stream = (int) (place >>> OFFSET_BITS + 1);
+    into.delete = ((place >>> OFFSET_BITS) & 1) != 0;
+    into.stream = (int) (place >>> (OFFSET_BITS + 1));
     return page.get(INT, at + 40) == checksum(ordinal, into, place);
   }
 
   /** A multiplicative hash: on 40 bytes that are already in registers it is cheaper than a CRC. */
   private static int checksum(int ordinal, Header header, long place) {
-    return (int) (Bytes.mix(Bytes.mix(header.time + ordinal, header.id) ^ Bytes.mix(header.author, header.restaurant) ^ place) >>> 32);
+    return (int)
+        (Bytes.mix(
+                Bytes.mix(header.time + ordinal, header.id)
+                    ^ Bytes.mix(header.author, header.restaurant)
+                    ^ place)
+            >>> 32);
   }
 
   private byte[] startPage() {

@@ -37,7 +37,14 @@ public final class PostChanges {
    * @param ordinals what {@link PostDirectory#learn} gave for the range
    * @param shards those that will be advanced, out of {@code shardCount}
    */
-  public PostChanges(PostDirectory directory, long[] from, long[] to, List<IntArrayList> ordinals, int[] shards, int shardCount, Pacer pacer) {
+  public PostChanges(
+      PostDirectory directory,
+      long[] from,
+      long[] to,
+      List<IntArrayList> ordinals,
+      int[] shards,
+      int shardCount,
+      Pacer pacer) {
     this.directory = directory;
     this.from = from;
     this.to = to;
@@ -120,7 +127,9 @@ public final class PostChanges {
     /** The {@link Span} of the author's changes. */
     long spanOf(long author) {
       hint = authors.firstAtLeast(author, hint);
-      return hint < authors.size() && authors.get(hint, 0) == author ? authors.get(hint, 1) : Span.EMPTY;
+      return hint < authors.size() && authors.get(hint, 0) == author
+          ? authors.get(hint, 1)
+          : Span.EMPTY;
     }
   }
 }

@@ -27,7 +27,10 @@ public final class PostDirectory implements FeedOrder {
   /** For each stream, the offset after its last header. */
   private final long[] known;
 
-  /** For each ordinal, a hash of its feed entry that all nodes agree on; and, lowest bit, whether it is shared. */
+  /**
+   * For each ordinal, a hash of its feed entry that all nodes agree on; and, lowest bit, whether it
+   * is shared.
+   */
   private volatile int[][] fingerprints = new int[16][];
 
   private final IntArrayList siblings = new IntArrayList();
@@ -79,11 +82,16 @@ public final class PostDirectory implements FeedOrder {
     known[header.stream] = header.offset + 1;
     if ((ordinal & PAGE_MASK) == 0) {
       int page = ordinal >>> PAGE_BITS;
-      int[][] grown = page < fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, 2 * page);
+      int[][] grown =
+          page < fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, 2 * page);
       grown[page] = new int[PAGE_MASK + 1];
       fingerprints = grown;
     }
-    fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] = (int) Bytes.mix(Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant)) << 1;
+    fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] =
+        (int)
+                Bytes.mix(
+                    Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant))
+            << 1;
     AuthorIndex part = partOf(header.author);
     synchronized (part) {
       part.addIdentity(header.author, header.id, ordinal);
@@ -138,7 +146,8 @@ public final class PostDirectory implements FeedOrder {
       if (header.delete) {
         return NO_POST;
       }
-      int rank = PostState.rank(header.time, header.restaurant, bestHeader.time, bestHeader.restaurant);
+      int rank =
+          PostState.rank(header.time, header.restaurant, bestHeader.time, bestHeader.restaurant);
       if (best == NO_POST || rank > 0 || (rank == 0 && ordinal < best)) {
         best = ordinal;
         read(ordinal, bestHeader);

@@ -57,7 +57,10 @@ final class Records {
     return end;
   }
 
-  /** In sorted records, the first whose first field is not below the key. The hint speeds up rising keys. */
+  /**
+   * In sorted records, the first whose first field is not below the key. The hint speeds up rising
+   * keys.
+   */
   int firstAtLeast(long key, int hint) {
     int from = hint > 0 && get(hint - 1, 0) >= key ? 0 : hint;
     return Search.gallop(from, size, record -> get(record, 0) < key);
@@ -95,8 +98,15 @@ final class Records {
         }
         return;
       }
-      int bits = Math.min(MOST_RADIX_BITS, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from));
-      int[] ends = distribute(from, to, field, Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differing) - bits), (1 << bits) - 1);
+      int bits =
+          Math.min(MOST_RADIX_BITS, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from));
+      int[] ends =
+          distribute(
+              from,
+              to,
+              field,
+              Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differing) - bits),
+              (1 << bits) - 1);
       int start = from;
       for (int end : ends) {
         if (end - start > 1) {

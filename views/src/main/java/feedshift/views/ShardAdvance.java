@@ -39,7 +39,8 @@ public final class ShardAdvance {
   private final long[] @Nullable [] changedFeeds = new long[FeedKind.values().length][];
 
   /** Takes the shard's slices of every {@link ChangeSet} in the range. */
-  public ShardAdvance(Tables tables, PostChanges posts, int shard, List<byte[]> slices, Pacer pacer) {
+  public ShardAdvance(
+      Tables tables, PostChanges posts, int shard, List<byte[]> slices, Pacer pacer) {
     this.tables = tables;
     this.posts = posts;
     this.shard = shard;
@@ -65,11 +66,18 @@ public final class ShardAdvance {
         fanOut.deliver(author, posts.authors.get(i, 1));
       }
     }
-    FeedWriter.Expander spans = (span, into) -> into.addElements(into.size(), Span.isInPool(span) ? fanOut.pool.elements() : posts.keys, Span.start(span), Span.length(span));
+    FeedWriter.Expander spans =
+        (span, into) ->
+            into.addElements(
+                into.size(),
+                Span.isInPool(span) ? fanOut.pool.elements() : posts.keys,
+                Span.start(span),
+                Span.length(span));
     try (RunBuilder run = store.newRun(expectedBytes(fanOut.deliveries), pacer)) {
       writeFeeds(run, FeedKind.HOME, fanOut.deliveries, spans);
       writeFeeds(run, FeedKind.POSTS, ownPosts, spans);
-      writeFeeds(run, FeedKind.RESTAURANT, posts.takeRestaurants(shard), (key, into) -> into.add(key));
+      writeFeeds(
+          run, FeedKind.RESTAURANT, posts.takeRestaurants(shard), (key, into) -> into.add(key));
       follows.write(run.table(tables.follows()));
       writePostStates(run.table(tables.posts()));
       for (Counters.Subject subject : Counters.Subject.values()) {
@@ -87,20 +95,25 @@ public final class ShardAdvance {
     return bytes;
   }
 
-  private void writeFeeds(RunBuilder run, FeedKind kind, Records deliveries, FeedWriter.Expander expander) {
-    changedFeeds[kind.ordinal()] = new FeedWriter(tables.order(), run.table(tables.feed(kind)), pacer).write(deliveries, expander);
+  private void writeFeeds(
+      RunBuilder run, FeedKind kind, Records deliveries, FeedWriter.Expander expander) {
+    changedFeeds[kind.ordinal()] =
+        new FeedWriter(tables.order(), run.table(tables.feed(kind)), pacer)
+            .write(deliveries, expander);
   }
 
   private void writePostStates(CellSink out) {
     Records events = new Records(3, 0);
     EventView event = new EventView();
-    changes.forEach(ShardChanges.Section.POST_STATES, (slice, in) -> {
-      while (in.hasRemaining()) {
-        long where = (long) slice << 32 | in.position();
-        event.wrapNext(in);
-        events.set(events.add(event.actor(), PostState.postId(event)), 2, where);
-      }
-    });
+    changes.forEach(
+        ShardChanges.Section.POST_STATES,
+        (slice, in) -> {
+          while (in.hasRemaining()) {
+            long where = (long) slice << 32 | in.position();
+            event.wrapNext(in);
+            events.set(events.add(event.actor(), PostState.postId(event)), 2, where);
+          }
+        });
     events.sort(2, pacer);
     ByteWriter state = new ByteWriter();
     ByteReader in = new ByteReader();
@@ -111,9 +124,14 @@ public final class ShardAdvance {
       if (state.size() == 0) {
         state.put(slice, start, in.position() - start);
       } else {
-        PostState.merge(new ByteReader(state.toArray()), in.wrap(slice, start, in.position() - start), state.clear());
+        PostState.merge(
+            new ByteReader(state.toArray()),
+            in.wrap(slice, start, in.position() - start),
+            state.clear());
       }
-      if (i + 1 == events.size() || events.get(i + 1, 0) != events.get(i, 0) || events.get(i + 1, 1) != events.get(i, 1)) {
+      if (i + 1 == events.size()
+          || events.get(i + 1, 0) != events.get(i, 0)
+          || events.get(i + 1, 1) != events.get(i, 1)) {
         out.add(events.get(i, 0), events.get(i, 1), state.array(), 0, state.size());
         state.clear();
       }

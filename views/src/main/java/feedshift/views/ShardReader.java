@@ -17,18 +17,23 @@ public record ShardReader(Tables tables, PostDirectory directory) {
   }
 
   /** Up to {@code limit} entries after a place, in the form of {@link StoreApi.FeedRow}. */
-  public long[] feed(Snapshot snapshot, FeedKind kind, long subject, @Nullable FeedKey after, int limit) {
-    return FeedReader.read(directory, snapshot.row(tables.feed(kind), subject), subject, after, limit);
+  public long[] feed(
+      Snapshot snapshot, FeedKind kind, long subject, @Nullable FeedKey after, int limit) {
+    return FeedReader.read(
+        directory, snapshot.row(tables.feed(kind), subject), subject, after, limit);
   }
 
   /** A post's {@link PostState}. */
   public byte[] post(Snapshot snapshot, long author, long id) {
     ByteReader cell = snapshot.get(tables.posts(), author, id);
-    return cell == null ? NO_EVENTS : Arrays.copyOfRange(cell.array(), cell.position(), cell.position() + cell.remaining());
+    return cell == null
+        ? NO_EVENTS
+        : Arrays.copyOfRange(cell.array(), cell.position(), cell.position() + cell.remaining());
   }
 
   /** Puts a subject's counters into its place in an array of zeros. */
-  public void counters(Snapshot snapshot, Counters.Subject subject, long key, long post, long[] into, int index) {
+  public void counters(
+      Snapshot snapshot, Counters.Subject subject, long key, long post, long[] into, int index) {
     ByteReader cell = snapshot.get(tables.counters(subject), key, post);
     if (cell != null) {
       CounterCell.read(cell, into, index * subject.slots());

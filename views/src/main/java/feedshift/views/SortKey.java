@@ -1,12 +1,13 @@
 package feedshift.views;
 
-
 /**
  * A feed entry with enough of its time to sort it without looking at the directory: from the top,
  * the time in steps of about four seconds, the ordinal, and a flag. It is never zero.
  */
 final class SortKey {
-  /** In a change, that the entry is removed. In the index, that other records share its identity. */
+  /**
+   * In a change, that the entry is removed. In the index, that other records share its identity.
+   */
   static final long FLAG = 1;
 
   private static final int TIME_SHIFT = 32;
@@ -15,7 +16,8 @@ final class SortKey {
   private SortKey() {}
 
   static long of(long time, int ordinal) {
-    return (long) Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE) << TIME_SHIFT | (long) ordinal << 1;
+    return (long) Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE) << TIME_SHIFT
+        | (long) ordinal << 1;
   }
 
   static int ordinal(long key) {

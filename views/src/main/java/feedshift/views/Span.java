@@ -1,6 +1,5 @@
 package feedshift.views;
 
-
 /**
  * A stretch of {@link SortKey}s, packed in a long. Fan-out sorts one span for each follower and
  * author, rather than one record for each entry. It lies in {@link PostChanges#keys} or in a

@@ -1,0 +1,63 @@
+package feedshift.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path folder;
+
+  @Test
+  void largeWritesReadBackEvenOnAnInterruptedThread() {
+    byte[] written = new byte[1_000_003];
+    new Random(1).nextBytes(written);
+    try (DiskFile file = new FileDisk(folder).open("data")) {
+      Thread.currentThread().interrupt();
+      file.write(7, written, 0, written.length);
+      file.sync();
+      byte[] read = new byte[written.length];
+      file.read(7, read, 0, read.length);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(read).isEqualTo(written);
+      assertThatThrownBy(() -> file.read(8, read, 0, read.length)).isInstanceOf(DamagedData.class);
+    }
+  }
+
+  @Test
+  void aMappingShowsLaterWritesUntilTheFileCloses() {
+    Disk disk = new FileDisk(folder);
+    DiskFile file = disk.open("data");
+    file.write(0, new byte[4], 0, 4);
+    MemorySegment mapped = file.map(1, 3);
+    assertThatThrownBy(() -> file.map(1, 4)).isInstanceOf(DamagedData.class);
+    disk.delete("data");
+    file.write(2, new byte[] {5, 6, 7}, 0, 3);
+    assertThat(mapped.toArray(ValueLayout.JAVA_BYTE)).containsExactly(0, 5, 6);
+    file.close();
+    assertThatThrownBy(() -> mapped.get(ValueLayout.JAVA_BYTE, 0))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void renamesReplaceAndDeletesTakeWholeFolders() {
+    Disk disk = new FileDisk(folder.resolve("made/here"));
+    disk.folder("c").folder("inner").open("file").close();
+    disk.open("b").close();
+    disk.open("a").close();
+    assertThat(disk.list()).containsExactly("a", "b", "c");
+    disk.rename("a", "b");
+    disk.delete("c");
+    disk.delete("missing");
+    disk.sync();
+    assertThat(disk.list()).containsExactly("b");
+  }
+}

@@ -81,6 +81,7 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena
   public synchronized MemorySegment map(long position, long length) {
     if (position + length > size()) {
       throw endsEarly();

@@ -19,14 +19,12 @@ final class Server implements AutoCloseable {
   /** A method and its handler. */
   record Service<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
 
-  private final Transport transport;
   private final Map<Long, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Long, Channel> newestByLoop = new ConcurrentHashMap<>();
   private final List<EventLoop> threads;
   private final StoreLatency latency;
 
   Server(Transport transport, int cores) {
-    this.transport = transport;
     ClusterConfig.Node self = transport.layout().node(transport.self());
     latency = new StoreLatency(transport.layout().config(), self, transport.threads());
     threads =

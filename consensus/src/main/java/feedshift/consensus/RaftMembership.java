@@ -72,7 +72,7 @@ final class RaftMembership implements Transport {
                 .setRestoredState(models.restored(state.ballot(), marker, tail))
                 .setConfig(
                     time.timeouts()
-                        .setCommitCountToTakeSnapshot(RecentEntries.MOST_ENTRIES)
+                        .setCommitCountToTakeSnapshot(RecentEntries.RING_ENTRIES)
                         .setMaxPendingLogEntryCount(1024)
                         .build())
                 .setExecutor(time)
@@ -90,7 +90,10 @@ final class RaftMembership implements Transport {
   }
 
   void start() {
-    step(raft::start);
+    // The step checks that the node became active.
+    step(() -> {
+      var _ = raft.start();
+    });
   }
 
   void end() {

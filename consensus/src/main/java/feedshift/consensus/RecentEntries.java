@@ -13,7 +13,10 @@ import java.util.function.Supplier;
  * it never takes one.
  */
 final class RecentEntries implements StateMachine {
-  static final int MOST_ENTRIES = 4096;
+  /** Sizes the ring in MicroRaft, which warns of a skipped snapshot once in so many entries. */
+  static final int RING_ENTRIES = 100_000;
+
+  private static final int MOST_ENTRIES = 4096;
 
   private final SegmentLog log;
   private final RaftModels models;

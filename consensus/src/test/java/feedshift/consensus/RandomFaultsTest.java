@@ -69,7 +69,7 @@ class RandomFaultsTest {
       int node = random.nextInt(3);
       int other = (node + 1 + random.nextInt(2)) % 3;
       SimDisk disk = world.disk(node);
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(22)) {
         case 0 -> world.kill(node);
         case 1 -> world.powerLoss(node);
         case 2 -> world.pause(node);
@@ -94,8 +94,21 @@ class RandomFaultsTest {
         }
         case 13 -> Arrays.stream(TestGroup.MEMBERS).forEach(world::powerLoss);
         case 14 -> restart(node);
+        case 15, 16 -> hideTheOnlyFullLog(node, other);
         default -> healAll();
       }
+    }
+
+    /** Single faults seldom line up into the case that the restart rule exists for. */
+    private void hideTheOnlyFullLog(int losing, int lagging) {
+      healAll();
+      world.runFor(Duration.ofSeconds(1));
+      world.partition(new int[] {lagging}, TestGroup.MEMBERS);
+      runUnderLoad();
+      world.heal();
+      world.partition(new int[] {3 - losing - lagging}, TestGroup.MEMBERS);
+      loseData(losing, () -> world.disk(losing).restore(oldDisks[losing]));
+      world.runFor(Duration.ofSeconds(2));
     }
 
     private void loseData(int node, Runnable loss) {

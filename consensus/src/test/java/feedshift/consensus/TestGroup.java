@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -160,7 +161,7 @@ final class TestGroup {
     }
 
     /** Reads on from the last entry found, and returns false at damage. */
-    boolean readInto(TreeMap<Long, byte[]> found) {
+    boolean readInto(NavigableMap<Long, byte[]> found) {
       try {
         log.read(
             found.isEmpty() ? 1 : found.lastKey() + 1,

@@ -28,6 +28,7 @@ final class Reads {
   private static final int MOST_WAITING = 4096;
 
   /** The copy is live and has yet to apply the cut. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // a refusal has no stack trace
   private static final Refused NOT_YET =
       new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
 

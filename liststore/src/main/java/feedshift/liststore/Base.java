@@ -1,0 +1,155 @@
+package feedshift.liststore;
+
+import feedshift.engine.CellSink;
+import feedshift.engine.Run;
+import feedshift.engine.Runs;
+import feedshift.engine.Table;
+import feedshift.runtime.Pacer;
+import feedshift.views.Tables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All cells up to some version. A run is folded in row by row, in order of table and row, and a
+ * watermark tells readers how far that has got.
+ *
+ * <p>A row's new form is built with no lock, and the write lock covers only putting it in place.
+ * Nothing that a reader has been given is ever overwritten, so the read lock covers only a lookup.
+ */
+final class Base {
+  private final List<Table> tables;
+  private final BaseTable[] contents;
+
+  private final StampedLock rowLock = new StampedLock();
+  private volatile long version;
+  private long foldingVersion;
+  private int markTable;
+  private long markRow;
+
+  /** Held while folding. Scans take it only to count themselves in and out. */
+  private final Object foldLock = new Object();
+
+  private int scans;
+  private int sourceTable;
+  private @Nullable FoldSource source;
+  private volatile long bytes;
+
+  Base(Tables tables, int buckets) {
+    this.tables = tables.all();
+    contents =
+        this.tables.stream()
+            .map(table ->
+                switch (table.merger()) {
+                  case Table.RowMerger merger -> new FeedRows(merger, tables.order(), buckets);
+                  case Table.CellMerger merger -> new CellRows(merger, buckets);
+                })
+            .toArray(BaseTable[]::new);
+  }
+
+  /** The version that every row has reached. */
+  long version() {
+    return version;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  int tableCount() {
+    return contents.length;
+  }
+
+  RowCursor cursor(Table table) {
+    return contents[table.id()].cursor();
+  }
+
+  /** Loads a row into the cursor, and returns the version that the row has reached. */
+  long load(Table table, long row, RowCursor cursor) {
+    long stamp = rowLock.readLock();
+    try {
+      cursor.load(row);
+      return row <= lastFoldedRow(table) ? foldingVersion : version;
+    } finally {
+      rowLock.unlockRead(stamp);
+    }
+  }
+
+  /** Starts or goes on folding a layer, and returns what is left of the budget. */
+  long fold(Window.Layer layer, long budgetBytes) {
+    synchronized (foldLock) {
+      if (scans > 0) {
+        return 0;
+      }
+      long left = budgetBytes;
+      while (left > 0 && sourceTable < contents.length) {
+        if (source == null) {
+          source = new FoldSource(layer.run().cells(tables.get(sourceTable)));
+        }
+        while (left > 0 && source.hasCell()) {
+          foldRow(source, layer.version());
+          left -= source.takeBytesRead();
+        }
+        if (!source.hasCell()) {
+          source = null;
+          sourceTable++;
+        }
+      }
+      if (sourceTable == contents.length) {
+        sourceTable = 0;
+        long stamp = rowLock.writeLock();
+        version = layer.version();
+        foldingVersion = layer.version();
+        rowLock.unlockWrite(stamp);
+      }
+      bytes = Arrays.stream(contents).mapToLong(BaseTable::bytes).sum();
+      return left;
+    }
+  }
+
+  /** Passes on the sum of a table and the layers. Folding rests meanwhile. */
+  void scan(Table table, List<Window.Layer> layers, CellSink out, Pacer pacer) {
+    synchronized (foldLock) {
+      scans++;
+    }
+    try {
+      long[] rows = contents[table.id()].rows();
+      Arrays.sort(rows);
+      List<Run> runs =
+          new ArrayList<>(List.of(new CursorRun(_ -> new TableCursor(cursor(table), rows))));
+      long lastFolded = lastFoldedRow(table);
+      for (Window.Layer layer : layers) {
+        if (layer.version() > foldingVersion) {
+          runs.add(layer.run());
+        } else if (layer.version() > version && lastFolded < Long.MAX_VALUE) {
+          runs.add(new CursorRun(_ -> new CellsFrom(layer.run().cells(table), lastFolded + 1)));
+        }
+      }
+      Runs.scan(table, runs, out, pacer);
+    } finally {
+      synchronized (foldLock) {
+        scans--;
+      }
+    }
+  }
+
+  private long lastFoldedRow(Table table) {
+    return table.id() < markTable ? Long.MAX_VALUE : table.id() == markTable ? markRow : -1;
+  }
+
+  private void foldRow(FoldSource cells, long toVersion) {
+    long row = cells.row();
+    Runnable commit = contents[sourceTable].prepare(row, cells);
+    long stamp = rowLock.writeLock();
+    try {
+      commit.run();
+      foldingVersion = toVersion;
+      markTable = sourceTable;
+      markRow = row;
+    } finally {
+      rowLock.unlockWrite(stamp);
+    }
+  }
+}

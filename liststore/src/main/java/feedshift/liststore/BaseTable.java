@@ -1,0 +1,29 @@
+package feedshift.liststore;
+
+import feedshift.runtime.Bytes;
+
+/**
+ * One table of the base: rows by hash. They are spread over buckets that each grow alone, so no
+ * step copies more than a small part of the table.
+ */
+interface BaseTable {
+  /** Roughly what a row costs in its bucket's index, free slots included. */
+  int INDEX_BYTES_PER_ROW = 24;
+
+  static int bucketOf(long row, int buckets) {
+    return (int) Bytes.mix(row) & (buckets - 1);
+  }
+
+  /**
+   * Takes all of a row's cells from the source and adds them up with the stored ones, unseen by
+   * readers. The result puts the sum in place, and must run before the next call.
+   */
+  Runnable prepare(long row, FoldSource source);
+
+  RowCursor cursor();
+
+  /** Every row's key, in any order. */
+  long[] rows();
+
+  long bytes();
+}

@@ -1,0 +1,50 @@
+package feedshift.liststore;
+
+import feedshift.engine.Cells;
+import feedshift.runtime.ByteReader;
+
+/** One table of the run that is being folded, which keeps its place between calls. */
+final class FoldSource {
+  private static final int KEY_BYTES = 16;
+
+  private final Cells cells;
+  private boolean hasCell;
+  private long bytesRead;
+
+  FoldSource(Cells cells) {
+    this.cells = cells;
+    hasCell = cells.next();
+  }
+
+  boolean hasCell() {
+    return hasCell;
+  }
+
+  boolean isIn(long row) {
+    return hasCell && cells.row() == row;
+  }
+
+  long row() {
+    return cells.row();
+  }
+
+  long column() {
+    return cells.column();
+  }
+
+  ByteReader value() {
+    ByteReader value = cells.value();
+    bytesRead += KEY_BYTES + value.remaining();
+    return value;
+  }
+
+  void advance() {
+    hasCell = cells.next();
+  }
+
+  long takeBytesRead() {
+    long taken = bytesRead;
+    bytesRead = 0;
+    return taken;
+  }
+}

@@ -1,0 +1,106 @@
+package feedshift.liststore;
+
+import feedshift.engine.MemoryRun;
+import feedshift.engine.Run;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.views.Tables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard in memory: a {@link Window} of recent runs over an unversioned {@link Base}. All upkeep
+ * runs on the appender's thread, a bounded amount in each call.
+ */
+public final class ListStore implements Store {
+  /** What a call may fold besides its share of the appends, so that any backlog drains. */
+  private static final long LEAST_FOLD_BYTES = 128 << 10;
+
+  private static final int FOLDED_PER_APPENDED_BYTE = 4;
+  private static final long SMALL_HEAP_BYTES = 2L << 30;
+
+  private final Tables tables;
+  private final Window window;
+  private final long leastFoldBytes;
+  private volatile Base base;
+  private volatile byte[] position = {};
+  private long appendedBytes;
+
+  public ListStore(Host host, Tables tables) {
+    this(tables, host.heapBytes() < SMALL_HEAP_BYTES ? 64 : 1024, LEAST_FOLD_BYTES);
+  }
+
+  ListStore(Tables tables, int buckets, long leastFoldBytes) {
+    this.tables = tables;
+    this.leastFoldBytes = leastFoldBytes;
+    window = new Window(tables.all());
+    base = new Base(tables, buckets);
+  }
+
+  @Override
+  public long version() {
+    return window.newest();
+  }
+
+  @Override
+  public byte[] position() {
+    return position.clone();
+  }
+
+  @Override
+  public RunBuilder newRun(long expectedBytes, Pacer pacer) {
+    return MemoryRun.builder(pacer);
+  }
+
+  @Override
+  public void append(Run run, byte[] position) {
+    window.append(run);
+    this.position = position.clone();
+    appendedBytes += run.bytes();
+  }
+
+  @Override
+  public @Nullable Snapshot read(long version) {
+    Base current = base; // before the window is asked, since close() empties that first
+    List<Window.Layer> layers = window.open(version);
+    return layers == null ? null : new ListSnapshot(current, layers, () -> window.release(version));
+  }
+
+  @Override
+  public @Nullable Snapshot pin(long version) {
+    return read(version);
+  }
+
+  @Override
+  public void forgetBefore(long version) {
+    window.forgetBefore(version);
+    long budget = leastFoldBytes + FOLDED_PER_APPENDED_BYTE * appendedBytes;
+    appendedBytes = 0;
+    for (Window.Layer layer; budget > 0 && (layer = window.claimFoldable()) != null; ) {
+      budget = base.fold(layer, budget);
+      if (base.version() == layer.version()) {
+        window.dropThrough(layer.version());
+      }
+    }
+    window.mergePiles();
+  }
+
+  @Override
+  public long bytes() {
+    return base.bytes() + window.bytes();
+  }
+
+  /** How many runs a read of the newest version consults, besides the base. */
+  int depth() {
+    return window.depth();
+  }
+
+  @Override
+  public void close() {
+    window.close();
+    base = new Base(tables, 1);
+  }
+}

@@ -1,0 +1,145 @@
+package feedshift.liststore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Counters;
+import feedshift.core.FeedKind;
+import feedshift.engine.CellSink;
+import feedshift.engine.Run;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Store;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
+import feedshift.views.FeedCells;
+import feedshift.views.Tables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A shard as sorted maps, which makes up random changes and writes them as runs. */
+final class Model {
+  /** Higher ordinals are newer. */
+  static final Tables TABLES = new Tables((first, second) -> Integer.compare(second, first));
+
+  static final Table FEEDS = TABLES.feed(FeedKind.HOME);
+  static final Table FOLLOWS = TABLES.follows();
+  static final Table COUNTERS = TABLES.counters(Counters.Subject.POST);
+  static final List<Table> USED = List.of(FEEDS, FOLLOWS, COUNTERS);
+  static final long[] ROWS = {0, 1, 2, 77, 1000, 1L << 40, Long.MAX_VALUE - 1, Long.MAX_VALUE};
+
+  record Key(int table, long row, long column) implements Comparable<Key> {
+    private static final Comparator<Key> ORDER =
+        Comparator.comparingInt(Key::table)
+            .thenComparingLong(Key::row)
+            .thenComparingLong(Key::column);
+
+    @Override
+    public int compareTo(Key other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final Random random;
+  private final Map<Long, TreeSet<Integer>> feeds = new TreeMap<>();
+  private final TreeMap<Key, Long> numbers = new TreeMap<>();
+  private int newestOrdinal;
+
+  Model(Random random) {
+    this.random = random;
+  }
+
+  static String hex(byte[] bytes, int offset, int length) {
+    return HexFormat.of().formatHex(bytes, offset, offset + length);
+  }
+
+  static CellSink collect(Table table, Map<Key, String> into) {
+    return (row, column, value, offset, length) ->
+        assertThat(into.put(new Key(table.id(), row, column), hex(value, offset, length))).isNull();
+  }
+
+  /** Every cell that the store should now hold. */
+  TreeMap<Key, String> cells() {
+    TreeMap<Key, String> cells = new TreeMap<>();
+    feeds.forEach((row, feed) ->
+        FeedCells.write(
+            row, new IntArrayList(feed.descendingSet()), new ByteWriter(), collect(FEEDS, cells)));
+    numbers.forEach((key, number) -> cells.put(key, HexFormat.of().formatHex(encode(key, number))));
+    return cells;
+  }
+
+  Run change(Store store) {
+    try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
+      if (random.nextInt(10) > 0) {
+        changeFeeds(run.table(FEEDS));
+        changeNumbers(FOLLOWS, run.table(FOLLOWS));
+        changeNumbers(COUNTERS, run.table(COUNTERS));
+      }
+      return run.finish();
+    }
+  }
+
+  private int size() {
+    return random.nextInt(40) == 0 ? random.nextInt(300) : random.nextInt(3);
+  }
+
+  private void changeFeeds(CellSink out) {
+    for (long row : ROWS) {
+      TreeSet<Integer> feed = feeds.computeIfAbsent(row, _ -> new TreeSet<>());
+      boolean emptied = random.nextInt(60) == 0;
+      TreeSet<Integer> toggled = emptied ? new TreeSet<>(feed) : new TreeSet<>();
+      for (int i = emptied ? 0 : size(); i > 0; i--) {
+        toggled.add(
+            switch (random.nextInt(12)) {
+              case 0 -> random.nextInt(newestOrdinal + 1);
+              case 1 ->
+                  Objects.requireNonNullElse(feed.floor(random.nextInt(newestOrdinal + 9)), 0);
+              default -> ++newestOrdinal;
+            });
+      }
+      IntArrayList entries = new IntArrayList();
+      for (int ordinal : toggled.descendingSet()) {
+        if (feed.remove(ordinal)) {
+          entries.add(FeedCells.removalOf(ordinal));
+        } else {
+          feed.add(ordinal);
+          entries.add(ordinal);
+        }
+      }
+      FeedCells.write(row, entries, new ByteWriter(), out);
+    }
+  }
+
+  /** A counter adds up, and a follow keeps its highest stamp. */
+  private void changeNumbers(Table table, CellSink out) {
+    for (long row : ROWS) {
+      for (long column :
+          random
+              .longs(size(), -1, row == 77 ? 5 : 400)
+              .map(c -> c < 0 ? Long.MAX_VALUE : c)
+              .sorted()
+              .distinct()
+              .toArray()) {
+        Key key = new Key(table.id(), row, column);
+        long number = 1 + random.nextInt(200);
+        numbers.merge(key, number, table.equals(COUNTERS) ? Long::sum : Math::max);
+        byte[] value = encode(key, number);
+        out.add(row, column, value, 0, value.length);
+      }
+    }
+  }
+
+  private static byte[] encode(Key key, long number) {
+    ByteWriter out = new ByteWriter();
+    return (key.table() == COUNTERS.id()
+            ? out.putVarLong(1).putVarLong(number)
+            : out.putVarLong(number).putLong(7))
+        .toArray();
+  }
+}

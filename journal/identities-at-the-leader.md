@@ -38,6 +38,16 @@ builds shared the machine, so the figures are rough, and they include no real sy
 
 Lookups are the largest single cost. Option 1 would pay it on all three replicas.
 
+One further run used real threads, files and loopback sockets: one partition in both data centers, all
+six replicas in one JVM on a shared 32-core machine, with no delay between the data centers.
+
+| what | figure |
+| --- | --- |
+| four clients, appends of 5,000 events, for 10 s | 702,000 events a second; the mirror finished 77 ms later |
+| eight clients, appends of one event | ack p50 1.0 ms, p99 1.9 ms |
+| own writes from both followers in turn, right after each ack | p50 0.8 ms, p99 2.7 ms; none of 12,000 missed |
+| one reader replaying 7 million events | 12 million events a second |
+
 ## What changed on the way
 
 The first plan ended each replay answer 4 MiB after its start. Two nodes that start from different

@@ -126,7 +126,7 @@ class MirrorTest {
       cluster.world.partition(
           new int[] {isolated}, Arrays.stream(EAST_LOG).filter(node -> node != isolated).toArray());
       cluster.append(EAST, checkIns(round, 1));
-      long expected = round + 1;
+      long expected = round + 1L;
       cluster.world.runUntil(
           () -> cluster.reported[WEST.ordinal()].east() == expected, Duration.ofSeconds(1));
       cluster.world.heal();

@@ -63,7 +63,7 @@ class OwnWritesTest {
   void neverShowsAWriteThatIsTruncated() {
     int leader = cluster.leader(EAST);
     cluster.world.partition(new int[] {leader}, new int[] {(leader + 1) % 3, (leader + 2) % 3});
-    var unused = cluster.start(leader, LogApi.APPEND, request(List.of(checkIn(1, 10, 7))));
+    var _ = cluster.start(leader, LogApi.APPEND, request(List.of(checkIn(1, 10, 7))));
     cluster.world.runFor(Duration.ofMillis(5));
     assertEquals(
         Refused.Reason.NOT_READY, assertThrows(Refused.class, () -> ask(leader, 1, 0)).reason());

@@ -40,7 +40,7 @@ class RecoveryTest {
     TestCluster cluster = new TestCluster(seed);
     List<Event> batch = checkIns(0, 1000);
     int victim = EAST_LOG[seed % 3];
-    var unused = cluster.start(cluster.leader(EAST), LogApi.APPEND, request(batch));
+    var _ = cluster.start(cluster.leader(EAST), LogApi.APPEND, request(batch));
     cluster.world.runFor(Duration.ofNanos(cluster.world.random().nextInt(900_000)));
     cluster.world.powerLoss(victim);
     assertFalse(outcomes(cluster.append(EAST, batch)).contains(CONFLICT));

@@ -1,0 +1,122 @@
+package feedshift.harness;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The measured run. Exits with 1 if an answer was wrong, and with 2 if the run could not end. */
+@Command(
+    name = "bench",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description =
+        "Loads a history, moves it under live traffic, checks the answers, and prints the figures as JSON.")
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private PlanOptions planOptions = new PlanOptions();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Use the running local cluster in this folder.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Use the running cluster that this file describes.")
+  private @Nullable Path config;
+
+  @Option(
+      names = "--memory-gb",
+      paramLabel = "N",
+      description = "Memory for the local cluster that bench starts when given none.")
+  private @Nullable Integer memoryGb;
+
+  @Option(
+      names = "--round",
+      paramLabel = "N",
+      description = "Run measured round N, counted from 1, on a cluster that is already loaded.")
+  private @Nullable Integer round;
+
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description =
+          "Where rounds are remembered. Default: bench-state.json beside the cluster file.")
+  private @Nullable Path stateFile;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Write result.json, seconds.csv and latency.svg here.")
+  private @Nullable Path out;
+
+  @Mixin private TeamOptions teamOptions = new TeamOptions();
+  @Spec private @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() {
+    Progress progress = new Progress(System.err);
+    try {
+      Plan plan = planOptions.plan();
+      if (dir != null && config != null) {
+        throw new RunFailed("give --dir or --config, not both");
+      }
+      if (round != null && round < 1) {
+        throw new RunFailed("--round counts from 1");
+      }
+      Path clusterFile = dir != null ? dir.resolve("cluster.json") : config;
+      return print(
+          clusterFile != null ? run(clusterFile, plan, progress) : runOnNewCluster(plan, progress));
+    } catch (RunFailed e) {
+      progress.say("bench failed: " + e.getMessage());
+      return 2;
+    }
+  }
+
+  private Report runOnNewCluster(Plan plan, Progress progress) {
+    if (plan.loadOnly() || round != null || teamOptions.member().parts() > 1) {
+      throw new RunFailed(
+          "--load-only, --round and --part need a running cluster: give --dir or --config");
+    }
+    try (LocalCluster cluster = new LocalCluster()) {
+      progress.say("Starting a local cluster in " + cluster.dir());
+      cluster.up(memoryGb == null ? List.of() : List.of("--memory-gb", memoryGb.toString()));
+      return run(cluster.clusterFile(), plan, progress);
+    }
+  }
+
+  private Report run(Path clusterFile, Plan plan, Progress progress) {
+    ClusterFile cluster = ClusterFile.read(clusterFile);
+    try (Team team = teamOptions.meet(cluster, progress);
+        Rig rig = new Rig(cluster, progress)) {
+      Run run =
+          new Run(
+              rig,
+              team,
+              plan,
+              stateFile != null ? stateFile : clusterFile.resolveSibling("bench-state.json"));
+      if (round != null) {
+        run.expectRound(round);
+      }
+      return run.execute();
+    }
+  }
+
+  private int print(Report report) {
+    var stdout = Objects.requireNonNull(spec).commandLine().getOut();
+    stdout.println(report.line());
+    stdout.flush();
+    if (out != null) {
+      report.writeTo(out);
+    }
+    return report.figure("wrong") == 0 ? 0 : 1;
+  }
+}

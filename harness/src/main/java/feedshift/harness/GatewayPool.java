@@ -1,0 +1,171 @@
+package feedshift.harness;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connections to one gateway. Each carries one request at a time, and the pool
+ * grows when all are busy, so a slow answer never holds another request back.
+ */
+final class GatewayPool {
+  private static final int MAX_CONNECTIONS = 2048;
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+  private static final long SHUN_NANOS = 1_000_000_000;
+
+  private final EventLoop loop;
+  private final String host;
+  private final InetSocketAddress address;
+  private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+  private byte[] scratch = new byte[0];
+  private int connections;
+  private long shunnedUntil = System.nanoTime();
+
+  GatewayPool(EventLoop loop, URI url) {
+    this.loop = loop;
+    host = url.getAuthority();
+    address = new InetSocketAddress(url.getHost(), url.getPort());
+  }
+
+  /** False for a moment after the gateway failed to answer. */
+  boolean seemsUp() {
+    return System.nanoTime() - shunnedUntil >= 0;
+  }
+
+  /** Calls back exactly once, on the loop. The answer's body is good only during that call. */
+  void send(Request request, Consumer<Answer> callback) {
+    Connection connection = idle.pollFirst();
+    if (connection != null) {
+      connection.send(request, callback);
+    } else if (connections < MAX_CONNECTIONS) {
+      connect(request, callback);
+    } else {
+      callback.accept(Answer.none(Answer.TIMED_OUT, "every connection to " + host + " is busy"));
+    }
+  }
+
+  private void connect(Request request, Consumer<Answer> callback) {
+    connections++;
+    Connection connection = new Connection();
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpResponseDecoder(),
+                            new HttpObjectAggregator(MAX_ANSWER_BYTES),
+                            connection);
+                  }
+                })
+            .connect(address);
+    var _ =
+        connected.addListener(_ -> {
+          if (connected.isSuccess()) {
+            connection.channel = connected.channel();
+            connection.send(request, callback);
+          } else {
+            connections--;
+            shunnedUntil = System.nanoTime() + SHUN_NANOS;
+            callback.accept(Answer.none(Answer.BROKEN, String.valueOf(connected.cause())));
+          }
+        });
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private @Nullable Channel channel;
+    private @Nullable Consumer<Answer> waiting;
+    private @Nullable Future<?> timer;
+
+    void send(Request request, Consumer<Answer> callback) {
+      Channel to = Objects.requireNonNull(channel);
+      waiting = callback;
+      timer =
+          loop.schedule(
+              () -> fail(Answer.TIMED_OUT, host + " was silent for " + request.timeout()),
+              request.timeout().toNanos(),
+              TimeUnit.NANOSECONDS);
+      String head = request.head(host);
+      ByteBuf bytes = to.alloc().ioBuffer(head.length() + request.body().length);
+      bytes.writeCharSequence(head, StandardCharsets.US_ASCII);
+      var _ = to.writeAndFlush(bytes.writeBytes(request.body()), to.voidPromise());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      if (waiting == null || response.decoderResult().isFailure()) {
+        fail(Answer.BROKEN, host + " sent a broken response");
+        return;
+      }
+      int length = response.content().readableBytes();
+      if (scratch.length < length) {
+        scratch = new byte[2 * length];
+      }
+      response.content().readBytes(scratch, 0, length);
+      Consumer<Answer> callback = takeCallback();
+      if (HttpUtil.isKeepAlive(response)) {
+        idle.addLast(this);
+      } else {
+        var _ = context.close();
+      }
+      callback.accept(new Answer(response.status().code(), response.headers(), scratch, length));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      connections--;
+      fail(Answer.BROKEN, host + " closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(Answer.BROKEN, host + ": " + cause);
+    }
+
+    private void fail(int status, String why) {
+      idle.remove(this);
+      if (channel != null) {
+        var _ = channel.close();
+      }
+      if (waiting != null) {
+        shunnedUntil = System.nanoTime() + SHUN_NANOS;
+        takeCallback().accept(Answer.none(status, why));
+      }
+    }
+
+    private Consumer<Answer> takeCallback() {
+      Consumer<Answer> callback = Objects.requireNonNull(waiting);
+      waiting = null;
+      Objects.requireNonNull(timer).cancel(false);
+      return callback;
+    }
+  }
+}

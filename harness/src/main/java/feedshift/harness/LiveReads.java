@@ -1,0 +1,207 @@
+package feedshift.harness;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/** A lane's readers: pages and counters, sent at random moments, each answer checked. */
+final class LiveReads {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int FULL_CHECK_ONE_IN = 16;
+  private static final int MAX_BOOKMARKS = 64;
+  private static final int MAX_WAITING_WRITERS = 16;
+
+  /** Where a reader stopped. */
+  private record Bookmark(int user, String cursor, Page.Place place) {}
+
+  private final Lane lane;
+  private final Workload workload;
+  private final SplittableRandom random;
+  private final EpochWatch epochs;
+  private final boolean unbatched;
+  private final Floors floors = new Floors();
+  private final Page page = new Page();
+  private final ArrayDeque<Bookmark> bookmarks = new ArrayDeque<>();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private int waitingWriters;
+  private long nextDue;
+
+  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, boolean unbatched) {
+    this.lane = lane;
+    this.workload = lane.workload();
+    this.random = random;
+    this.epochs = epochs;
+    this.unbatched = unbatched;
+    drawNextDue();
+  }
+
+  long nextDue() {
+    return nextDue;
+  }
+
+  boolean isSettled() {
+    return unanswered.get() == 0;
+  }
+
+  void sendNext() {
+    long due = nextDue;
+    drawNextDue();
+    lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
+    int percent = random.nextInt(100);
+    if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {
+      readCounters(due);
+    } else if (percent < 5 && waitingWriters < MAX_WAITING_WRITERS) {
+      waitingWriters++;
+    } else if (percent >= 90 && !bookmarks.isEmpty()) {
+      readPage(due, bookmarks.removeFirst(), null);
+    } else {
+      readPage(due, top(anyReader()), null);
+    }
+  }
+
+  /** A read that is meant to follow its reader's own write goes out when one is acknowledged. */
+  void onPostSaved(int post) {
+    if (waitingWriters > 0) {
+      waitingWriters--;
+      readPage(lane.now(), top(workload.actor(Kind.POST, post)), lane.placeOf(post));
+    }
+  }
+
+  private void readPage(long due, Bookmark from, Page.@Nullable Place ownPost) {
+    List<String> query = new ArrayList<>();
+    if (!from.cursor().isEmpty()) {
+      query.add("cursor=" + URLEncoder.encode(from.cursor(), StandardCharsets.UTF_8));
+    }
+    if (unbatched) {
+      query.add("gather=unbatched");
+    }
+    String path =
+        new Feed(Feed.Of.HOME, from.user()).path(workload)
+            + (query.isEmpty() ? "" : "?" + String.join("&", query));
+    ClusterFile cluster = lane.rig().cluster();
+    Request request =
+        Request.get(path, unbatched ? cluster.adminToken() : cluster.appToken(), TIMEOUT);
+    read(
+        Measurements.Metric.PAGE,
+        request,
+        due,
+        (answer, began, finished) -> {
+          Answer.Source source = answer.source();
+          lane.rig()
+              .measurements()
+              .record(Measurements.Metric.SHARD_PAGE, lane.dc(), source.shard(), finished - due);
+          long aroundCutover = epochs.observe(source, due, finished);
+          if (aroundCutover > 0) {
+            lane.record(Measurements.Metric.AROUND_CUTOVER, finished, aroundCutover);
+          }
+          checkPage(answer, from, ownPost);
+          floors.checkHomePage(page, workload.userId(from.user()), began, finished);
+        });
+  }
+
+  private void checkPage(Answer answer, Bookmark from, Page.@Nullable Place ownPost) {
+    boolean inFull = random.nextInt(FULL_CHECK_ONE_IN) == 0;
+    page.read(answer, inFull);
+    PageRules.checkShape(page, Page.DEFAULT_LIMIT, from.place());
+    if (ownPost != null) {
+      PageRules.checkOwnPost(page, ownPost);
+    }
+    if (inFull) {
+      page.entries().forEach(entry -> PageRules.checkAsPosted(entry, workload));
+    }
+    String next = page.next();
+    if (next != null) {
+      bookmarks.addLast(new Bookmark(from.user(), next, page.entries().getLast().place()));
+      if (bookmarks.size() > MAX_BOOKMARKS) {
+        bookmarks.removeFirst();
+      }
+    }
+  }
+
+  private void readCounters(long due) {
+    Subject subject =
+        switch (random.nextInt(4)) {
+          case 0 -> new Subject(Subject.Of.USERS, anyReader());
+          case 1 ->
+              new Subject(Subject.Of.RESTAURANTS, workload.popularRestaurant(random.nextLong()));
+          default ->
+              new Subject(
+                  Subject.Of.POSTS, workload.popularPost(random.nextLong(), lane.position()));
+        };
+    read(
+        Measurements.Metric.COUNTER_READ,
+        Request.get(subject.path(workload) + "/counters", lane.rig().cluster().appToken(), TIMEOUT),
+        due,
+        (answer, began, finished) -> {
+          long[] values = new long[Counter.COUNT];
+          Arrays.fill(values, Page.ABSENT);
+          try (JsonParser json = answer.parser()) {
+            json.nextToken();
+            Page.readCounters(json, values);
+          }
+          if (subject.of().counters().stream().anyMatch(counter -> values[counter.ordinal()] < 0)) {
+            throw new WrongAnswer("form", "a counter is missing from " + answer);
+          }
+          floors.check(subject.id(workload), values, true, began, finished);
+        });
+  }
+
+  private interface Checks {
+    void run(Answer answer, long began, long finished);
+  }
+
+  /** A broken connection gets one more try, on the same clock. Any other failure is final. */
+  private void read(Measurements.Metric metric, Request request, long due, Checks checks) {
+    Findings findings = lane.rig().findings();
+    long began = lane.now();
+    unanswered.incrementAndGet();
+    Consumer<Answer> finish =
+        answer -> {
+          long finished = lane.now();
+          lane.record(metric, due, answer.isOk() ? finished - due : Measurements.FAILED_NANOS);
+          if (!answer.isOk()) {
+            findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
+          }
+          if (!answer.isUnknown()) {
+            findings.check(lane.dc(), request, () -> checks.run(answer.ok(), began, finished));
+          }
+          unanswered.decrementAndGet();
+        };
+    lane.home()
+        .send(
+            request,
+            answer -> {
+              if (answer.status() == Answer.BROKEN) {
+                findings.mishap(Findings.Count.RETRIED_READS, lane.dc(), request, answer);
+                lane.home().send(request, finish);
+              } else {
+                finish.accept(answer);
+              }
+            });
+  }
+
+  private static Bookmark top(int user) {
+    return new Bookmark(user, "", Page.Place.TOP);
+  }
+
+  private int anyReader() {
+    return 2 * random.nextInt(workload.scale().actives() / 2) + lane.dc();
+  }
+
+  private double readsPerSecond() {
+    return lane.rates().pagesPerSecond() + lane.rates().counterReadsPerSecond();
+  }
+
+  private void drawNextDue() {
+    nextDue += (long) (random.nextExponential() * 1e9 * lane.share().count() / readsPerSecond());
+  }
+}

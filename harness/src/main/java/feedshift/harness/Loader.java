@@ -1,0 +1,71 @@
+package feedshift.harness;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends a stretch of each data center's stream through ordinary ingest, as fast as it is taken. */
+final class Loader {
+  private static final int BATCH_EVENTS = 5000;
+  private static final int CONNECTIONS_PER_GATEWAY = 8;
+  private static final int CONNECTIONS_PER_CORE = 8;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Rig rig;
+  private final Workload workload;
+  private final long from;
+  private final long to;
+  private final AtomicLong sent = new AtomicLong();
+  private final long started = System.nanoTime();
+
+  private Loader(Rig rig, Workload workload, long from, long to) {
+    this.rig = rig;
+    this.workload = workload;
+    this.from = from;
+    this.to = to;
+  }
+
+  /**
+   * Returns when this machine's shares of the positions from {@code from} to {@code to} are saved.
+   */
+  static void send(Rig rig, Workload workload, List<Share> shares, long from, long to) {
+    Loader loader = new Loader(rig, workload, from, to);
+    long total = shares.stream().mapToLong(share -> (to - from) / share.count()).sum();
+    List<Runnable> senders = new ArrayList<>();
+    for (Share share : shares) {
+      int wanted =
+          Math.ceilDiv(
+              CONNECTIONS_PER_GATEWAY * rig.cluster().gateways(share.dc()).size(), share.count());
+      int connections =
+          Math.min(wanted, Math.max(1, CONNECTIONS_PER_CORE * Rig.CORES / shares.size()));
+      AtomicLong nextBatch = new AtomicLong(share.rank());
+      for (int i = 0; i < connections; i++) {
+        senders.add(() -> loader.sendBatches(share, nextBatch, total));
+      }
+    }
+    Threads.runAll(senders);
+  }
+
+  private void sendBatches(Share share, AtomicLong nextBatch, long total) {
+    Client client = rig.newClient(share.dc());
+    EventWriter writer = new EventWriter(workload);
+    long start;
+    while ((start = from + nextBatch.getAndAdd(share.count()) * BATCH_EVENTS) < to) {
+      for (long position = start; position < Math.min(to, start + BATCH_EVENTS); position++) {
+        writer.write(share.dc(), position);
+      }
+      int events = writer.events();
+      Request request = Request.events(writer.take(), rig.cluster().appToken(), TIMEOUT);
+      Answer answer = client.insist(request);
+      if (!rig.findings().check(share.dc(), request, () -> answer.checkSaved(events))) {
+        throw new RunFailed("ingest did not save a valid batch; " + answer);
+      }
+      long done = sent.addAndGet(events);
+      rig.progress()
+          .tick(() ->
+              "sent %,d of %,d events, %,.0f a second"
+                  .formatted(done, total, done * 1e9 / (System.nanoTime() - started)));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package feedshift.harness;
+
+import feedshift.harness.Measurements.Metric;
+import feedshift.harness.Measurements.Spread;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns a run's histograms and counts into its figures. */
+final class Report {
+  private static final int WINDOW_S = 10;
+
+  private final Measurements measurements;
+  private final List<Phase> phases;
+  private final ObjectNode json = Json.MAPPER.createObjectNode();
+
+  Report(Rig rig, Plan plan, RunState state, int loadMachines, Script.@Nullable Outcome outcome) {
+    measurements = rig.measurements();
+    phases = outcome == null ? List.of() : outcome.phases();
+    if (outcome != null) {
+      addFigures(outcome);
+    }
+    json.put("wrong", rig.findings().wrong());
+    for (Findings.Count count : Findings.Count.values()) {
+      json.put(count.name().toLowerCase(Locale.ROOT), rig.findings().get(count));
+    }
+    json.put("machines", rig.cluster().machines());
+    json.put("cores", rig.cluster().cores());
+    json.put("load_machines", loadMachines);
+    json.put("load_s", round(state.loadS()));
+    json.put("history_events", 2 * plan.scale().historyEvents());
+    json.put("fraction", plan.scale().fraction());
+    json.put("round", state.rounds().size());
+    json.putPOJO("wrong_by_rule", rig.findings().summary().wrong());
+    json.putPOJO("plan", plan);
+    phases.forEach(this::addPhase);
+  }
+
+  static double round(double value) {
+    return Math.round(value * 1000) / 1000.0;
+  }
+
+  double figure(String name) {
+    return json.path(name).asDouble(Double.NaN);
+  }
+
+  String line() {
+    return Json.MAPPER.writeValueAsString(json);
+  }
+
+  /** Writes result.json, and for a measured run seconds.csv and latency.svg. */
+  void writeTo(Path folder) {
+    try {
+      Files.createDirectories(folder);
+      Files.writeString(
+          folder.resolve("result.json"),
+          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
+      if (!phases.isEmpty()) {
+        Timeline timeline = new Timeline(measurements, phases);
+        Files.writeString(folder.resolve("seconds.csv"), timeline.csv());
+        Files.writeString(folder.resolve("latency.svg"), timeline.svg());
+      }
+    } catch (IOException e) {
+      throw new RunFailed("cannot write to " + folder, e);
+    }
+  }
+
+  private void addFigures(Script.Outcome outcome) {
+    int from = phase(Phase.BASELINE).from();
+    int to = phases.getLast().to();
+    json.put("entries", outcome.entries());
+    addTraffic(json, from, to);
+    double ackBefore = ackP99(Phase.BASELINE);
+    json.put("ack_p99_ms", ackP99(Phase.MOVE));
+    json.put("ack_p99_baseline_ms", ackBefore);
+    json.put("ack_p99_ratio", ackBefore == 0 ? 0 : round(ackP99(Phase.MOVE) / ackBefore));
+    json.put("move_s", round(outcome.moveS()));
+    boolean rolledBack = !Double.isNaN(outcome.rollbackS());
+    json.put("rollback_s", rolledBack ? Double.valueOf(round(outcome.rollbackS())) : null);
+    json.put("second_move_s", rolledBack ? Double.valueOf(round(outcome.secondMoveS())) : null);
+    json.put(
+        "cutover_delay_max_ms",
+        phases.stream().skip(1).mapToDouble(this::cutoverDelay).max().orElse(0));
+    measurements.keys(Metric.SHARD_PAGE).stream()
+        .max(Comparator.comparingDouble(this::shardP99))
+        .ifPresent(worst ->
+            json.putObject("worst_shard")
+                .put("dc", Share.DC_NAMES.get(worst.dc()))
+                .put("shard", worst.index())
+                .put("page_p99_ms", shardP99(worst)));
+  }
+
+  private void addPhase(Phase phase) {
+    ObjectNode figures = json.withObjectProperty("phases").putObject(phase.name());
+    figures.put("measured", !phase.name().equals(Phase.WARM_UP));
+    figures.put("from_s", phase.from()).put("seconds", phase.to() - phase.from());
+    addTraffic(figures, phase.from(), phase.to());
+    figures.put("ack_p99_ms", ackP99(phase.name()));
+    figures.put("cutover_delay_max_ms", cutoverDelay(phase));
+    figures.set("roles", phase.usage());
+  }
+
+  private void addTraffic(ObjectNode to, int from, int end) {
+    Function<Metric, Spread> all =
+        metric -> measurements.spread(metric, Measurements.BOTH, from, end);
+    Spread pages = all.apply(Metric.PAGE);
+    Spread counters = all.apply(Metric.COUNTER_READ);
+    Spread lag = all.apply(Metric.SCHEDULE_LAG);
+    Spread away = all.apply(Metric.VISIBLE_AWAY);
+    double seconds = end - from;
+    to.put("events_per_s", round(all.apply(Metric.EVENT).count() / seconds));
+    to.put("pages_per_s", round((pages.count() - pages.failed()) / seconds));
+    to.put("counter_reads_per_s", round((counters.count() - counters.failed()) / seconds));
+    to.put("page_p99_worst_ms", worstWindowP99(measurements, from, end));
+    to.put("page_p50_ms", pages.ms(50))
+        .put("page_p99_ms", pages.ms(99))
+        .put("page_p999_ms", pages.ms(99.9));
+    to.put("counter_p99_ms", counters.ms(99));
+    to.put("ack_p50_ms", all.apply(Metric.ACK).ms(50));
+    to.put("visible_max_ms", Math.max(away.ms(100), all.apply(Metric.VISIBLE_AT_HOME).ms(100)));
+    to.put("visible_away_p99_ms", away.ms(99));
+    to.put("schedule_lag_p99_ms", lag.ms(99)).put("schedule_lag_max_ms", lag.ms(100));
+  }
+
+  /** Slides a window of 10 s, or of the whole stretch if that is shorter, over each data center. */
+  static double worstWindowP99(Measurements measurements, int from, int to) {
+    int window = Math.min(WINDOW_S, to - from);
+    double worst = 0;
+    for (int start = from; start + window <= to; start++) {
+      for (int dc = 0; dc < 2; dc++) {
+        worst = Math.max(worst, measurements.spread(Metric.PAGE, dc, start, start + window).ms(99));
+      }
+    }
+    return worst;
+  }
+
+  private double cutoverDelay(Phase phase) {
+    return round(
+        Math.max(
+            0, during(phase, Metric.AROUND_CUTOVER).ms(100) - during(phase, Metric.PAGE).ms(50)));
+  }
+
+  private double shardP99(Measurements.Key key) {
+    return measurements.spread(key.metric(), key.dc(), key.index(), key.index() + 1).ms(99);
+  }
+
+  private double ackP99(String name) {
+    return during(phase(name), Metric.ACK).ms(99);
+  }
+
+  private Spread during(Phase phase, Metric metric) {
+    return measurements.spread(metric, Measurements.BOTH, phase.from(), phase.to());
+  }
+
+  private Phase phase(String name) {
+    return phases.stream().filter(phase -> phase.name().equals(name)).findFirst().orElseThrow();
+  }
+}

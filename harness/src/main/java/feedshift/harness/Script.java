@@ -1,0 +1,113 @@
+package feedshift.harness;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The phases of a round, as the leading load machine takes them under live traffic. */
+final class Script {
+  private static final int SETTLE_S = 2;
+
+  /** The last two times are NaN in a round with no rollback. */
+  record Outcome(
+      List<Phase> phases, long entries, double moveS, double rollbackS, double secondMoveS) {}
+
+  private final Rig rig;
+  private final Plan plan;
+  private final Traffic traffic;
+  private final Admin admin;
+  private final Mover mover;
+  private final List<Phase> phases = new ArrayList<>();
+  private Usage usage;
+  private int second;
+  private long entries;
+  private double moveS;
+  private double rollbackS = Double.NaN;
+  private double secondMoveS = Double.NaN;
+
+  Script(Rig rig, Plan plan, Traffic traffic) {
+    this.rig = rig;
+    this.plan = plan;
+    this.traffic = traffic;
+    admin = new Admin(rig);
+    mover = new Mover(admin, rig.progress(), shards -> watch(shards + "; "));
+    usage = Usage.read(admin);
+  }
+
+  Outcome play() {
+    phase(
+        Phase.WARM_UP,
+        "Warming up under live traffic, unmeasured",
+        () -> waitUntil(plan.warmUpS()));
+    phase(
+        Phase.BASELINE,
+        "Measuring the baseline on the list store",
+        () -> waitUntil(second + plan.baselineS()));
+    phase(Phase.MOVE, "Moving every shard to the row store, in both data centers", this::move);
+    if (plan.rollback()) {
+      phase("moved", "Serving from the row store", () -> waitUntil(second + SETTLE_S));
+      phase("rollback", "Rolling back to the list store", this::rollBack);
+      phase("second_move", "Moving again", () -> secondMoveS = mover.move(plan.throttle()));
+    }
+    if (!plan.keepList()) {
+      phase(
+          "finish",
+          "Finishing: stopping the list nodes and evicting the row store's files",
+          mover::finish);
+    }
+    phase("after", "Measuring on the row store", () -> waitUntil(second + plan.afterS()));
+    return new Outcome(phases, entries, moveS, rollbackS, secondMoveS);
+  }
+
+  private void move() {
+    moveS = mover.move(plan.throttle());
+    entries = mover.entries();
+    rig.progress().say("  moved and verified %,d entries in %.1f s".formatted(entries, moveS));
+  }
+
+  private void rollBack() {
+    rollbackS = mover.rollBack();
+    rig.progress().say("  rolled back in %.2f s".formatted(rollbackS));
+    waitUntil(Measurements.second(traffic.now()) + SETTLE_S);
+  }
+
+  /** A phase lasts to the end of the second in which its work ends. */
+  private void phase(String name, String announcement, Runnable work) {
+    rig.progress().say(announcement);
+    int from = second;
+    work.run();
+    if (second == from || Measurements.second(traffic.now()) > second) {
+      waitUntil(Measurements.second(traffic.now()) + 1);
+    }
+    Usage before = usage;
+    usage = Usage.read(admin);
+    phases.add(new Phase(name, from, second, usage.since(before, rig.cluster())));
+  }
+
+  private void waitUntil(int end) {
+    long left;
+    while ((left = end * 1_000_000_000L - traffic.now()) > 0) {
+      watch("");
+      Threads.sleep(Duration.ofNanos(Math.min(left, 200_000_000)));
+    }
+    second = end;
+  }
+
+  private void watch(String news) {
+    traffic.checkRunning();
+    rig.progress().tick(() -> news + lately());
+  }
+
+  private String lately() {
+    int to = Measurements.second(traffic.now());
+    Function<Measurements.Metric, Double> p99 =
+        metric -> rig.measurements().spread(metric, Measurements.BOTH, to - 5, to).ms(99);
+    return "p99 of the last 5 s here: page %.1f ms, ack %.1f ms, schedule lag %.1f ms; %d wrong"
+        .formatted(
+            p99.apply(Measurements.Metric.PAGE),
+            p99.apply(Measurements.Metric.ACK),
+            p99.apply(Measurements.Metric.SCHEDULE_LAG),
+            rig.findings().wrong());
+  }
+}

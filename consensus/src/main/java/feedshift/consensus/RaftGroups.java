@@ -25,7 +25,7 @@ public final class RaftGroups {
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
 
   public RaftGroups(Host host) {
-    this(host, SEGMENT_BYTES);
+    this(host, Math.min(SEGMENT_BYTES, host.heapBytes()));
   }
 
   /** With smaller segments, for tests. */

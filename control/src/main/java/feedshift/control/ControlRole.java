@@ -189,7 +189,8 @@ public final class ControlRole {
   }
 
   private void checkpointIfDue(long index) {
-    if (writingCheckpoint || index - checkpointIndex < RECORDS_PER_CHECKPOINT) {
+    if (writingCheckpoint
+        || index - checkpointIndex < Math.min(RECORDS_PER_CHECKPOINT, host.heapBytes() / 1024)) {
       return;
     }
     writingCheckpoint = true;

@@ -67,6 +67,7 @@ final class IdentityIndex {
   private record Batch(IdentityTable identities, TreeMap<Long, Long> twins, LogPoint end) {}
 
   private final Partition partition;
+  private final int batchEvents;
   private final RowStore store;
   private final Consumer<DamagedData> onDamage;
   private final Queue<Batch> unsaved = new ConcurrentLinkedQueue<>();
@@ -108,6 +109,7 @@ final class IdentityIndex {
   private IdentityIndex(Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
     this.partition = partition;
     this.onDamage = onDamage;
+    batchEvents = Math.clamp(partition.host().heapBytes() / 1024, 1, BATCH_EVENTS);
     long memory = Math.min(partition.heapShare(16), 32 << 20);
     store =
         RowStore.open(
@@ -137,12 +139,12 @@ final class IdentityIndex {
   void add(LogEntry entry) {
     entry.forEach(this::add);
     applied = entry.after();
-    if (identities.size() < BATCH_EVENTS
+    if (identities.size() < batchEvents
         && applied.eventBytes() - batchStart.eventBytes() < BATCH_LOG_BYTES) {
       return;
     }
     unsaved.add(new Batch(identities, twins, applied));
-    identities = new IdentityTable(BATCH_EVENTS);
+    identities = new IdentityTable(batchEvents);
     twins = new TreeMap<>();
     batchStart = applied;
     // A follower cannot slow its leader, so it bounds its memory by doing the work itself.

@@ -41,6 +41,7 @@ final class RangeService {
   private final IndexKeeper indexKeeper;
   private final Waiters waiters;
   private final Caches caches;
+  private final long chunkBytes;
   private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
   private final Semaphore backgroundRequests = new Semaphore(MAX_OPEN_REQUESTS);
 
@@ -57,6 +58,7 @@ final class RangeService {
     this.indexKeeper = indexKeeper;
     this.waiters = waiters;
     this.caches = caches;
+    chunkBytes = Math.min(CHUNK_BYTES, partition.host().heapBytes() / 16);
   }
 
   CompletableFuture<Changes> changes(ChangesQuery query) {
@@ -109,7 +111,7 @@ final class RangeService {
                 .get(
                     new ChangeCache.Range(partition.number(), from, to),
                     partition.host().workers(),
-                    () -> derive(from, reader.stopAfter(from, to, CHUNK_BYTES))));
+                    () -> derive(from, reader.stopAfter(from, to, chunkBytes))));
   }
 
   private CompletableFuture<ChangeCache.Derived> replay(Place from, Place to) {
@@ -117,7 +119,7 @@ final class RangeService {
         backgroundRequests,
         () ->
             CompletableFuture.supplyAsync(
-                    () -> reader.stopAtChunkEnd(from, to, CHUNK_BYTES),
+                    () -> reader.stopAtChunkEnd(from, to, chunkBytes),
                     partition.host().background())
                 .thenCompose(stop ->
                     caches
@@ -144,7 +146,7 @@ final class RangeService {
   }
 
   private Events readEvents(Place from, Place to) {
-    Place stop = reader.stopAtChunkEnd(from, to, CHUNK_BYTES);
+    Place stop = reader.stopAtChunkEnd(from, to, chunkBytes);
     ByteWriter out = new ByteWriter();
     scan(
         from,

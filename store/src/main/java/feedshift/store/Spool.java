@@ -106,7 +106,7 @@ final class Spool {
         slices.add(slice);
         return;
       }
-      if (pending.putSized(slice).size() >= BLOCK_BYTES) {
+      if (pending.putSized(slice).size() >= Math.min(BLOCK_BYTES, limits.memoryBytes() / 8)) {
         if (file == null) {
           file = scratch.open(name);
         }

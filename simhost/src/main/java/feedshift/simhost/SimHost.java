@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a node. Once it dies, none of its tasks runs. */
 final class SimHost implements Host {
-  private static final long WORKER_DELAY_NANOS = 200_000;
-  private static final long BACKGROUND_DELAY_NANOS = 2_000_000;
 
   private final SimWorld world;
   private final int node;
@@ -28,8 +26,8 @@ final class SimHost implements Host {
   private final Map<Integer, Service<?, ?>> services = new HashMap<>();
   private final Set<SimCall<?, ?>> unanswered = new LinkedHashSet<>();
   private final List<Agenda.Item> heldByPause = new ArrayList<>();
-  private final Executor workers = task -> runSoon(WORKER_DELAY_NANOS, task);
-  private final Executor background = task -> runSoon(BACKGROUND_DELAY_NANOS, task);
+  private final Executor workers;
+  private final Executor background;
   private boolean alive = true;
   private boolean paused;
 
@@ -38,6 +36,8 @@ final class SimHost implements Host {
     this.node = node;
     this.cores = cores;
     this.heapBytes = heapBytes;
+    workers = task -> runSoon(world.workerDelayNanos(), task);
+    background = task -> runSoon(world.backgroundDelayNanos(), task);
   }
 
   @Override

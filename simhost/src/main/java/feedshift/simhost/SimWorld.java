@@ -32,6 +32,8 @@ public final class SimWorld {
   private BiConsumer<Integer, Throwable> onCrash = this::failRun;
   private int cores = 2;
   private long heapBytes = 256L << 20;
+  private long workerDelayNanos = 200_000;
+  private long backgroundDelayNanos = 2_000_000;
   private long trace;
 
   public SimWorld(long seed) {
@@ -63,6 +65,12 @@ public final class SimWorld {
   public void setMachine(int cores, long heapBytes) {
     this.cores = cores;
     this.heapBytes = heapBytes;
+  }
+
+  /** Sets the longest that a task waits for a thread. The defaults are 0.2 ms and 2 ms. */
+  public void setThreadDelays(Duration workers, Duration background) {
+    workerDelayNanos = workers.toNanos();
+    backgroundDelayNanos = background.toNanos();
   }
 
   /** The node's running incarnation. If it is down, one starts with nothing on it. */
@@ -197,6 +205,14 @@ public final class SimWorld {
       throw (Refused) outcome.exceptionNow();
     }
     return outcome.resultNow();
+  }
+
+  long workerDelayNanos() {
+    return workerDelayNanos;
+  }
+
+  long backgroundDelayNanos() {
+    return backgroundDelayNanos;
   }
 
   Agenda agenda() {

@@ -1,0 +1,75 @@
+package feedshift.gateway;
+
+import feedshift.core.Event;
+import feedshift.core.Layout;
+import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One request's events, split by partition in their order. */
+final class EventBatch {
+  /** The events of one partition, and the position of each in the request. */
+  record Part(int partition, ByteWriter events, IntArrayList positions) {}
+
+  private final Layout layout;
+  private final @Nullable Part[] byPartition;
+  private final List<Part> parts = new ArrayList<>();
+  private final ByteWriter scratch = new ByteWriter();
+  private int size;
+  private long soleActor = Session.NOBODY;
+
+  EventBatch(Layout layout) {
+    this.layout = layout;
+    byPartition = new Part[layout.partitions()];
+  }
+
+  /** No events for every partition: its answers tell how far each home stream is committed. */
+  static EventBatch probe(Layout layout) {
+    EventBatch batch = new EventBatch(layout);
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      batch.part(partition);
+    }
+    return batch;
+  }
+
+  void add(Event event) {
+    event.write(scratch.clear());
+    Part part = part(layout.partitionOf(event.actor()));
+    part.events().putSized(scratch.array(), 0, scratch.size());
+    soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
+    part.positions().add(size++);
+  }
+
+  int size() {
+    return size;
+  }
+
+  List<Part> parts() {
+    return parts;
+  }
+
+  long bytes() {
+    long bytes = 0;
+    for (Part part : parts) {
+      bytes += part.events().size();
+    }
+    return bytes;
+  }
+
+  /** The actor of every event, or {@link Session#NOBODY}. */
+  long soleActor() {
+    return soleActor;
+  }
+
+  private Part part(int partition) {
+    Part part = byPartition[partition];
+    if (part == null) {
+      part = new Part(partition, new ByteWriter(128), new IntArrayList());
+      byPartition[partition] = part;
+      parts.add(part);
+    }
+    return part;
+  }
+}

@@ -1,0 +1,99 @@
+package feedshift.gateway;
+
+import feedshift.core.Counters.Subject;
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.runtime.ByteReader;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The JSON of feed entries, counters and exported events. */
+final class EventJson {
+  private static final byte[] ID = JsonOut.encodeName("id");
+  private static final byte[] ACTOR = JsonOut.encodeName("actor");
+  private static final byte[] AUTHOR = JsonOut.encodeName("author");
+  private static final byte[] TIME = JsonOut.encodeName("time");
+  private static final byte[] TYPE = JsonOut.encodeName("type");
+  private static final byte[] RESTAURANT = JsonOut.encodeName("restaurant");
+  private static final byte[] RATING = JsonOut.encodeName("rating");
+  private static final byte[] TEXT = JsonOut.encodeName("text");
+  private static final byte[] URL = JsonOut.encodeName("url");
+  private static final byte[] POST = JsonOut.encodeName("post");
+  private static final byte[] USER = JsonOut.encodeName("user");
+  private static final byte[] COUNTERS = JsonOut.encodeName("counters");
+  private static final byte[][] TYPE_NAMES =
+      Arrays.stream(EventType.values())
+          .map(type -> type.toString().getBytes(StandardCharsets.UTF_8))
+          .toArray(byte[][]::new);
+  private static final byte[][][] COUNTER_NAMES =
+      Arrays.stream(Subject.values())
+          .map(subject -> subject.names().stream().map(JsonOut::encodeName).toArray(byte[][]::new))
+          .toArray(byte[][][]::new);
+
+  /** An entry shows only its author's first counters: those of the three kinds of post. */
+  private static final int AUTHOR_SLOTS = 3;
+
+  private EventJson() {}
+
+  static void writeEntry(
+      JsonOut json,
+      Event post,
+      Values values,
+      int postIndex,
+      int authorIndex,
+      Values.Column restaurants,
+      int restaurantIndex) {
+    writeFields(json.beginObject(), post, AUTHOR);
+    json.name(COUNTERS).beginObject();
+    writeCounters(json.name(POST), values.posts, postIndex, Subject.POST.slots());
+    writeCounters(json.name(AUTHOR), values.users, authorIndex, AUTHOR_SLOTS);
+    writeCounters(json.name(RESTAURANT), restaurants, restaurantIndex, Subject.RESTAURANT.slots());
+    json.endObject().endObject();
+  }
+
+  static void writeCounters(JsonOut json, Values.Column column, int index, int slots) {
+    byte[][] names = COUNTER_NAMES[column.subject.ordinal()];
+    json.beginObject();
+    for (int slot = 0; slot < slots; slot++) {
+      json.name(names[slot]).number(column.counter(index, slot));
+    }
+    json.endObject();
+  }
+
+  /** Sized events as NDJSON, in the form that a write takes. */
+  static byte[] toLines(byte[] sizedEvents) {
+    JsonOut json = new JsonOut();
+    EventView event = new EventView();
+    for (ByteReader in = new ByteReader(sizedEvents); in.hasRemaining(); ) {
+      writeFields(json.beginObject(), event.wrapNext(in).toEvent(), ACTOR);
+      json.endObject().endLine();
+    }
+    return json.toArray();
+  }
+
+  private static void writeFields(JsonOut json, Event event, byte[] actorName) {
+    json.name(ID).id(event.id()).name(actorName).id(event.actor()).name(TIME).number(event.time());
+    json.name(TYPE).text(TYPE_NAMES[event.type().ordinal()]);
+    if (event.type().namesPost()) {
+      json.name(POST)
+          .beginObject()
+          .name(AUTHOR)
+          .id(event.subject())
+          .name(ID)
+          .id(event.post())
+          .endObject();
+    } else {
+      json.name(event.type().isPost() ? RESTAURANT : USER).id(event.subject());
+    }
+    if (event.type() == EventType.REVIEW) {
+      json.name(RATING).number(event.rating());
+    }
+    if (event.url() != null) {
+      json.name(URL).text(event.url());
+    }
+    if (event.text() != null) {
+      json.name(TEXT).text(event.text());
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package feedshift.gateway;
+
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.Layout;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Checks a write's body and turns it into event bytes, in one streaming pass. */
+final class EventParser {
+  static final int MAX_EVENTS = 10_000;
+
+  private static final long YEAR_2000_MILLIS = 946_684_800_000L;
+  private static final long MAX_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
+  private static final int MAX_ECHOED_CHARS = 200;
+  private static final char BYTE_ORDER_MARK = 0xfeff;
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final EventType[] TYPES = EventType.values();
+  private static final char[][] TYPE_NAMES =
+      Arrays.stream(TYPES).map(type -> type.toString().toCharArray()).toArray(char[][]::new);
+
+  private final JsonParser json;
+  private final EventBatch batch;
+  private final long latestMillis;
+
+  /** The member being read, to name in a problem. */
+  private @Nullable String field;
+
+  private long id;
+  private long actor;
+  private long time;
+  private EventType type = EventType.LIKE;
+  private long subject;
+  private long post;
+  private int rating;
+  private byte @Nullable [] text;
+  private byte @Nullable [] url;
+
+  private EventParser(JsonParser json, EventBatch batch, long nowMillis) {
+    this.json = json;
+    this.batch = batch;
+    latestMillis = nowMillis + MAX_AHEAD_MILLIS;
+  }
+
+  /** Returns every event of the body, or throws a {@link Problem} about the first bad one. */
+  static EventBatch parse(byte[] body, boolean lines, Layout layout, long nowMillis) {
+    // Jackson's own decoding guesses at UTF-16 and lets overlong forms through. If the strict
+    // decoder stops early, parsing up to there finds the event and the field to blame.
+    ByteBuffer bytes = ByteBuffer.wrap(body);
+    CharBuffer chars = CharBuffer.allocate(body.length);
+    boolean utf8 = !StandardCharsets.UTF_8.newDecoder().decode(bytes, chars, true).isError();
+    int start = chars.position() > 0 && chars.get(0) == BYTE_ORDER_MARK ? 1 : 0;
+    try (JsonParser json =
+        JSON.createParser(
+            ObjectReadContext.empty(), chars.array(), start, chars.position() - start)) {
+      EventParser parser = new EventParser(json, new EventBatch(layout), nowMillis);
+      try {
+        if (lines) {
+          parser.readLines();
+        } else {
+          parser.readDocument(utf8);
+        }
+      } catch (JacksonException e) {
+        if (utf8 || !(e instanceof UnexpectedEndOfInputException)) {
+          throw parser.invalid("is not valid JSON: " + shorten(e.getOriginalMessage()));
+        }
+      }
+      if (!utf8) {
+        throw parser.invalid("is not UTF-8, at byte " + bytes.position() + " of the body");
+      }
+      return parser.batch;
+    }
+  }
+
+  private void readLines() {
+    int lastLine = 0;
+    while (json.nextToken() != null) {
+      if (json.currentTokenLocation().getLineNr() == lastLine) {
+        throw invalid("must start on a line of its own");
+      }
+      readEvent();
+      lastLine = json.currentTokenLocation().getLineNr();
+    }
+  }
+
+  private void readDocument(boolean whole) {
+    JsonToken first = json.nextToken();
+    if (first == JsonToken.START_ARRAY) {
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        readEvent();
+      }
+    } else if (first != null || whole) {
+      readEvent();
+    }
+    if (json.nextToken() != null) {
+      throw invalid("follows the end of the JSON: send an array, or lines as application/x-ndjson");
+    }
+  }
+
+  private void readEvent() {
+    if (batch.size() == MAX_EVENTS) {
+      throw new Problem(413, "a request holds at most 10,000 events", MAX_EVENTS, null);
+    }
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      throw invalid("must be a JSON object");
+    }
+    post = 0;
+    rating = 0;
+    text = null;
+    url = null;
+    int named = 0;
+    int present = 0;
+    for (String name = json.nextName(); name != null; name = json.nextName()) {
+      field = name;
+      EventField member = EventField.named(name);
+      if (member == null) {
+        throw invalid("is not a known field");
+      }
+      if ((named & member.bit) != 0) {
+        throw invalid("is given twice");
+      }
+      named |= member.bit;
+      if (json.nextToken() != JsonToken.VALUE_NULL) {
+        present |= member.bit;
+        readValue(member);
+      }
+      field = null;
+    }
+    checkFields(present);
+    batch.add(new Event(actor, id, time, type, subject, post, rating, text, url));
+  }
+
+  private void readValue(EventField member) {
+    switch (member) {
+      case ID -> id = readId();
+      case ACTOR -> actor = readId();
+      case TIME -> time = readTime();
+      case TYPE -> type = readType();
+      case RESTAURANT, USER -> subject = readId();
+      case RATING -> rating = readRating();
+      case TEXT -> text = readText(Event.MAX_TEXT_BYTES);
+      case URL -> url = readText(Event.MAX_URL_BYTES);
+      case POST -> readPost();
+    }
+  }
+
+  private void checkFields(int present) {
+    if ((present & EventField.TYPE.bit) == 0) {
+      throw invalid("type", "is missing");
+    }
+    int extra = present & ~EventField.allowed(type);
+    if (extra != 0) {
+      throw invalid(EventField.firstOf(extra).label, "is not a field of the type " + type);
+    }
+    int missing = EventField.required(type) & ~present;
+    if (missing != 0) {
+      throw invalid(EventField.firstOf(missing).label, "is missing");
+    }
+    if ((type == EventType.EDIT || type == EventType.DELETE) && subject != actor) {
+      throw invalid("post", "is another user's: only its author may " + type + " it");
+    }
+    if ((present & EventField.USER.bit) != 0 && subject == actor) {
+      throw invalid("user", "must not be the actor");
+    }
+  }
+
+  private void readPost() {
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      throw invalid("must be an object with an author and an id");
+    }
+    subject = Decimals.INVALID;
+    post = Decimals.INVALID;
+    for (String name = json.nextName(); name != null; name = json.nextName()) {
+      boolean author = name.equals("author");
+      if (!author && !name.equals("id")) {
+        throw invalid("post." + name, "is not a known field");
+      }
+      field = author ? "post.author" : "post.id";
+      if ((author ? subject : post) != Decimals.INVALID) {
+        throw invalid("is given twice");
+      }
+      json.nextToken();
+      if (author) {
+        subject = readId();
+      } else {
+        post = readId();
+      }
+    }
+    if (subject == Decimals.INVALID || post == Decimals.INVALID) {
+      throw invalid(subject == Decimals.INVALID ? "post.author" : "post.id", "is missing");
+    }
+  }
+
+  private long readId() {
+    long value = json.currentToken() == JsonToken.VALUE_STRING ? digits() : wholeNumber();
+    if (value == Decimals.INVALID) {
+      throw invalid(Decimals.NOT_AN_ID);
+    }
+    return value;
+  }
+
+  private int readRating() {
+    long value = wholeNumber();
+    if (value < 1 || value > 5) {
+      throw invalid("must be an integer from 1 to 5");
+    }
+    return (int) value;
+  }
+
+  private long readTime() {
+    boolean spelled = json.currentToken() == JsonToken.VALUE_STRING;
+    long millis = spelled ? Rfc3339.toMillis(json.getString()) : wholeNumber();
+    if (millis == (spelled ? Rfc3339.INVALID : Decimals.INVALID)) {
+      throw invalid(
+          "must be Unix milliseconds as an integer, or an RFC 3339 string with an offset");
+    }
+    if (millis < YEAR_2000_MILLIS) {
+      throw invalid("is before the year 2000: send milliseconds, not seconds");
+    }
+    if (millis > latestMillis) {
+      throw invalid("is more than 24 hours ahead");
+    }
+    return millis;
+  }
+
+  private EventType readType() {
+    if (json.currentToken() == JsonToken.VALUE_STRING) {
+      char[] chars = json.getStringCharacters();
+      int from = json.getStringOffset();
+      int to = from + json.getStringLength();
+      for (int i = 0; i < TYPES.length; i++) {
+        if (Arrays.equals(chars, from, to, TYPE_NAMES[i], 0, TYPE_NAMES[i].length)) {
+          return TYPES[i];
+        }
+      }
+    }
+    throw invalid("must be one of " + Arrays.toString(TYPES));
+  }
+
+  private byte[] readText(int maxBytes) {
+    if (json.currentToken() != JsonToken.VALUE_STRING) {
+      throw invalid("must be a string");
+    }
+    String value = json.getString();
+    for (int i = 0; i < value.length(); i++) {
+      if (Character.isSurrogate(value.charAt(i))
+          && Character.isBmpCodePoint(value.codePointAt(i++))) {
+        throw invalid("has a lone surrogate, which UTF-8 cannot hold");
+      }
+    }
+    byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+    if (utf8.length > maxBytes) {
+      throw invalid("exceeds " + maxBytes + " bytes of UTF-8");
+    }
+    return utf8;
+  }
+
+  private long wholeNumber() {
+    return json.currentToken() == JsonToken.VALUE_NUMBER_INT ? digits() : Decimals.INVALID;
+  }
+
+  private long digits() {
+    return Decimals.parse(
+        json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
+  }
+
+  private Problem invalid(String complaint) {
+    return invalid(field, complaint);
+  }
+
+  private Problem invalid(@Nullable String name, String complaint) {
+    String shown = name == null ? null : shorten(name);
+    String subjectOfComplaint = "event " + batch.size() + (shown == null ? "" : ": " + shown);
+    return new Problem(400, subjectOfComplaint + " " + complaint, batch.size(), shown);
+  }
+
+  private static String shorten(String echo) {
+    return echo.length() <= MAX_ECHOED_CHARS ? echo : echo.substring(0, MAX_ECHOED_CHARS) + "...";
+  }
+}

@@ -1,0 +1,62 @@
+package feedshift.gateway;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request on its way to its answer. Every answer leaves through here, with its session header.
+ */
+final class Exchange {
+  private final Request request;
+  private final GatewayNode node;
+  private final Consumer<Response> client;
+  private final long startNanos;
+  private Session session;
+  private @Nullable Problem sessionProblem;
+  private GatewayMetrics.Kind kind = GatewayMetrics.Kind.OTHER;
+
+  Exchange(Request request, GatewayNode node, Consumer<Response> client) {
+    this.request = request;
+    this.node = node;
+    this.client = client;
+    startNanos = node.host().nanoTime();
+    session = new Session(node.layout());
+    String token = request.header("feedshift-session");
+    if (token != null && !token.isEmpty()) {
+      try {
+        session = Session.decode(node.layout(), token);
+      } catch (Problem garbage) {
+        sessionProblem = garbage;
+      }
+    }
+  }
+
+  Request request() {
+    return request;
+  }
+
+  /** The client's session, or a new one if it sent none or garbage. */
+  Session session() {
+    return session;
+  }
+
+  /** A read cannot keep its promises to a session that it cannot decode. */
+  void requireValidSession() {
+    if (sessionProblem != null) {
+      throw sessionProblem;
+    }
+  }
+
+  void countAs(GatewayMetrics.Kind kind) {
+    this.kind = kind;
+  }
+
+  void send(Response response) {
+    client.accept(response.with(Session.HEADER, session.encode()));
+    node.metrics().answered(kind, response.status(), node.host().nanoTime() - startNanos);
+  }
+
+  void fail(Problem problem) {
+    send(problem.toResponse());
+  }
+}

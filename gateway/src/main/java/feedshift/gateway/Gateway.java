@@ -1,0 +1,261 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi;
+import feedshift.core.FeedKind;
+import feedshift.core.Layout;
+import feedshift.core.NodeApi;
+import feedshift.core.Role;
+import feedshift.gateway.GatewayMetrics.Kind;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The whole API without its transport: it turns requests into responses, on one loop. */
+public final class Gateway {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final long[] NONE = {};
+
+  /** A request that has found its endpoint. {@code ids} are the path's variable segments. */
+  private record Call(Exchange exchange, List<String> ids, Parameters parameters, boolean admin) {
+    long id(int index, String field) {
+      return Decimals.id(field, ids.get(index));
+    }
+
+    Query.PostId post() {
+      return new Query.PostId(id(0, "author"), id(1, "id"));
+    }
+  }
+
+  private record Endpoint(String method, String[] pattern, Kind kind, Consumer<Call> handler) {
+    /** The segments that the pattern's stars stand for, or null if the path does not fit. */
+    @Nullable List<String> match(String[] path) {
+      if (path.length != pattern.length) {
+        return null;
+      }
+      List<String> ids = new ArrayList<>();
+      for (int i = 0; i < path.length; i++) {
+        if (pattern[i].equals("*")) {
+          ids.add(path[i]);
+        } else if (!pattern[i].equals(path[i])) {
+          return null;
+        }
+      }
+      return ids;
+    }
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final GatewayNode node;
+  private final Access access;
+  private final Reads reads;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+
+  /** May be called on any thread. */
+  public Gateway(Host host, Loop loop, Layout layout, GatewayNode node) {
+    this.host = host;
+    this.loop = loop;
+    this.node = node;
+    access = new Access(layout.config());
+    reads = new Reads(node, loop);
+    addAppEndpoints();
+    addOperatorEndpoints();
+    loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
+  }
+
+  /** Call on the loop. The callback runs there exactly once, perhaps before this returns. */
+  public void handle(Request request, Consumer<Response> onResponse) {
+    Exchange exchange = new Exchange(request, node, onResponse);
+    try {
+      route(exchange);
+    } catch (Problem problem) {
+      exchange.fail(problem);
+    }
+  }
+
+  /** Why a request's body is not worth receiving, or null. */
+  @Nullable Problem screen(Request head, long declaredBytes) {
+    try {
+      if (declaredBytes != 0 && head.uri().startsWith("/v1/")) {
+        access.isAdmin(head);
+      }
+    } catch (Problem problem) {
+      return problem;
+    }
+    return declaredBytes > Request.MAX_BODY_BYTES ? Problem.bodyTooLarge() : null;
+  }
+
+  /** Answers a request that the transport has turned down. */
+  void refuse(Request head, Problem problem, Consumer<Response> onResponse) {
+    new Exchange(head, node, onResponse).fail(problem);
+  }
+
+  private void addAppEndpoints() {
+    WriteEndpoint writes = new WriteEndpoint(node, loop);
+    add("POST", "/v1/events", Kind.WRITE, call -> writes.handle(call.exchange));
+    add("GET", "/v1/users/*/feed", Kind.PAGE, call -> page(call, FeedKind.HOME, "user"));
+    add("GET", "/v1/users/*/posts", Kind.PAGE, call -> page(call, FeedKind.POSTS, "user"));
+    add(
+        "GET",
+        "/v1/restaurants/*/feed",
+        Kind.PAGE,
+        call -> page(call, FeedKind.RESTAURANT, "restaurant"));
+    add("GET", "/v1/users/*/posts/*", Kind.POST, call -> read(call, new Query.Post(call.post())));
+    add("GET", "/v1/counters", Kind.COUNTERS, call -> read(call, call.parameters.counts()));
+    add(
+        "GET",
+        "/v1/users/*/counters",
+        Kind.COUNTERS,
+        call ->
+            read(call, new Query.Counts(new long[] {call.id(0, "user")}, NONE, List.of(), true)));
+    add(
+        "GET",
+        "/v1/restaurants/*/counters",
+        Kind.COUNTERS,
+        call ->
+            read(
+                call,
+                new Query.Counts(NONE, new long[] {call.id(0, "restaurant")}, List.of(), true)));
+    add(
+        "GET",
+        "/v1/users/*/posts/*/counters",
+        Kind.COUNTERS,
+        call -> read(call, new Query.Counts(NONE, NONE, List.of(call.post()), true)));
+  }
+
+  private void addOperatorEndpoints() {
+    add("GET", "/healthz", Kind.OTHER, call -> call.exchange.send(ok("alive")));
+    add(
+        "GET",
+        "/readyz",
+        Kind.OTHER,
+        call -> {
+          String why = node.whyNotReady();
+          call.exchange.send(why == null ? ok("ready") : new Problem(503, why).toResponse());
+        });
+    add("GET", "/metrics", Kind.OTHER, call -> metrics(call.exchange));
+    MigrationEndpoint migration = new MigrationEndpoint(node, loop);
+    add("GET", "/v1/admin/migration", Kind.ADMIN, call -> migration.status(call.exchange));
+    for (ControlApi.Action action : ControlApi.Action.values()) {
+      add(
+          "POST",
+          "/v1/admin/migration/" + action.name().toLowerCase(Locale.ROOT),
+          Kind.ADMIN,
+          call -> migration.command(call.exchange, action));
+    }
+    NodesEndpoint nodes = new NodesEndpoint(node, loop);
+    add("GET", "/v1/admin/nodes", Kind.ADMIN, call -> nodes.list(call.exchange));
+    add(
+        "GET",
+        "/v1/admin/nodes/*/metrics",
+        Kind.ADMIN,
+        call -> nodes.metrics(call.exchange, call.ids.getFirst()));
+    add(
+        "POST",
+        "/v1/admin/nodes/*/evict",
+        Kind.ADMIN,
+        call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.EVICT));
+    add(
+        "POST",
+        "/v1/admin/nodes/*/stop",
+        Kind.ADMIN,
+        call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.STOP));
+    add("GET", "/v1/admin/export", Kind.ADMIN, call -> new Export(reads, call.exchange).start());
+  }
+
+  private void add(String method, String pattern, Kind kind, Consumer<Call> handler) {
+    endpoints.add(new Endpoint(method, pattern.split("/", -1), kind, handler));
+  }
+
+  private void route(Exchange exchange) {
+    Request request = exchange.request();
+    String path;
+    Parameters parameters;
+    try {
+      QueryStringDecoder uri =
+          new QueryStringDecoder(
+              request.uri(), StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
+      path = uri.path();
+      parameters = new Parameters(uri.parameters());
+    } catch (IllegalArgumentException e) {
+      throw new Problem(400, "the URL has a bad percent escape");
+    }
+    boolean admin = path.startsWith("/v1/") && access.isAdmin(request);
+    if (path.startsWith("/v1/admin") && !admin) {
+      throw new Problem(403, "this call needs the admin token");
+    }
+    if (request.body().length > Request.MAX_BODY_BYTES) {
+      throw Problem.bodyTooLarge();
+    }
+    String[] segments = path.split("/", -1);
+    String method = request.method().equals("HEAD") ? "GET" : request.method();
+    for (Endpoint endpoint : endpoints) {
+      List<String> ids = endpoint.match(segments);
+      if (ids == null) {
+        continue;
+      }
+      if (endpoint.method.equals(method)) {
+        exchange.countAs(endpoint.kind);
+        endpoint.handler.accept(new Call(exchange, ids, parameters, admin));
+      } else {
+        exchange.send(
+            new Problem(405, "this path takes " + endpoint.method)
+                .toResponse()
+                .with("Allow", endpoint.method.equals("GET") ? "GET, HEAD" : endpoint.method));
+      }
+      return;
+    }
+    throw new Problem(404, "there is no such path");
+  }
+
+  private void page(Call call, FeedKind kind, String subjectName) {
+    Query.Page page = call.parameters.page(kind, call.id(0, subjectName), call.admin);
+    long viewer = call.parameters.viewer();
+    if (page.unbatched()) {
+      call.exchange.countAs(Kind.UNBATCHED_PAGE);
+    }
+    reads.start(call.exchange, page, kind == FeedKind.HOME ? page.subject() : viewer);
+  }
+
+  private void read(Call call, Query query) {
+    reads.start(call.exchange, query, call.parameters.viewer());
+  }
+
+  private void metrics(Exchange exchange) {
+    loop.offload(
+        host.workers(),
+        this::scrape,
+        text -> exchange.send(Response.metrics(text)),
+        failure -> {
+          LOG.error("Could not collect the metrics", failure);
+          exchange.fail(new Problem(500, "the gateway failed: see its log"));
+        });
+  }
+
+  private byte[] scrape() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, host.metrics().scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private static Response ok(String status) {
+    return Response.json(
+        200, new JsonOut().beginObject().name("status").string(status).endObject());
+  }
+}

@@ -1,0 +1,88 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi.GatewayReport;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** A gateway's figures, for Prometheus and for the backfill's throttle. Thread-safe. */
+final class GatewayMetrics {
+  /** What a request asked for. */
+  enum Kind {
+    WRITE,
+    PAGE,
+    UNBATCHED_PAGE,
+    POST,
+    COUNTERS,
+    ADMIN,
+    OTHER;
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+  }
+
+  final Counter hedges;
+  final Counter readDetours;
+  final Counter events;
+  final Counter appends;
+
+  private final Counter requests;
+  private final DistributionDataPoint[] secondsByKind;
+  private final AtomicIntegerArray pages = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final AtomicIntegerArray acks = new AtomicIntegerArray(GatewayReport.BUCKETS);
+
+  GatewayMetrics(PrometheusRegistry registry) {
+    requests = counter(registry, "requests", "Requests answered", "kind", "status");
+    hedges =
+        counter(registry, "hedges", "Calls repeated to another replica for being late", "call");
+    readDetours = counter(registry, "read_detours", "Extra steps that reads took", "step");
+    events = counter(registry, "events", "Events that the log answered for", "outcome");
+    appends = counter(registry, "appends", "Appends sent to the log", "result");
+    Histogram seconds =
+        Histogram.builder()
+            .name("feedshift_gateway_request_seconds")
+            .help("Time from a whole request to its answer")
+            .labelNames("kind")
+            .classicOnly()
+            .withoutExemplars()
+            .classicUpperBounds(
+                .001, .002, .004, .006, .008, .01, .015, .02, .03, .05, .1, .25, .5, 1, 2.5, 5)
+            .register(registry);
+    secondsByKind =
+        Arrays.stream(Kind.values())
+            .map(kind -> seconds.labelValues(kind.label))
+            .toArray(DistributionDataPoint[]::new);
+  }
+
+  void answered(Kind kind, int status, long nanos) {
+    requests.labelValues(kind.label, Integer.toString(status)).inc();
+    secondsByKind[kind.ordinal()].observe(nanos / 1e9);
+    if (status == 200 && (kind == Kind.PAGE || kind == Kind.WRITE)) {
+      (kind == Kind.PAGE ? pages : acks).incrementAndGet(GatewayReport.bucketOf(nanos / 1000));
+    }
+  }
+
+  /** The latencies since the last call. */
+  GatewayReport takeReport() {
+    return new GatewayReport(drain(pages), drain(acks));
+  }
+
+  private static int[] drain(AtomicIntegerArray buckets) {
+    int[] counts = new int[buckets.length()];
+    Arrays.setAll(counts, i -> buckets.getAndSet(i, 0));
+    return counts;
+  }
+
+  private static Counter counter(
+      PrometheusRegistry registry, String name, String help, String... labels) {
+    return Counter.builder()
+        .name("feedshift_gateway_" + name + "_total")
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

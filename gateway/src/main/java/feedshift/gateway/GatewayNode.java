@@ -1,0 +1,122 @@
+package feedshift.gateway;
+
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Gateway}s of one node share. Thread-safe. */
+public final class GatewayNode {
+  private static final Duration CUT_REFRESH = Duration.ofMillis(50);
+  private static final Duration STALE = Duration.ofSeconds(3);
+
+  private final Host host;
+  private final Layout layout;
+  private final Dc dc;
+  private final GatewayMetrics metrics;
+  private final LogWriter log;
+  private final StatusBoard status;
+  private final AtomicReference<Cut> safeCut;
+  private volatile long cutReadNanos;
+
+  private GatewayNode(Host host, Loop loop, Layout layout) {
+    this.host = host;
+    this.layout = layout;
+    dc = layout.node(host.node()).dc();
+    metrics = new GatewayMetrics(host.metrics());
+    log = new LogWriter(host, loop, layout, metrics);
+    status = new StatusBoard(host, loop, layout, metrics);
+    safeCut = new AtomicReference<>(Cut.first(layout));
+    cutReadNanos = host.nanoTime() - STALE.toNanos();
+  }
+
+  /** Starts the node's appends and status polls on a loop, which a gateway may use as well. */
+  public static GatewayNode start(Host host, Loop loop, Layout layout) {
+    GatewayNode node = new GatewayNode(host, loop, layout);
+    loop.execute(() -> {
+      node.keepWarm(loop, Role.LOG, Role.CONTROL);
+      node.log.start();
+      node.status.poll();
+      VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop));
+      loop.every(
+          CUT_REFRESH,
+          () -> {
+            if (host.nanoTime() - node.cutReadNanos > CUT_REFRESH.toNanos() / 2) {
+              cuts.refresh();
+            }
+          });
+    });
+    return node;
+  }
+
+  public boolean isReady() {
+    return whyNotReady() == null;
+  }
+
+  @Nullable String whyNotReady() {
+    long now = host.nanoTime();
+    StatusBoard.Seen seen = status.latest();
+    if (now - cutReadNanos >= STALE.toNanos()) {
+      return "a majority of control does not answer";
+    }
+    if (seen == null || now - seen.atNanos() > STALE.toNanos()) {
+      return "control has no leader";
+    }
+    int shard = status.firstUnservedShard(seen.status());
+    if (shard >= 0) {
+      return "shard " + shard + " has no live copy in its serving store";
+    }
+    return log.reachedAll() ? null : "a log partition has not answered yet";
+  }
+
+  void keepWarm(Loop loop, Role... roles) {
+    Arrays.stream(roles)
+        .flatMapToInt(role -> Arrays.stream(layout.nodes(dc, role)))
+        .distinct()
+        .forEach(loop::keepWarm);
+  }
+
+  /** The highest cut that a majority of control is known to hold. */
+  Cut safeCut() {
+    return Objects.requireNonNull(safeCut.get());
+  }
+
+  void raiseSafeCut(Cut cut) {
+    safeCut.updateAndGet(held -> cut.number() > held.number() ? cut : held);
+  }
+
+  void cutWasRead() {
+    cutReadNanos = host.nanoTime();
+  }
+
+  Host host() {
+    return host;
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  Dc dc() {
+    return dc;
+  }
+
+  GatewayMetrics metrics() {
+    return metrics;
+  }
+
+  LogWriter log() {
+    return log;
+  }
+
+  StatusBoard status() {
+    return status;
+  }
+}

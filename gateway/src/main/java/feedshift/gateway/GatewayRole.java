@@ -1,0 +1,140 @@
+package feedshift.gateway;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import feedshift.host.NettyLoop;
+import feedshift.host.RealHost;
+import feedshift.runtime.Host;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The gateway on a real machine: HTTP/1.1 in front of one {@link Gateway} for each loop. A client's
+ * socket and its reads' calls share a thread, so a page never changes threads. It stops with its
+ * host.
+ */
+public final class GatewayRole {
+  private static final int MAX_LOOPS = 4;
+  private static final int MAX_LINE_BYTES = 32 * 1024;
+  private static final int MAX_CONNECTIONS_PER_LOOP = 16 * 1024;
+  private static final Duration SWEEP = Duration.ofSeconds(5);
+
+  private final GatewayNode node;
+
+  private GatewayRole(GatewayNode node) {
+    this.node = node;
+  }
+
+  /** Returns once the node's {@code url} is bound. */
+  public static GatewayRole start(RealHost host, Layout layout) {
+    List<NettyLoop> loops =
+        IntStream.range(0, Math.clamp(host.cores(), 1, MAX_LOOPS))
+            .mapToObj(i -> host.newLoop("gateway-" + i))
+            .toList();
+    NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
+    GatewayNode node = GatewayNode.start(host, shared, layout);
+    ByteBudget budget = new ByteBudget(host.heapBytes());
+    List<Server> servers =
+        loops.stream()
+            .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), budget))
+            .toList();
+    new ServerBootstrap()
+        .group(shared.eventLoop())
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, 4096)
+        .handler(new Acceptor(servers))
+        .childHandler(new ChannelInboundHandlerAdapter())
+        .bind(address(layout.node(host.node())))
+        .syncUninterruptibly();
+    return new GatewayRole(node);
+  }
+
+  public boolean isReady() {
+    return node.isReady();
+  }
+
+  private static InetSocketAddress address(ClusterConfig.Node node) {
+    URI url =
+        URI.create(
+            Objects.requireNonNull(node.url(), () -> "the gateway " + node.name() + " has no url"));
+    InetSocketAddress named =
+        new InetSocketAddress(url.getHost(), url.getPort() < 0 ? 80 : url.getPort());
+    return !named.isUnresolved() && named.getAddress().isLoopbackAddress()
+        ? named
+        : new InetSocketAddress(named.getPort());
+  }
+
+  /** Deals new connections out to the loops, which are not one Netty group. */
+  private static final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final List<Server> servers;
+    private int next;
+
+    Acceptor(List<Server> servers) {
+      this.servers = servers;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      next = (next + 1) % servers.size();
+      servers.get(next).adopt((SocketChannel) accepted);
+    }
+  }
+
+  /** One loop's connections. */
+  @SuppressWarnings("FutureReturnValueIgnored") // nothing is left to do if closing fails
+  private static final class Server {
+    private final Host host;
+    private final NettyLoop loop;
+    private final Gateway gateway;
+    private final ByteBudget budget;
+    private final Set<HttpConnection> connections = new LinkedHashSet<>();
+
+    Server(Host host, NettyLoop loop, Gateway gateway, ByteBudget budget) {
+      this.host = host;
+      this.loop = loop;
+      this.gateway = gateway;
+      this.budget = budget;
+      loop.execute(() ->
+          loop.every(
+              SWEEP, () -> List.copyOf(connections).forEach(HttpConnection::closeIfOverdue)));
+    }
+
+    void adopt(SocketChannel channel) {
+      channel.config().setAllowHalfClosure(true);
+      HttpConnection connection = new HttpConnection(channel, gateway, host, budget);
+      HttpDecoderConfig limits =
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(MAX_LINE_BYTES)
+              .setMaxHeaderSize(MAX_LINE_BYTES)
+              .setMaxChunkSize(64 * 1024);
+      channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+      loop.eventLoop()
+          .register(channel)
+          .addListener(registered -> {
+            if (!registered.isSuccess()) {
+              return;
+            }
+            connections.add(connection);
+            channel.closeFuture().addListener(_ -> connections.remove(connection));
+            if (connections.size() > MAX_CONNECTIONS_PER_LOOP) {
+              channel.close();
+            }
+          });
+    }
+  }
+}

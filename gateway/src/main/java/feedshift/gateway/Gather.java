@@ -1,0 +1,132 @@
+package feedshift.gateway;
+
+import feedshift.core.Counters.Subject;
+import feedshift.core.Cut;
+import feedshift.core.Layout;
+import feedshift.core.StoreApi.GatherQuery;
+import feedshift.core.StoreApi.Gathered;
+import feedshift.runtime.Refused;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one read's {@link Values} from the stores, at one cut. */
+final class Gather {
+  /** The keys that go in one call, as indexes into the values. */
+  private record Batch(
+      Route route, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
+    Batch(Route route) {
+      this(route, new IntArrayList(), new IntArrayList(), new IntArrayList());
+    }
+
+    IntArrayList of(Subject subject) {
+      return switch (subject) {
+        case USER -> users;
+        case RESTAURANT -> restaurants;
+        case POST -> posts;
+      };
+    }
+  }
+
+  private final Reads reads;
+  private final Values values;
+  private final Cut cut;
+  private final int turn;
+  private final Consumer<Refused> onFailure;
+
+  /** {@code onFailure} runs for each batch that fails. */
+  Gather(Reads reads, Values values, Cut cut, int turn, Consumer<Refused> onFailure) {
+    this.reads = reads;
+    this.values = values;
+    this.cut = cut;
+    this.turn = turn;
+    this.onFailure = onFailure;
+  }
+
+  /** One call for each node, all at once. */
+  void batched(Runnable onDone) {
+    List<Batch> batches = split(true);
+    Runnable answered = new Countdown(batches.size() + 1, onDone);
+    batches.forEach(batch -> call(batch, answered));
+    answered.run();
+  }
+
+  /** One call for each key, one after another. */
+  void keyByKey(Runnable onDone) {
+    callInTurn(split(false).iterator(), onDone);
+  }
+
+  private void callInTurn(Iterator<Batch> batches, Runnable onDone) {
+    if (batches.hasNext()) {
+      call(batches.next(), () -> callInTurn(batches, onDone));
+    } else {
+      onDone.run();
+    }
+  }
+
+  private List<Batch> split(boolean shareCalls) {
+    StoreRoutes routes = reads.node.status().routes();
+    Layout layout = reads.node.layout();
+    @Nullable Batch[] byRoute = new Batch[routes.count()];
+    List<Batch> batches = new ArrayList<>();
+    for (Values.Column column : List.of(values.posts, values.users, values.restaurants)) {
+      for (int i = 0; i < column.keys.size(); i++) {
+        int route = routes.indexOf(layout.shardOf(column.keys.getLong(i)), cut);
+        Batch batch = byRoute[route];
+        if (batch == null || !shareCalls) {
+          batch = new Batch(routes.get(route));
+          byRoute[route] = batch;
+          batches.add(batch);
+        }
+        batch.of(column.subject).add(i);
+      }
+    }
+    return batches;
+  }
+
+  private void call(Batch batch, Runnable onDone) {
+    long[] posts = new long[2 * batch.posts.size()];
+    for (int i = 0; i < batch.posts.size(); i++) {
+      posts[2 * i] = values.posts.keys.getLong(batch.posts.getInt(i));
+      posts[2 * i + 1] = values.postIds.getLong(batch.posts.getInt(i));
+    }
+    GatherQuery query =
+        new GatherQuery(
+            cut.number(),
+            cut.epochs(),
+            posts,
+            values.withStates,
+            keys(values.users, batch.users),
+            keys(values.restaurants, batch.restaurants));
+    HedgedCall.any(
+        reads.gathers,
+        batch.route,
+        turn,
+        query,
+        gathered -> {
+          take(batch, gathered);
+          onDone.run();
+        },
+        onFailure);
+  }
+
+  private void take(Batch batch, Gathered gathered) {
+    values.posts.fill(batch.posts, gathered.postCounters());
+    values.users.fill(batch.users, gathered.userCounters());
+    values.restaurants.fill(batch.restaurants, gathered.restaurantCounters());
+    for (int i = 0; i < gathered.bodies().size(); i++) {
+      values.setState(batch.posts.getInt(i), gathered.bodies().get(i));
+    }
+  }
+
+  private static long[] keys(Values.Column column, IntArrayList indexes) {
+    long[] keys = new long[indexes.size()];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = column.keys.getLong(indexes.getInt(i));
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,168 @@
+package feedshift.gateway;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberOutput;
+
+/**
+ * Writes JSON into a reusable array. Stored text is valid UTF-8 already, so it is copied in runs
+ * and never decoded. Commas are placed automatically.
+ */
+final class JsonOut {
+  private static final int KEPT_BYTES = 256 * 1024;
+  private static final boolean[] NEEDS_ESCAPE = new boolean[256];
+
+  static {
+    Arrays.fill(NEEDS_ESCAPE, 0, ' ', true);
+    NEEDS_ESCAPE['"'] = true;
+    NEEDS_ESCAPE['\\'] = true;
+  }
+
+  private byte[] bytes = new byte[256];
+  private int size;
+  private boolean afterValue;
+
+  /** A member's name, encoded once for a hot path. */
+  static byte[] encodeName(String name) {
+    return new JsonOut().name(name).toArray();
+  }
+
+  JsonOut clear() {
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[KEPT_BYTES];
+    }
+    size = 0;
+    afterValue = false;
+    return this;
+  }
+
+  ByteBuffer view() {
+    return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  JsonOut beginObject() {
+    return separate().put('{');
+  }
+
+  JsonOut endObject() {
+    return put('}').endValue();
+  }
+
+  JsonOut beginArray() {
+    return separate().put('[');
+  }
+
+  JsonOut endArray() {
+    return put(']').endValue();
+  }
+
+  JsonOut endLine() {
+    afterValue = false;
+    return put('\n');
+  }
+
+  JsonOut name(String name) {
+    string(name).put(':');
+    afterValue = false;
+    return this;
+  }
+
+  JsonOut name(byte[] encodedName) {
+    return separate().put(encodedName, 0, encodedName.length);
+  }
+
+  JsonOut number(long value) {
+    return separate().digits(value).endValue();
+  }
+
+  /** An id is a string, since JavaScript's numbers cannot hold 63 bits. */
+  JsonOut id(long value) {
+    return separate().put('"').digits(value).put('"').endValue();
+  }
+
+  JsonOut decimal(double value) {
+    return literal(Double.isFinite(value) ? Double.toString(value) : "null");
+  }
+
+  JsonOut bool(boolean value) {
+    return literal(Boolean.toString(value));
+  }
+
+  JsonOut string(@Nullable String value) {
+    return value == null ? literal("null") : text(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  JsonOut text(byte[] utf8) {
+    separate().put('"');
+    int runStart = 0;
+    for (int i = 0; i < utf8.length; i++) {
+      if (NEEDS_ESCAPE[utf8[i] & 0xff]) {
+        put(utf8, runStart, i - runStart).escape((char) utf8[i]);
+        runStart = i + 1;
+      }
+    }
+    return put(utf8, runStart, utf8.length - runStart).put('"').endValue();
+  }
+
+  private void escape(char c) {
+    put('\\');
+    switch (c) {
+      case '"', '\\' -> put(c);
+      case '\n' -> put('n');
+      default ->
+          put('u')
+              .put('0')
+              .put('0')
+              .put(Character.forDigit(c >> 4, 16))
+              .put(Character.forDigit(c & 15, 16));
+    }
+  }
+
+  private JsonOut literal(String ascii) {
+    return separate().put(ascii.getBytes(StandardCharsets.US_ASCII), 0, ascii.length()).endValue();
+  }
+
+  private JsonOut separate() {
+    if (afterValue) {
+      afterValue = false;
+      put(',');
+    }
+    return this;
+  }
+
+  private JsonOut endValue() {
+    afterValue = true;
+    return this;
+  }
+
+  private JsonOut digits(long value) {
+    ensure(24);
+    size = NumberOutput.outputLong(value, bytes, size);
+    return this;
+  }
+
+  private JsonOut put(char ascii) {
+    ensure(1);
+    bytes[size++] = (byte) ascii;
+    return this;
+  }
+
+  private JsonOut put(byte[] from, int offset, int length) {
+    ensure(length);
+    System.arraycopy(from, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  private void ensure(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}

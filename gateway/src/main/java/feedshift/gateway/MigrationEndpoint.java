@@ -1,0 +1,167 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.Role;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code /v1/admin/migration}: the move's status and commands. */
+final class MigrationEndpoint {
+  private static final int MAX_COMMAND_BYTES = 256 * 1024;
+
+  private final GatewayNode node;
+  private final Loop loop;
+  private final JsonMapper mapper =
+      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  MigrationEndpoint(GatewayNode node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+  }
+
+  void status(Exchange exchange) {
+    node.status().refresh(loop, () -> sendStatus(exchange, 200));
+  }
+
+  void command(Exchange exchange, Action action) {
+    node.status()
+        .command(
+            parse(exchange.request(), action),
+            loop,
+            refusal -> {
+              if (refusal == null) {
+                sendStatus(exchange, 202);
+              } else if (refusal.reason() == Refused.Reason.FAILED) {
+                exchange.fail(
+                    new Problem(409, "control turned the command down: " + refusal.getMessage()));
+              } else {
+                exchange.fail(
+                    new Problem(
+                        503,
+                        "control did not confirm the command ("
+                            + refusal.getMessage()
+                            + "): send it again"));
+              }
+            });
+  }
+
+  private ControlApi.Command parse(Request request, Action action) {
+    int[] shards = IntStream.range(0, node.layout().shards()).toArray();
+    boolean cutover = true;
+    boolean throttle = true;
+    for (Map.Entry<String, JsonNode> member : members(request.body())) {
+      String name = member.getKey();
+      if (name.equals("shards")) {
+        shards = shards(member.getValue());
+      } else if (action == Action.START && name.equals("cutover")) {
+        cutover = flag(name, member.getValue());
+      } else if (action == Action.START && name.equals("throttle")) {
+        throttle = flag(name, member.getValue());
+      } else {
+        throw Problem.invalid(name, "is not a field of this command");
+      }
+    }
+    return new ControlApi.Command(
+        action,
+        shards,
+        cutover,
+        throttle,
+        request.client() + " via " + node.layout().node(node.host().node()).name());
+  }
+
+  private Collection<Map.Entry<String, JsonNode>> members(byte[] body) {
+    if (body.length > MAX_COMMAND_BYTES) {
+      throw new Problem(413, "a command's body is at most 256 KiB");
+    }
+    try {
+      JsonNode root = mapper.readTree(body);
+      if (!root.isObject() && !root.isMissingNode()) {
+        throw new Problem(400, "the body must be a JSON object");
+      }
+      return root.properties();
+    } catch (JacksonException e) {
+      throw new Problem(400, "the body is not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  private int[] shards(JsonNode list) {
+    int count = node.layout().shards();
+    if (!list.isArray()
+        || list.isEmpty()
+        || !list.valueStream()
+            .allMatch(
+                shard -> shard.isInt() && shard.intValue() >= 0 && shard.intValue() < count)) {
+      throw Problem.invalid("shards", "must list one or more integers from 0 to " + (count - 1));
+    }
+    return list.valueStream().mapToInt(JsonNode::intValue).distinct().sorted().toArray();
+  }
+
+  private static boolean flag(String name, JsonNode value) {
+    if (!value.isBoolean()) {
+      throw Problem.invalid(name, "must be true or false");
+    }
+    return value.booleanValue();
+  }
+
+  private void sendStatus(Exchange exchange, int code) {
+    StatusBoard.Seen seen = node.status().latest();
+    if (seen == null) {
+      exchange.fail(new Problem(503, "control has no leader"));
+      return;
+    }
+    Status status = seen.status();
+    JsonOut json = new JsonOut().beginObject().name("dc").string(node.dc().toString());
+    json.name("shards").beginArray();
+    for (int shard = 0; shard < status.shards().size(); shard++) {
+      writeShard(json, shard, status.shards().get(shard));
+    }
+    json.endArray().name("version").number(status.version());
+    json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
+    json.name("pace").decimal(status.pace()).name("pace_held_by").string(status.paceHeldBy());
+    json.name("lag_ms").number(status.lagMillis());
+    json.name("visible_cut").number(status.visible().number());
+    json.name("visible_events").number(status.visible().events());
+    json.name("page_p99_ms").decimal(status.pageP99Micros() / 1000.0);
+    json.name("ack_p99_ms").decimal(status.ackP99Micros() / 1000.0);
+    json.name("audit").beginArray();
+    status.audit().forEach(entry -> writeAudit(json, entry));
+    exchange.send(Response.json(code, json.endArray().endObject()));
+  }
+
+  private void writeShard(JsonOut json, int shard, ControlApi.ShardStatus status) {
+    json.beginObject().name("shard").number(shard);
+    json.name("serving").string(Role.servingIn(status.epoch()).toString());
+    json.name("epoch").number(status.epoch());
+    json.name("state").string(status.state().name().toLowerCase(Locale.ROOT));
+    json.name("progress").decimal(status.progress()).name("entries").number(status.entries());
+    json.name("paused").bool(status.paused()).name("detail").string(status.detail());
+    writeNames(json.name("holders"), status.holders());
+    writeNames(json.name("live"), status.live());
+    json.endObject();
+  }
+
+  private void writeNames(JsonOut json, int[] nodes) {
+    json.beginArray();
+    Arrays.stream(nodes).forEach(number -> json.string(node.layout().node(number).name()));
+    json.endArray();
+  }
+
+  private static void writeAudit(JsonOut json, ControlApi.AuditEntry entry) {
+    json.beginObject().name("time").number(entry.wallMillis());
+    json.name("action").string(entry.action().name().toLowerCase(Locale.ROOT));
+    json.name("origin").string(entry.origin()).name("shards").beginArray();
+    Arrays.stream(entry.shards()).forEach(json::number);
+    json.endArray().endObject();
+  }
+}

@@ -1,0 +1,93 @@
+package feedshift.gateway;
+
+import feedshift.core.FeedKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A read's query string. Each method throws a {@link Problem} for a bad value. */
+final class Parameters {
+  private static final int DEFAULT_LIMIT = 50;
+  private static final int MAX_LIMIT = 200;
+  private static final int MAX_SUBJECTS = 500;
+
+  private final Map<String, List<String>> values;
+
+  Parameters(Map<String, List<String>> values) {
+    this.values = values;
+  }
+
+  long viewer() {
+    String viewer = single("viewer");
+    return viewer == null ? Session.NOBODY : Decimals.id("viewer", viewer);
+  }
+
+  Query.Page page(FeedKind kind, long subject, boolean admin) {
+    String limitText = single("limit");
+    long limit = limitText == null ? DEFAULT_LIMIT : Decimals.parse(limitText);
+    if (limit < 1 || limit > MAX_LIMIT) {
+      throw Problem.invalid("limit", "must be an integer from 1 to " + MAX_LIMIT);
+    }
+    String cursor = single("cursor");
+    boolean unbatched = "unbatched".equals(single("gather"));
+    if (unbatched && !admin) {
+      throw new Problem(403, "gather=unbatched needs the admin token");
+    }
+    return new Query.Page(
+        kind,
+        subject,
+        cursor == null || cursor.isEmpty() ? null : Cursor.decode(cursor),
+        (int) limit,
+        unbatched);
+  }
+
+  Query.Counts counts() {
+    List<String> users = list("users");
+    List<String> restaurants = list("restaurants");
+    List<String> posts = list("posts");
+    if (users.size() + restaurants.size() + posts.size() > MAX_SUBJECTS) {
+      throw new Problem(
+          400,
+          "users, restaurants and posts may name at most " + MAX_SUBJECTS + " subjects together");
+    }
+    Set<Query.PostId> postIds = new LinkedHashSet<>();
+    for (String post : posts) {
+      int colon = post.indexOf(':');
+      if (colon < 0) {
+        throw Problem.invalid("posts", "must each be author:id");
+      }
+      postIds.add(
+          new Query.PostId(
+              Decimals.id("posts", post.substring(0, colon)),
+              Decimals.id("posts", post.substring(colon + 1))));
+    }
+    return new Query.Counts(
+        ids("users", users), ids("restaurants", restaurants), List.copyOf(postIds), false);
+  }
+
+  private static long[] ids(String name, List<String> texts) {
+    return texts.stream().mapToLong(text -> Decimals.id(name, text)).distinct().toArray();
+  }
+
+  private List<String> list(String name) {
+    List<String> items = new ArrayList<>();
+    for (String value : values.getOrDefault(name, List.of())) {
+      if (!value.isEmpty()) {
+        Collections.addAll(items, value.split(",", -1));
+      }
+    }
+    return items;
+  }
+
+  private @Nullable String single(String name) {
+    List<String> given = values.get(name);
+    if (given != null && given.size() > 1) {
+      throw Problem.invalid(name, "is given twice");
+    }
+    return given == null ? null : given.getFirst();
+  }
+}

@@ -1,0 +1,196 @@
+package feedshift.gateway;
+
+import feedshift.core.LogApi;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Host;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Merges waiting writes into appends to one partition's leader, and follows it through a failover.
+ * Sending again is safe, since the log knows each event by its identity.
+ */
+final class PartitionWriter {
+  /** One request's events for this partition. */
+  record Write(EventBatch.Part part, Receipt receipt, long sinceNanos, Runnable settled) {
+    void fail(Problem problem) {
+      receipt.fail(problem);
+      settled.run();
+    }
+  }
+
+  private static final int MAX_IN_FLIGHT = 2;
+  private static final int MERGED_BYTES = 1024 * 1024;
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
+  private static final Duration SILENCE_BEFORE_PROBE = Duration.ofMillis(150);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PAUSE_WITH_HINT = Duration.ofMillis(1);
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  private final Host host;
+  private final Loop loop;
+  private final int partition;
+  private final int[] replicas;
+  private final GatewayMetrics metrics;
+  private final LeaderFinder finder;
+  private final ArrayDeque<Write> waiting = new ArrayDeque<>();
+  private final List<Flight> flights = new ArrayList<>();
+  private boolean flushPlanned;
+  private boolean answered;
+  private String lastRefusal = "no answer";
+
+  PartitionWriter(Host host, Loop loop, int partition, int[] replicas, GatewayMetrics metrics) {
+    this.host = host;
+    this.loop = loop;
+    this.partition = partition;
+    this.replicas = replicas;
+    this.metrics = metrics;
+    finder = new LeaderFinder(replicas);
+  }
+
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  void add(Write write) {
+    waiting.add(write);
+    if (!flushPlanned && flights.size() < MAX_IN_FLIGHT) {
+      flushPlanned = true;
+      loop.execute(this::plannedFlush);
+    }
+  }
+
+  void tick() {
+    long now = host.nanoTime();
+    while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > PATIENCE.toNanos()) {
+      waiting.remove().fail(unknown(503, lastRefusal));
+    }
+    if (!answered
+        || (!flights.isEmpty()
+            && now - flights.getFirst().sentNanos > SILENCE_BEFORE_PROBE.toNanos())) {
+      probe();
+    }
+  }
+
+  private void plannedFlush() {
+    flushPlanned = false;
+    flush();
+  }
+
+  private void flush() {
+    while (!flushPlanned && !waiting.isEmpty() && flights.size() < MAX_IN_FLIGHT) {
+      Flight flight = new Flight();
+      ByteWriter events = new ByteWriter();
+      do {
+        Write write = waiting.remove();
+        flight.writes.add(write);
+        events.put(write.part().events().array(), 0, write.part().events().size());
+      } while (!waiting.isEmpty()
+          && events.size() + waiting.element().part().events().size() <= MERGED_BYTES);
+      flights.add(flight);
+      loop.call(
+          flight.node,
+          LogApi.APPEND,
+          new LogApi.Append(partition, events.toArray()),
+          PATIENCE,
+          flight);
+    }
+  }
+
+  /**
+   * Silence cannot tell a frozen leader from one that holds appends back on purpose. So the leader
+   * is left only when another replica answers an empty append, which means that it leads.
+   */
+  private void probe() {
+    for (int replica : replicas) {
+      if (!answered || replica != finder.leader()) {
+        loop.call(
+            replica,
+            LogApi.APPEND,
+            new LogApi.Append(partition, new byte[0]),
+            PROBE_TIMEOUT,
+            _ -> ledBy(replica),
+            _ -> {});
+      }
+    }
+  }
+
+  private void ledBy(int leader) {
+    answered = true;
+    if (leader != finder.leader()) {
+      finder.refusedBy(finder.leader(), new Refused(Refused.Reason.NOT_LEADER, "replaced", leader));
+      recallFlights();
+      flush();
+    }
+  }
+
+  /** Puts everything in flight back in line, in order. Late answers to it are ignored. */
+  private void recallFlights() {
+    while (!flights.isEmpty()) {
+      flights.removeLast().writes.reversed().forEach(waiting::addFirst);
+    }
+  }
+
+  private Problem unknown(int status, String why) {
+    return new Problem(
+        status,
+        "log partition %d did not confirm the write (%s): send the request again"
+            .formatted(partition, why));
+  }
+
+  private final class Flight implements Loop.Reply<LogApi.Appended> {
+    final List<Write> writes = new ArrayList<>();
+    final int node = finder.leader();
+    final long sentNanos = host.nanoTime();
+
+    @Override
+    public void answered(LogApi.Appended appended) {
+      if (!flights.remove(this)) {
+        return;
+      }
+      answered = true;
+      lastRefusal = "no answer";
+      metrics.appends.labelValues("answered").inc();
+      int first = 0;
+      for (Write write : writes) {
+        write.receipt().add(write.part(), appended, first);
+        first += write.part().positions().size();
+        write.settled().run();
+      }
+      flush();
+    }
+
+    @Override
+    public void refused(Refused refusal) {
+      if (!flights.contains(this)) {
+        return;
+      }
+      lastRefusal = refusal.reason().name().toLowerCase(Locale.ROOT);
+      metrics.appends.labelValues(lastRefusal).inc();
+      switch (refusal.reason()) {
+        case OVERLOADED -> giveUp(unknown(429, lastRefusal));
+        case DISK_FULL -> giveUp(unknown(503, lastRefusal));
+        default -> {
+          finder.refusedBy(node, refusal);
+          recallFlights();
+          flushPlanned = true;
+          loop.schedule(
+              refusal.leader() == finder.leader() ? PAUSE_WITH_HINT : PAUSE,
+              PartitionWriter.this::plannedFlush);
+        }
+      }
+    }
+
+    private void giveUp(Problem problem) {
+      flights.remove(this);
+      writes.forEach(write -> write.fail(problem));
+      flush();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package feedshift.gateway;
+
+import feedshift.core.Event;
+import feedshift.core.PostState;
+
+/**
+ * One post. Only its body names its restaurant, whose counters take a second gather at the same
+ * cut.
+ */
+final class PostAnswer implements Answer {
+  private final Values values = new Values(1, true);
+  private final Values restaurant = new Values(1, false);
+
+  PostAnswer(Query.PostId post) {
+    values.addPost(post.author(), post.id());
+    values.users.add(post.author());
+  }
+
+  @Override
+  public Values values() {
+    return values;
+  }
+
+  Values restaurant() {
+    return restaurant;
+  }
+
+  /** Adds the key of the gathered post's restaurant, unless there is no post to show. */
+  boolean addRestaurant() {
+    Event post = PostState.shown(values.state(0));
+    if (post != null) {
+      restaurant.restaurants.add(post.subject());
+    }
+    return post != null;
+  }
+
+  @Override
+  public Response toResponse(JsonOut json) {
+    Event post = PostState.shown(values.state(0));
+    if (post == null) {
+      return (PostState.hasArrived(values.state(0))
+              ? new Problem(410, "the post was deleted")
+              : new Problem(404, "there is no such post"))
+          .toResponse();
+    }
+    EventJson.writeEntry(json, post, values, 0, 0, restaurant.restaurants, 0);
+    return Response.json(200, json);
+  }
+}

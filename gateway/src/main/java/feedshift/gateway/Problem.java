@@ -1,0 +1,66 @@
+package feedshift.gateway;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Why a request fails, as an RFC 9457 document. An expected outcome, so it has no stack trace. */
+final class Problem extends RuntimeException {
+  private final int status;
+  private final String detail;
+  private final int position;
+  private final @Nullable String field;
+
+  Problem(int status, String detail) {
+    this(status, detail, -1, null);
+  }
+
+  /** A problem with the event at a position, counted from 0, or with no event if that is -1. */
+  Problem(int status, String detail, int position, @Nullable String field) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.detail = detail;
+    this.position = position;
+    this.field = field;
+  }
+
+  static Problem invalid(String field, String complaint) {
+    return new Problem(400, field + " " + complaint, -1, field);
+  }
+
+  static Problem bodyTooLarge() {
+    return new Problem(413, "the body exceeds 8 MiB: send it in several requests");
+  }
+
+  static Problem busy() {
+    return new Problem(429, "too many writes are in flight: send the request again");
+  }
+
+  int status() {
+    return status;
+  }
+
+  Response toResponse() {
+    return toResponse(_ -> {});
+  }
+
+  Response toResponse(Consumer<JsonOut> moreMembers) {
+    JsonOut json = new JsonOut().beginObject();
+    json.name("type").string("about:blank");
+    json.name("title").string(HttpResponseStatus.valueOf(status).reasonPhrase());
+    json.name("status").number(status).name("detail").string(detail);
+    if (position >= 0) {
+      json.name("position").number(position);
+    }
+    if (field != null) {
+      json.name("field").string(field);
+    }
+    moreMembers.accept(json);
+    Response response = Response.of(status, "application/problem+json", json.endObject().view());
+    return switch (status) {
+      case 401 -> response.with("WWW-Authenticate", "Bearer");
+      case 429, 503 -> response.with("Retry-After", "1");
+      default -> response;
+    };
+  }
+}

@@ -1,0 +1,31 @@
+package feedshift.gateway;
+
+import feedshift.core.FeedKey;
+import feedshift.core.FeedKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a read asks for. */
+sealed interface Query {
+  /** A post's identity. */
+  record PostId(long author, long id) {}
+
+  /**
+   * A page of a feed.
+   *
+   * @param unbatched gathers key by key, to measure what batching saves
+   */
+  record Page(FeedKind kind, long subject, @Nullable FeedKey after, int limit, boolean unbatched)
+      implements Query {}
+
+  /** One post. */
+  record Post(PostId post) implements Query {}
+
+  /**
+   * The counters of distinct subjects.
+   *
+   * @param flat there is one subject, and its counters are the whole answer
+   */
+  record Counts(long[] users, long[] restaurants, List<PostId> posts, boolean flat)
+      implements Query {}
+}

@@ -1,0 +1,244 @@
+package feedshift.gateway;
+
+import feedshift.core.Cut;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.OwnWrites;
+import feedshift.core.StoreApi;
+import feedshift.core.StoreApi.FeedRow;
+import feedshift.runtime.Refused;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a read. It asks at once for the visible cut, the viewer's own writes and the feed's
+ * row at the last known cut. When all three fit together, it gathers the keys and answers.
+ */
+final class ReadAttempt implements VisibleCuts.Reader {
+  private static final long[] NO_ENTRIES = {};
+
+  private final Read read;
+  private final Reads reads;
+  private final GatewayNode node;
+  private final int turn;
+
+  /** The cut to answer at; null while one is being fetched. */
+  private @Nullable Cut cut;
+
+  private @Nullable List<OwnWrites> ownWrites;
+
+  /** The cut of the latest request for the row, unless that failed. */
+  private @Nullable Cut rowCut;
+
+  private @Nullable FeedRow row;
+
+  /** The viewer's home position that a cut must reach, after an overlay proved not to fit. */
+  private long neededHomePosition;
+
+  private boolean abandoned;
+
+  ReadAttempt(Read read) {
+    this.read = read;
+    reads = read.reads;
+    node = reads.node;
+    turn = reads.randomTurn();
+  }
+
+  void start() {
+    Cut known = node.safeCut();
+    reads.cuts.fetch(this);
+    if (read.viewer == Session.NOBODY) {
+      ownWrites = List.of();
+    } else {
+      askForOwnWrites(known);
+    }
+    if (read.query instanceof Query.Page page) {
+      askForRow(page, known);
+    }
+  }
+
+  @Override
+  public boolean isOver() {
+    return abandoned || read.isOver();
+  }
+
+  @Override
+  public void offer(Cut offered) {
+    if (!read.session.isMetBy(offered, node.dc(), read.viewer)) {
+      waitFor("what this session has written or seen");
+      return;
+    }
+    cut = offered;
+    advance();
+  }
+
+  private void askForOwnWrites(Cut known) {
+    int partition = node.layout().partitionOf(read.viewer);
+    var query =
+        new LogApi.OwnWritesQuery(partition, read.viewer, viewersPlace(known).position(node.dc()));
+    HedgedCall.majority(
+        reads.ownWrites,
+        reads.partitions.get(partition),
+        turn,
+        query,
+        answers -> {
+          ownWrites = answers;
+          advance();
+        },
+        refusal -> abandon("the viewer's own writes", refusal));
+  }
+
+  private void askForRow(Query.Page page, Cut at) {
+    rowCut = at;
+    row = null;
+    int shard = node.layout().shardOf(page.subject());
+    StoreRoutes routes = node.status().routes();
+    // One entry more than the page tells whether the feed goes on.
+    var query =
+        new StoreApi.FeedQuery(
+            at.number(),
+            at.epochs()[shard],
+            page.kind(),
+            page.subject(),
+            page.after(),
+            page.limit() + 1);
+    HedgedCall.any(
+        reads.feeds,
+        routes.get(routes.indexOf(shard, at)),
+        turn,
+        query,
+        answer -> {
+          if (awaitsRowAt(at)) {
+            row = answer;
+            advance();
+          }
+        },
+        refusal -> {
+          if (!awaitsRowAt(at)) {
+            return;
+          }
+          rowCut = null;
+          if (cut != null && cut.number() == at.number()) {
+            abandon("the feed", refusal);
+          } else {
+            advance();
+          }
+        });
+  }
+
+  private boolean awaitsRowAt(Cut at) {
+    return row == null && rowCut != null && rowCut.number() == at.number();
+  }
+
+  /** Whether the row that has come, or is on its way, may be the one at the cut. */
+  private boolean rowMayHoldAt(Query.Page page, Cut at) {
+    int shard = node.layout().shardOf(page.subject());
+    return rowCut != null
+        && rowCut.number() <= at.number()
+        && rowCut.epochs()[shard] == at.epochs()[shard]
+        && (row == null || at.number() <= Math.max(rowCut.number(), row.validThrough()));
+  }
+
+  private void advance() {
+    Cut at = cut;
+    if (at == null || isOver()) {
+      return;
+    }
+    if (read.query instanceof Query.Page page && !rowMayHoldAt(page, at)) {
+      read.detour("row_again");
+      askForRow(page, at);
+    }
+    if (ownWrites == null || (read.query instanceof Query.Page && row == null)) {
+      return;
+    }
+    Overlay overlay =
+        ownWrites.isEmpty()
+            ? Overlay.NONE
+            : Overlay.outside(viewersPlace(at), node.dc(), ownWrites);
+    if (overlay.mustWait(read.query) || viewersPlace(at).position(node.dc()) < neededHomePosition) {
+      waitFor("the viewer's latest write");
+    } else {
+      gather(at, overlay);
+    }
+  }
+
+  private void gather(Cut at, Overlay overlay) {
+    Answer answer =
+        switch (read.query) {
+          case Query.Page page ->
+              new PageAnswer(
+                  page,
+                  overlay.addPostsTo(row == null ? NO_ENTRIES : row.entries(), page),
+                  node.layout().shardOf(page.subject()),
+                  at);
+          case Query.Post post -> new PostAnswer(post.post());
+          case Query.Counts counts -> new CountsAnswer(counts);
+        };
+    if (read.query instanceof Query.Page) {
+      overlay.addKeysTo(answer.values());
+    }
+    Gather gather =
+        new Gather(
+            reads,
+            answer.values(),
+            at,
+            turn,
+            refusal -> abandon("the posts and counters", refusal));
+    Runnable onGathered = () -> complete(answer, at, overlay);
+    if (read.query instanceof Query.Page page && page.unbatched()) {
+      gather.keyByKey(onGathered);
+    } else {
+      gather.batched(onGathered);
+    }
+  }
+
+  private void complete(Answer answer, Cut at, Overlay overlay) {
+    if (isOver()) {
+      return;
+    }
+    if (!overlay.layOver(answer.values())) {
+      neededHomePosition = overlay.homePosition();
+      waitFor("the viewer's latest post");
+    } else if (answer instanceof PostAnswer post && post.addRestaurant()) {
+      new Gather(reads, post.restaurant(), at, turn, refusal -> abandon("the counters", refusal))
+          .batched(() -> {
+            overlay.layOver(post.restaurant());
+            show(answer, at, overlay);
+          });
+    } else {
+      show(answer, at, overlay);
+    }
+  }
+
+  private void show(Answer answer, Cut at, Overlay overlay) {
+    if (isOver()) {
+      return;
+    }
+    reads.cuts.whenSafe(
+        this,
+        at,
+        () -> {
+          read.session.saw(at);
+          if (overlay.homePosition() > 0) {
+            read.session.wrote(read.viewer, node.dc(), overlay.homePosition());
+          }
+          read.finish(answer.toResponse(reads.scratch.clear()));
+        });
+  }
+
+  private void waitFor(String what) {
+    cut = null;
+    read.waitsFor(what);
+    reads.cuts.poll(this);
+  }
+
+  private void abandon(String call, Refused refusal) {
+    if (!isOver()) {
+      abandoned = true;
+      read.retry(call, refusal);
+    }
+  }
+
+  private LogApi.Place viewersPlace(Cut at) {
+    return LogApi.Place.of(at.positions(), node.layout().partitionOf(read.viewer));
+  }
+}

@@ -1,0 +1,55 @@
+package feedshift.gateway;
+
+import feedshift.core.LogApi;
+import feedshift.core.StoreApi;
+import feedshift.runtime.Loop;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What the reads of one loop share. */
+final class Reads {
+  private static final int MAX_OPEN = 4096;
+
+  final GatewayNode node;
+  final Loop loop;
+  final VisibleCuts cuts;
+  final Replicas<LogApi.OwnWritesQuery, LogApi.OwnWrites> ownWrites;
+  final Replicas<StoreApi.FeedQuery, StoreApi.FeedRow> feeds;
+  final Replicas<StoreApi.GatherQuery, StoreApi.Gathered> gathers;
+  final List<Route> partitions;
+  final JsonOut scratch = new JsonOut();
+
+  private int open;
+
+  Reads(GatewayNode node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+    HedgeTimer timer = new HedgeTimer(node.host(), loop);
+    cuts = new VisibleCuts(node, loop, timer);
+    ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
+    feeds = new Replicas<>(node, loop, timer, StoreApi.FEED);
+    gathers = new Replicas<>(node, loop, timer, StoreApi.GATHER);
+    partitions =
+        IntStream.range(0, node.layout().partitions())
+            .mapToObj(p -> new Route(node.layout().logReplicas(node.dc(), p)))
+            .toList();
+  }
+
+  void start(Exchange exchange, Query query, long viewer) {
+    exchange.requireValidSession();
+    if (open >= MAX_OPEN) {
+      throw new Problem(503, "too many reads are in flight");
+    }
+    open++;
+    new Read(this, exchange, query, viewer).start();
+  }
+
+  void closed() {
+    open--;
+  }
+
+  /** Picks which copy a call tries first. */
+  int randomTurn() {
+    return loop.random().nextInt(1 << 20);
+  }
+}

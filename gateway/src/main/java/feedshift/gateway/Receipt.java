@@ -1,0 +1,82 @@
+package feedshift.gateway;
+
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Outcome;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What became of one request's events, collected from their partitions. */
+final class Receipt {
+  private final long soleActor;
+  private final long[] homePositions;
+  private final IntArrayList conflicts = new IntArrayList();
+  private int saved;
+  private int duplicates;
+  private @Nullable Problem failure;
+
+  Receipt(EventBatch batch, int partitions) {
+    soleActor = batch.soleActor();
+    homePositions = new long[partitions];
+  }
+
+  /** Takes a part's outcomes, which start at index {@code first} of a merged append's. */
+  void add(EventBatch.Part part, LogApi.Appended appended, int first) {
+    homePositions[part.partition()] = appended.homePosition();
+    for (int i = 0; i < part.positions().size(); i++) {
+      int outcome = appended.outcomes()[first + i];
+      if (outcome == Outcome.SAVED.ordinal()) {
+        saved++;
+      } else if (outcome == Outcome.DUPLICATE.ordinal()) {
+        duplicates++;
+      } else {
+        conflicts.add(part.positions().getInt(i));
+      }
+    }
+  }
+
+  void fail(Problem problem) {
+    failure = problem;
+  }
+
+  void countIn(GatewayMetrics metrics) {
+    metrics.events.labelValues("saved").inc(saved);
+    metrics.events.labelValues("duplicate").inc(duplicates);
+    metrics.events.labelValues("conflict").inc(conflicts.size());
+  }
+
+  void recordIn(Session session, Layout layout, Dc home) {
+    if (soleActor != Session.NOBODY) {
+      session.wrote(soleActor, home, homePositions[layout.partitionOf(soleActor)]);
+      return;
+    }
+    for (int partition = 0; partition < homePositions.length; partition++) {
+      session.require(layout.stream(home, partition), homePositions[partition]);
+    }
+  }
+
+  Response toResponse() {
+    if (failure != null) {
+      return failure.toResponse();
+    }
+    if (conflicts.isEmpty()) {
+      return Response.json(200, writeCounts(new JsonOut().beginObject()).endObject());
+    }
+    int[] positions = conflicts.intStream().sorted().toArray();
+    String detail =
+        "event %d: its actor and id were saved before with other content; the events not listed in conflicts are saved"
+            .formatted(positions[0]);
+    return new Problem(409, detail, positions[0], "id")
+        .toResponse(json -> {
+          writeCounts(json).name("conflicts").beginArray();
+          Arrays.stream(positions).forEach(json::number);
+          json.endArray();
+        });
+  }
+
+  private JsonOut writeCounts(JsonOut json) {
+    return json.name("saved").number(saved).name("duplicates").number(duplicates);
+  }
+}

@@ -1,0 +1,141 @@
+package feedshift.gateway;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+
+/** What one loop has learned from one kind of call: whom to ask, and when to ask another too. */
+final class Replicas<Q, R> {
+  /** The live mask that rules no replica out. */
+  static final int ALL_LIVE = -1;
+
+  private static final long MILLI = 1_000_000;
+  private static final long MIN_DELAY = 2 * MILLI;
+  private static final long MAX_DELAY = 50 * MILLI;
+  private static final long PROBE_INTERVAL = 100 * MILLI;
+  private static final double QUANTILE = 0.95;
+  private static final double QUANTILE_STEP = 0.05;
+  private static final double HEDGES_PER_CALL = 0.1;
+  private static final double MAX_SAVED_HEDGES = 50;
+
+  private static final class Peer {
+    double meanNanos;
+    long askedNanos;
+    long answeredNanos;
+
+    /** It has refused or fallen silent, and has not answered since. */
+    boolean suspect;
+  }
+
+  final Host host;
+  final Loop loop;
+  final HedgeTimer timer;
+  final Method<Q, R> method;
+
+  private final Peer[] peers;
+  private final CounterDataPoint hedges;
+  private double quantileNanos = 5 * MILLI;
+  private double savedHedges = MAX_SAVED_HEDGES;
+
+  Replicas(GatewayNode node, Loop loop, HedgeTimer timer, Method<Q, R> method) {
+    this.host = node.host();
+    this.loop = loop;
+    this.timer = timer;
+    this.method = method;
+    hedges = node.metrics().hedges.labelValues(method.name());
+    peers = new Peer[node.layout().config().nodes().size()];
+    long now = host.nanoTime();
+    for (int i = 0; i < peers.length; i++) {
+      peers[i] = new Peer();
+      peers[i].askedNanos = now;
+      peers[i].answeredNanos = now;
+    }
+  }
+
+  /**
+   * The index of the best replica whose bit is not in {@code asked}, or -1. Among equals it is the
+   * first from {@code turn} on, which spreads the load and keeps a read to one copy.
+   */
+  int choose(int[] nodes, int live, int asked, int turn) {
+    double fastest = MAX_DELAY;
+    for (int node : nodes) {
+      if (!peers[node].suspect && peers[node].meanNanos > 0) {
+        fastest = Math.min(fastest, peers[node].meanNanos);
+      }
+    }
+    int best = -1;
+    int bestFlaws = Integer.MAX_VALUE;
+    for (int step = 0; step < nodes.length; step++) {
+      int index = (turn + step) % nodes.length;
+      Peer peer = peers[nodes[index]];
+      int flaws =
+          (peer.suspect ? 4 : 0)
+              + ((live >> index & 1) == 0 ? 2 : 0)
+              + (peer.meanNanos > 1.5 * fastest + MILLI ? 1 : 0);
+      if ((asked >> index & 1) == 0 && flaws < bestFlaws) {
+        best = index;
+        bestFlaws = flaws;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Whether a replica that was passed over should get a spare copy of the call, to clear its name.
+   */
+  boolean isDueAProbe(int node, long now) {
+    return (peers[node].suspect || peers[node].meanNanos > MILLI)
+        && now - peers[node].askedNanos > PROBE_INTERVAL;
+  }
+
+  void asked(int node, long now) {
+    peers[node].askedNanos = now;
+  }
+
+  void answered(int node, long askedNanos, boolean hedgeable) {
+    long now = host.nanoTime();
+    Peer peer = peers[node];
+    long took = Math.min(now - askedNanos, MAX_DELAY);
+    boolean stale = now - peer.answeredNanos > PROBE_INTERVAL / 2;
+    peer.meanNanos += (took - peer.meanNanos) * (stale ? 0.75 : 0.1);
+    peer.answeredNanos = now;
+    peer.suspect = false;
+    if (hedgeable) {
+      quantileNanos *= 1 + QUANTILE_STEP * (took > quantileNanos ? QUANTILE : QUANTILE - 1);
+      quantileNanos = Math.max(quantileNanos, MIN_DELAY / 2.0);
+      savedHedges = Math.min(savedHedges + HEDGES_PER_CALL, MAX_SAVED_HEDGES);
+    }
+  }
+
+  void late(int node, long askedNanos) {
+    if (peers[node].answeredNanos - askedNanos <= 0) {
+      peers[node].suspect = true;
+    }
+  }
+
+  void refused(int node, Refused refusal) {
+    if (refusal.reason() != Refused.Reason.CUT_TOO_OLD
+        && refusal.reason() != Refused.Reason.STALE_EPOCH) {
+      peers[node].suspect = true;
+    }
+  }
+
+  long hedgeDelayNanos() {
+    return Math.clamp((long) (1.25 * quantileNanos), MIN_DELAY, MAX_DELAY);
+  }
+
+  /**
+   * Hedges are rationed, or they would double an overload. A call that is very late always gets
+   * one.
+   */
+  boolean tryHedge(long waitedNanos) {
+    if (savedHedges < 1 && waitedNanos < 2 * MAX_DELAY) {
+      return false;
+    }
+    savedHedges = Math.max(0, savedHedges - 1);
+    hedges.inc();
+    return true;
+  }
+}

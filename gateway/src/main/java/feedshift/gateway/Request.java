@@ -1,0 +1,27 @@
+package feedshift.gateway;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request, apart from its transport.
+ *
+ * @param headers gives a header's value by its lower-case name, or null
+ * @param client who sent it, for the audit trail
+ */
+public record Request(
+    String method,
+    String uri,
+    Function<String, @Nullable String> headers,
+    byte[] body,
+    String client) {
+  public static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
+
+  @Nullable String header(String name) {
+    return headers.apply(name);
+  }
+
+  Request withBody(byte[] body) {
+    return new Request(method, uri, headers, body, client);
+  }
+}

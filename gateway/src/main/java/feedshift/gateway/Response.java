@@ -1,0 +1,45 @@
+package feedshift.gateway;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP response, apart from its transport.
+ *
+ * @param body good only until the callback that receives the response returns
+ * @param stream if present, it gives the body in place of {@code body}
+ */
+public record Response(
+    int status, Map<String, String> headers, ByteBuffer body, @Nullable Stream stream) {
+  /** A long body, pulled one chunk at a time on the gateway's loop. */
+  public interface Stream {
+    /** Calls one of the two, once. An empty chunk is the end. */
+    void next(Consumer<byte[]> onChunk, Runnable onFailure);
+  }
+
+  static Response of(int status, String contentType, ByteBuffer body) {
+    return new Response(status, new LinkedHashMap<>(), body, null)
+        .with("Content-Type", contentType);
+  }
+
+  static Response json(int status, JsonOut json) {
+    return of(status, "application/json", json.view());
+  }
+
+  static Response metrics(byte[] text) {
+    return of(200, "text/plain; version=0.0.4; charset=utf-8", ByteBuffer.wrap(text));
+  }
+
+  static Response streamed(String contentType, Stream stream) {
+    return new Response(200, new LinkedHashMap<>(), ByteBuffer.allocate(0), stream)
+        .with("Content-Type", contentType);
+  }
+
+  Response with(String header, String value) {
+    headers.put(header, value);
+    return this;
+  }
+}

@@ -1,0 +1,160 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.Status;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's link to control's leader: it reports latencies, passes commands on and keeps the latest
+ * status.
+ */
+final class StatusBoard {
+  /** A status, and when it came. */
+  record Seen(Status status, long atNanos) {}
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration RETRY = Duration.ofMillis(25);
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration STATUS_PATIENCE = Duration.ofMillis(700);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(6);
+
+  private final Host host;
+  private final Loop loop;
+  private final Layout layout;
+  private final Dc dc;
+  private final GatewayMetrics metrics;
+  private final LeaderFinder finder;
+  private volatile @Nullable Seen latest;
+  private volatile StoreRoutes routes;
+
+  StatusBoard(Host host, Loop loop, Layout layout, GatewayMetrics metrics) {
+    this.host = host;
+    this.loop = loop;
+    this.layout = layout;
+    this.metrics = metrics;
+    dc = layout.node(host.node()).dc();
+    finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
+    routes = new StoreRoutes(layout, dc, null);
+  }
+
+  /** Call once, on the shared loop. The other methods are thread-safe. */
+  void poll() {
+    fetch(_ -> loop.schedule(POLL, this::poll));
+  }
+
+  @Nullable Seen latest() {
+    return latest;
+  }
+
+  StoreRoutes routes() {
+    return routes;
+  }
+
+  /** Tries to bring {@link #latest} up to date, and then calls back on the caller's loop. */
+  void refresh(Loop caller, Runnable onDone) {
+    loop.execute(() -> fetch(_ -> caller.execute(onDone)));
+  }
+
+  /**
+   * Calls back on the caller's loop with null once the command is recorded, or else with why not.
+   */
+  void command(ControlApi.Command command, Loop caller, Consumer<@Nullable Refused> onDone) {
+    loop.execute(() ->
+        callLeader(
+            ControlApi.COMMAND,
+            command,
+            COMMAND_TIMEOUT,
+            host.nanoTime() + COMMAND_PATIENCE.toNanos(),
+            refusal -> caller.execute(() -> onDone.accept(refusal))));
+  }
+
+  /** A shard whose serving store has no live copy, or -1. */
+  int firstUnservedShard(Status status) {
+    for (int shard = 0; shard < status.shards().size(); shard++) {
+      ControlApi.ShardStatus state = status.shards().get(shard);
+      Role serving = Role.servingIn(state.epoch());
+      if (Arrays.stream(state.live())
+          .noneMatch(node -> layout.node(node).roles().contains(serving))) {
+        return shard;
+      }
+    }
+    return -1;
+  }
+
+  private void fetch(Consumer<@Nullable Refused> onDone) {
+    callLeader(
+        ControlApi.STATUS,
+        metrics.takeReport(),
+        STATUS_TIMEOUT,
+        host.nanoTime() + STATUS_PATIENCE.toNanos(),
+        onDone);
+  }
+
+  private <Q> void callLeader(
+      Method<Q, Status> method,
+      Q request,
+      Duration timeout,
+      long deadlineNanos,
+      Consumer<@Nullable Refused> onDone) {
+    int leader = finder.leader();
+    loop.call(
+        leader,
+        method,
+        request,
+        timeout,
+        status -> {
+          take(status);
+          onDone.accept(null);
+        },
+        refusal -> {
+          boolean turnedDown = refusal.reason() == Refused.Reason.FAILED;
+          if (!turnedDown) {
+            finder.refusedBy(leader, refusal);
+          }
+          if (turnedDown || host.nanoTime() - deadlineNanos > 0) {
+            onDone.accept(refusal);
+          } else {
+            loop.schedule(RETRY, () -> callLeader(method, request, timeout, deadlineNanos, onDone));
+          }
+        });
+  }
+
+  private void take(Status status) {
+    Seen held = latest;
+    if (held != null && isOlder(status, held.status())) {
+      return;
+    }
+    if (held == null
+        || anyShard(shard ->
+            !Arrays.equals(
+                status.shards().get(shard).live(), held.status().shards().get(shard).live()))) {
+      routes = new StoreRoutes(layout, dc, status);
+    }
+    latest = new Seen(status, host.nanoTime());
+  }
+
+  /** A deposed leader may still answer, and a new one may not know the visible cut yet. */
+  private boolean isOlder(Status status, Status held) {
+    return status.version() < held.version()
+        || status.visible().number() < held.visible().number()
+        || anyShard(shard -> status.shards().get(shard).epoch() < held.shards().get(shard).epoch());
+  }
+
+  private boolean anyShard(IntPredicate test) {
+    return IntStream.range(0, layout.shards()).anyMatch(test);
+  }
+}

@@ -1,0 +1,69 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each shard is read, in either store. Shards with the same replicas in the same health share
+ * a route, and so share one batch. Immutable.
+ */
+final class StoreRoutes {
+  private final List<Route> routes = new ArrayList<>();
+  private final int[] onList;
+  private final int[] onRow;
+
+  /** Takes every replica to be live if there is no status yet. */
+  StoreRoutes(Layout layout, Dc dc, ControlApi.@Nullable Status status) {
+    onList = new int[layout.shards()];
+    onRow = new int[layout.shards()];
+    for (int shard = 0; shard < layout.shards(); shard++) {
+      int[] rows = layout.rowNodes(dc, shard);
+      onList[shard] = intern(new Route(new int[] {layout.listNode(dc, shard)}));
+      onRow[shard] =
+          intern(
+              status == null
+                  ? new Route(rows)
+                  : new Route(rows, liveMask(rows, status.shards().get(shard).live())));
+    }
+  }
+
+  int count() {
+    return routes.size();
+  }
+
+  Route get(int index) {
+    return routes.get(index);
+  }
+
+  int indexOf(int shard, Cut cut) {
+    return Role.servingIn(cut.epochs()[shard]) == Role.LIST ? onList[shard] : onRow[shard];
+  }
+
+  private static int liveMask(int[] nodes, int[] live) {
+    int mask = 0;
+    for (int node : live) {
+      for (int i = 0; i < nodes.length; i++) {
+        mask |= nodes[i] == node ? 1 << i : 0;
+      }
+    }
+    return mask;
+  }
+
+  private int intern(Route route) {
+    for (int i = 0; i < routes.size(); i++) {
+      if (routes.get(i).live() == route.live()
+          && Arrays.equals(routes.get(i).nodes(), route.nodes())) {
+        return i;
+      }
+    }
+    routes.add(route);
+    return routes.size() - 1;
+  }
+}

@@ -1,0 +1,59 @@
+package feedshift.gateway;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
+import java.util.Base64;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
+enum TokenFormat {
+  CURSOR("cursor"),
+  SESSION(Session.HEADER);
+
+  private static final int VERSION = 1;
+  private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
+
+  private final String field;
+
+  TokenFormat(String field) {
+    this.field = field;
+  }
+
+  String seal(Consumer<ByteWriter> content) {
+    ByteWriter out = new ByteWriter().putByte(ordinal()).putByte(VERSION);
+    content.accept(out);
+    return ENCODER.encodeToString(out.putInt(Bytes.checksum(out.array(), 0, out.size())).toArray());
+  }
+
+  /** Reads a token's content, or throws a {@link Problem}. */
+  <T> T open(String token, Function<ByteReader, T> content) {
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(token);
+      int end = bytes.length - Integer.BYTES;
+      if (end < 2
+          || bytes[0] != ordinal()
+          || Bytes.getInt(bytes, end) != Bytes.checksum(bytes, 0, end)
+          || !ENCODER.encodeToString(bytes).equals(token)) {
+        throw garbage();
+      }
+      if (bytes[1] != VERSION) {
+        throw Problem.invalid(field, "comes from a newer release");
+      }
+      ByteReader in = new ByteReader(bytes, 2, end - 2);
+      T value = content.apply(in);
+      if (in.hasRemaining()) {
+        throw garbage();
+      }
+      return value;
+    } catch (IllegalArgumentException | DamagedData e) {
+      throw garbage();
+    }
+  }
+
+  private Problem garbage() {
+    return Problem.invalid(field, "is not one that this cluster gave out: send it back unchanged");
+  }
+}

@@ -1,0 +1,108 @@
+package feedshift.gateway;
+
+import feedshift.core.Counters.Subject;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The keys that one read needs, each once, and their values at its cut. */
+final class Values {
+  /** The keys of one kind of subject, numbered as they were added. */
+  static final class Column {
+    final Subject subject;
+
+    /** What places each on a shard: the user, the restaurant or the post's author. */
+    final LongArrayList keys;
+
+    private long[] counters = new long[0];
+
+    private Column(Subject subject, int expected) {
+      this.subject = subject;
+      keys = new LongArrayList(expected);
+    }
+
+    long counter(int index, int slot) {
+      return counters[index * subject.slots() + slot];
+    }
+
+    /** Takes the counters of the given keys, which follow one another in {@code from}. */
+    void fill(IntArrayList indexes, long[] from) {
+      int slots = subject.slots();
+      if (counters.length == 0) {
+        counters = new long[keys.size() * slots];
+      }
+      for (int i = 0; i < indexes.size(); i++) {
+        System.arraycopy(from, i * slots, counters, indexes.getInt(i) * slots, slots);
+      }
+    }
+
+    /** A page has a few dozen keys, which a scan finds sooner than a hash table is built. */
+    int add(long key) {
+      int index = keys.indexOf(key);
+      if (index >= 0) {
+        return index;
+      }
+      keys.add(key);
+      return keys.size() - 1;
+    }
+  }
+
+  private static final byte[] NO_STATE = {};
+
+  final Column users;
+  final Column restaurants;
+  final Column posts;
+  final LongArrayList postIds;
+  final boolean withStates;
+
+  private final List<byte[]> states;
+
+  Values(int expected, boolean withStates) {
+    this.withStates = withStates;
+    users = new Column(Subject.USER, expected);
+    restaurants = new Column(Subject.RESTAURANT, expected);
+    posts = new Column(Subject.POST, expected);
+    postIds = new LongArrayList(expected);
+    states = new ArrayList<>(expected);
+  }
+
+  /** Adds a post that is not among the keys yet. */
+  void addPost(long author, long id) {
+    posts.keys.add(author);
+    postIds.add(id);
+    states.add(NO_STATE);
+  }
+
+  int indexOfPost(long author, long id) {
+    for (int i = 0; i < postIds.size(); i++) {
+      if (postIds.getLong(i) == id && posts.keys.getLong(i) == author) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  /** A post's {@link PostState}. */
+  byte[] state(int index) {
+    return states.get(index);
+  }
+
+  void setState(int index, byte[] state) {
+    states.set(index, state);
+  }
+
+  /** Raises a counter, if its subject is among the keys. A {@link Counters.Sink}. */
+  void raise(Subject subject, long key, long post, int slot) {
+    Column column =
+        switch (subject) {
+          case USER -> users;
+          case RESTAURANT -> restaurants;
+          case POST -> posts;
+        };
+    int index = subject == Subject.POST ? indexOfPost(key, post) : column.keys.indexOf(key);
+    if (index >= 0) {
+      column.counters[index * subject.slots() + slot]++;
+    }
+  }
+}

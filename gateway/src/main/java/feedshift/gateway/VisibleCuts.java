@@ -1,0 +1,195 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.Visible;
+import feedshift.core.ControlApi.VisibleQuery;
+import feedshift.core.Cut;
+import feedshift.core.Role;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One loop's reads of the visible cut, a rising register on control's replicas. A read takes the
+ * highest cut of a majority, and shows it only once a majority holds it. So no later read, on any
+ * gateway, can get a lower one.
+ */
+final class VisibleCuts {
+  /** Someone who needs a cut. Once over, it is forgotten. */
+  interface Reader {
+    boolean isOver();
+
+    /** Gets a cut at least as high as any that was shown before it asked. */
+    void offer(Cut cut);
+  }
+
+  private record Showing(Reader reader, Cut cut, Runnable show) {}
+
+  private static final int MAX_FETCHES = 3;
+  private static final Duration POLL = Duration.ofMillis(4);
+  private static final Duration RETRY = Duration.ofMillis(20);
+
+  private final GatewayNode node;
+  private final Loop loop;
+  private final Replicas<VisibleQuery, Visible> replicas;
+  private final Route control;
+  private List<Reader> nextFetch = new ArrayList<>();
+  private List<Reader> nextPoll = new ArrayList<>();
+  private List<Showing> showings = new ArrayList<>();
+  private int fetches;
+  private int turn;
+  private boolean fetchPlanned;
+
+  /** The highest cut that is being written back, or 0. */
+  private long writingBack;
+
+  VisibleCuts(GatewayNode node, Loop loop, HedgeTimer timer) {
+    this.node = node;
+    this.loop = loop;
+    replicas = new Replicas<>(node, loop, timer, ControlApi.VISIBLE);
+    control = new Route(node.layout().nodes(node.dc(), Role.CONTROL));
+  }
+
+  /** Offers the reader the result of a fetch that begins after this call. */
+  void fetch(Reader reader) {
+    nextFetch.add(reader);
+    planFetch();
+  }
+
+  /** The same after a short pause, for a reader that waits for a later cut. */
+  void poll(Reader reader) {
+    if (nextPoll.isEmpty()) {
+      loop.schedule(
+          POLL,
+          () -> {
+            List<Reader> due = nextPoll;
+            nextPoll = new ArrayList<>();
+            due.forEach(this::fetch);
+          });
+    }
+    nextPoll.add(reader);
+  }
+
+  /** Runs {@code show} once a majority holds the cut, unless the reader is over by then. */
+  void whenSafe(Reader reader, Cut cut, Runnable show) {
+    if (cut.number() <= node.safeCut().number()) {
+      show.run();
+    } else {
+      showings.add(new Showing(reader, cut, show));
+      writeBack(cut);
+    }
+  }
+
+  /** Keeps the last known cut recent while no reads arrive. */
+  void refresh() {
+    if (fetches == 0) {
+      startFetch(List.of());
+    }
+  }
+
+  private void planFetch() {
+    if (fetchPlanned || fetches >= MAX_FETCHES || nextFetch.isEmpty()) {
+      return;
+    }
+    fetchPlanned = true;
+    loop.execute(() -> {
+      fetchPlanned = false;
+      List<Reader> readers = nextFetch;
+      nextFetch = new ArrayList<>();
+      readers.removeIf(Reader::isOver);
+      if (!readers.isEmpty()) {
+        startFetch(readers);
+      }
+    });
+  }
+
+  private void startFetch(List<Reader> readers) {
+    fetches++;
+    HedgedCall.majority(
+        replicas,
+        control,
+        nextTurn(),
+        new VisibleQuery(node.safeCut().number(), null),
+        answers -> {
+          fetches--;
+          planFetch();
+          Cut cut = highest(answers);
+          node.cutWasRead();
+          if (answers.stream().allMatch(answer -> answer.number() >= cut.number())) {
+            madeSafe(cut);
+          } else {
+            writeBack(cut);
+          }
+          for (Reader reader : readers) {
+            if (!reader.isOver()) {
+              reader.offer(cut);
+            }
+          }
+        },
+        _ ->
+            loop.schedule(
+                RETRY,
+                () -> {
+                  fetches--;
+                  nextFetch.addAll(readers);
+                  planFetch();
+                }));
+  }
+
+  private Cut highest(List<Visible> answers) {
+    Cut highest = node.safeCut();
+    for (Visible answer : answers) {
+      Cut cut = answer.cut();
+      if (cut != null && cut.number() > highest.number()) {
+        highest = cut;
+      }
+    }
+    return highest;
+  }
+
+  private void writeBack(Cut cut) {
+    if (cut.number() <= Math.max(writingBack, node.safeCut().number())) {
+      return;
+    }
+    writingBack = cut.number();
+    HedgedCall.majority(
+        replicas,
+        control,
+        nextTurn(),
+        new VisibleQuery(cut.number(), cut),
+        _ -> madeSafe(cut),
+        _ ->
+            loop.schedule(
+                RETRY,
+                () -> {
+                  if (writingBack == cut.number()) {
+                    writingBack = 0;
+                  }
+                  releaseShowings();
+                }));
+  }
+
+  private void madeSafe(Cut cut) {
+    node.raiseSafeCut(cut);
+    releaseShowings();
+  }
+
+  private void releaseShowings() {
+    if (showings.isEmpty()) {
+      return;
+    }
+    List<Showing> held = showings;
+    showings = new ArrayList<>();
+    for (Showing showing : held) {
+      if (!showing.reader.isOver()) {
+        whenSafe(showing.reader, showing.cut, showing.show);
+      }
+    }
+  }
+
+  private int nextTurn() {
+    turn = (turn + 1) % control.nodes().length;
+    return turn;
+  }
+}

@@ -152,14 +152,12 @@ final class Run {
     RunState complete = state.with(open.holding(reach.high() - first, true));
     Workload workload = complete.workload();
     Loader.send(rig, workload, team.shares(), reach.low(), workload.length());
-    team.meetAnd(() -> {
-      Threads.sleep(FRESH);
-      admin.awaitVisible(2 * workload.length());
-    });
+    team.meetAnd(() -> admin.awaitVisible(2 * workload.length()));
     save(complete);
   }
 
   private void checkAll() {
+    Threads.sleep(FRESH);
     Workload workload = state.workload();
     Sample sample = plan.sample(workload);
     rig.progress()

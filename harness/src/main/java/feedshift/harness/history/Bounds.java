@@ -1,0 +1,53 @@
+package feedshift.harness.history;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The events that a read has to include, by some of the promises, and those it cannot include.
+ *
+ * @param session what the read's session has written or seen
+ */
+record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements Presence.Known {
+  /** The promises that make a read include an event, in the order in which they are blamed. */
+  static final List<Promise> ALL =
+      List.of(
+          Promise.NEVER_LOST,
+          Promise.OWN_WRITES,
+          Promise.NEVER_BACKWARD,
+          Promise.SESSION,
+          Promise.FRESH_AT_HOME,
+          Promise.FRESH_ABROAD,
+          Promise.NEVER_REORDERED);
+
+  @Override
+  public Presence of(Fate fate) {
+    if (fate.firstOffered() > read.exchange.end()) {
+      return Presence.OUT;
+    }
+    // From the back, since freshness settles nearly every event.
+    for (int i = promises.size() - 1; i >= 0; i--) {
+      if (requires(promises.get(i), fate)) {
+        return Presence.IN;
+      }
+    }
+    return Presence.OPEN;
+  }
+
+  private boolean requires(Promise promise, Fate fate) {
+    int dc = read.exchange.dc();
+    long start = read.exchange.start();
+    boolean own = fate.event.actor() == read.viewer;
+    return switch (promise) {
+      case NEVER_LOST -> read.exchange.call().isFinal() && fate.isSaved();
+      case OWN_WRITES -> own && fate.acknowledged[dc] < start;
+      case NEVER_BACKWARD -> fate.shown[dc] < start || (own && fate.shownToActor[dc] < start);
+      case SESSION -> session.contains(fate);
+      case FRESH_AT_HOME ->
+          fate.due[dc] < start && fate.acknowledged[dc] <= fate.acknowledged[1 - dc];
+      case FRESH_ABROAD -> fate.due[dc] < start;
+      case NEVER_REORDERED -> fate.implied[dc] < start;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package feedshift.harness.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request for any gateway of one data center. The driver adds the token.
+ *
+ * @param dc 0 for east, 1 for west
+ * @param body lines of JSON to POST, or empty for a GET
+ * @param headers what to send besides the token
+ * @param session the user whose session the call belongs to; a session's calls never overlap
+ * @param isFinal whether it is made after every write was answered and has had time to spread
+ */
+public record Call(
+    int dc,
+    String path,
+    String body,
+    Map<String, String> headers,
+    @Nullable Long session,
+    boolean isFinal) {
+  public static final List<String> DATA_CENTERS = List.of("east", "west");
+  public static final String STATUS_PATH = "/v1/admin/migration";
+  static final String SESSION_HEADER = "feedshift-session";
+
+  public static Call get(int dc, String path) {
+    return new Call(dc, path, "", Map.of(), null, false);
+  }
+
+  static Call post(int dc, String lines) {
+    return new Call(
+        dc, "/v1/events", lines, Map.of("content-type", "application/x-ndjson"), null, false);
+  }
+
+  public boolean isWrite() {
+    return !body.isEmpty();
+  }
+
+  public boolean needsAdminToken() {
+    return path.startsWith("/v1/admin");
+  }
+
+  Call inSession(long user, String token) {
+    Map<String, String> all = new TreeMap<>(headers);
+    if (!token.isEmpty()) {
+      all.put(SESSION_HEADER, token);
+    }
+    return new Call(dc, path, body, all, user, isFinal);
+  }
+
+  Call asFinal() {
+    return new Call(dc, path, body, headers, session, true);
+  }
+}

@@ -1,0 +1,187 @@
+package feedshift.harness.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Turns an answer into claims. This is the model: what feeds and counters a set of events gives.
+ */
+final class Claims {
+  private final Ledger ledger;
+  private final Read read;
+  private final Presence.Known bounds;
+  private final List<Claim> claims = new ArrayList<>();
+
+  private Claims(Ledger ledger, Read read, Presence.Known bounds) {
+    this.ledger = ledger;
+    this.read = read;
+    this.bounds = bounds;
+  }
+
+  /** {@code top} is the place that the read's cursor marks. */
+  static List<Claim> of(Ledger ledger, Read read, Place top, Presence.Known bounds) {
+    Claims all = new Claims(ledger, read, bounds);
+    read.entries.forEach(all::shown);
+    if (read.isPage) {
+      all.leftOut(top);
+    } else if (read.post != null && read.entries.isEmpty()) {
+      all.gone(read.post, read.exchange.reply().status());
+    }
+    read.counters.forEach((key, values) -> all.counted(key, values.iterator().next()));
+    return all.claims;
+  }
+
+  private void shown(JsonNode entry) {
+    Identity post = Place.of(entry).identity();
+    String text = entry.path("text").asString("");
+    List<Fate> edits = ledger.edits(post);
+    List<Fate> matching =
+        ledger.versions(post).stream()
+            .filter(version -> version.event.matches(entry) && isAskedFor(version.event))
+            .toList();
+    claims.add(
+        new Claim(
+            Promise.RIGHT_ENTRIES,
+            () -> "shows post %s with text %s".formatted(post, entry.path("text")),
+            join(deciding(post), edits),
+            state ->
+                matching.stream()
+                    .anyMatch(version ->
+                        maybePresent(version, state)
+                            && state.maybeFirstIs(
+                                edits,
+                                edit -> edit.text().equals(text),
+                                version.event.text().equals(text)))));
+  }
+
+  private boolean isAskedFor(Event post) {
+    return post.type().isPost()
+        && (read.isPage ? read.covers(post) : post.identity().equals(read.post));
+  }
+
+  /** Every post in the page's span that it does not show needs a reason. */
+  private void leftOut(Place top) {
+    Set<Place> shown = read.entries.stream().map(Place::of).collect(Collectors.toSet());
+    Place last = read.entries.isEmpty() ? top : Place.of(read.entries.getLast());
+    for (Fate post : ledger.postsBelow(top)) {
+      if (!read.covers(post.event) || !bounds.maybeIn(post)) {
+        continue;
+      }
+      if (!read.next.isEmpty() && last.isAbove(post.event.place())) {
+        break;
+      }
+      if (!shown.contains(post.event.place())) {
+        claims.add(
+            new Claim(
+                Promise.RIGHT_ENTRIES,
+                () -> "leaves out post " + post.event.identity(),
+                deciding(post.event.identity()),
+                state -> maybeAbsent(post, state)));
+      }
+    }
+    if (!read.next.isEmpty()) {
+      List<Fate> below = ledger.postsBelow(last);
+      claims.add(
+          new Claim(
+              Promise.FULL_PAGES,
+              () -> "has a next cursor at the feed's end",
+              List.of(),
+              state ->
+                  below.stream()
+                      .anyMatch(post -> read.covers(post.event) && maybePresent(post, state))));
+    }
+  }
+
+  private void gone(Identity post, int status) {
+    List<Fate> versions =
+        ledger.versions(post).stream().filter(fate -> fate.event.type().isPost()).toList();
+    claims.add(
+        new Claim(
+            Promise.RIGHT_ENTRIES,
+            () -> "gives " + status,
+            deciding(post),
+            state ->
+                status == 404
+                    ? state.maybeAllOut(versions)
+                    : state.maybeAnyIn(versions) && state.maybeAnyIn(ledger.deletes(post))));
+  }
+
+  private void counted(CounterKey key, long value) {
+    List<Fate> open = new ArrayList<>();
+    List<Fate> certain = new ArrayList<>();
+    for (Fate fate : ledger.countedIn(key)) {
+      Presence presence = bounds.of(fate);
+      if (presence == Presence.OUT) {
+        break; // the rest were sent later still
+      }
+      (presence == Presence.IN ? certain : open).add(fate);
+    }
+    long rest = value - certain.size();
+    claims.add(
+        new Claim(
+            Promise.EXACTLY_ONCE,
+            () ->
+                "%s is %d, where %d to %d can be right%s"
+                    .formatted(
+                        key,
+                        value,
+                        certain.size(),
+                        certain.size() + open.size(),
+                        rest < 0 ? "; the last due is " + certain.getLast() : ""),
+            open,
+            state -> {
+              int fewest = 0;
+              int most = 0;
+              for (Fate fate : open) {
+                Presence presence = state.of(fate);
+                fewest += presence == Presence.IN ? 1 : 0;
+                most += presence == Presence.OUT ? 0 : 1;
+              }
+              return fewest <= rest && rest <= most;
+            }));
+  }
+
+  private boolean maybePresent(Fate version, Presence.Known state) {
+    Identity post = version.event.identity();
+    Fate winner = ledger.winner(post);
+    return state.maybeIn(version)
+        && (winner == null || winner == version || state.maybeOut(winner))
+        && state.maybeAllOut(ledger.deletes(post))
+        && (!needsFollow(post)
+            || state.maybeFirstIs(
+                follows(post), event -> event.type() == Event.Type.FOLLOW, false));
+  }
+
+  private boolean maybeAbsent(Fate version, Presence.Known state) {
+    Identity post = version.event.identity();
+    return state.maybeOut(version)
+        || state.maybeAnyIn(ledger.deletes(post))
+        || (needsFollow(post)
+            && state.maybeFirstIs(
+                follows(post), event -> event.type() == Event.Type.UNFOLLOW, true))
+        || (ledger.winner(post) != version
+            && ledger.versions(post).stream()
+                .anyMatch(rival -> rival != version && state.maybeIn(rival)));
+  }
+
+  private boolean needsFollow(Identity post) {
+    return read.isHome && post.actor() != read.owner;
+  }
+
+  private List<Fate> follows(Identity post) {
+    return needsFollow(post) ? ledger.follows(read.owner, post.actor()) : List.of();
+  }
+
+  /** The events that decide whether the answer holds a post. */
+  private List<Fate> deciding(Identity post) {
+    return join(join(ledger.versions(post), ledger.deletes(post)), follows(post));
+  }
+
+  private static List<Fate> join(List<Fate> first, List<Fate> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,36 @@
+package feedshift.harness.history;
+
+/** A time in which something was broken on purpose. It ends when all is up and ready again. */
+public record Fault(String kind, Reach reach, long start, long end) {
+  /** What a fault excuses. None excuses a wrong answer, or a stale one in an event's home. */
+  public enum Reach {
+    /** A minority of each group is down. Calls may fail or be slow. */
+    MINORITY,
+    /** The link is cut. Events stay in their home, and a session's reads may fail. */
+    PARTITION,
+    /** A majority or all of some group is down. It excuses what both of the others do. */
+    OUTAGE
+  }
+
+  private static final long CATCH_UP = 10 * Exchange.SECOND;
+  private static final long RECOVERY = 3 * Exchange.SECOND;
+
+  boolean separates() {
+    return reach != Reach.MINORITY;
+  }
+
+  /** When the data centers have to agree again: ten seconds for each minute apart. */
+  long caughtUp() {
+    return end + CATCH_UP * Math.max(1, Math.ceilDiv(end - start, 60 * Exchange.SECOND));
+  }
+
+  boolean excusesDelayOf(Exchange exchange) {
+    if (exchange.end() < start) {
+      return false;
+    }
+    if (separates() && exchange.call().session() != null && !exchange.call().isWrite()) {
+      return exchange.start() <= caughtUp();
+    }
+    return reach != Reach.PARTITION && exchange.start() <= end + RECOVERY;
+  }
+}

@@ -1,0 +1,144 @@
+package feedshift.harness.history;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Every event that was sent, indexed by what it affects. */
+final class Ledger {
+  private static final long FRESH = 3 * Exchange.SECOND;
+
+  private record Pair(long follower, long followed) {}
+
+  private final Map<Event, Fate> fates = new LinkedHashMap<>();
+  private final Map<Identity, List<Fate>> versions = new HashMap<>();
+  private final Map<Identity, List<Fate>> edits = new HashMap<>();
+  private final Map<Identity, List<Fate>> deletes = new HashMap<>();
+  private final Map<Pair, List<Fate>> follows = new HashMap<>();
+  private final Map<CounterKey, List<Fate>> counted = new HashMap<>();
+  private final Map<Identity, Fate> winners = new HashMap<>();
+  private final List<Fate> posts = new ArrayList<>();
+
+  /** The event's fate. Events have to be met in the order in which they were first sent. */
+  Fate fate(Event event) {
+    Fate fate = fates.get(event);
+    if (fate == null) {
+      fate = new Fate(event);
+      fates.put(event, fate);
+      add(versions, event.identity(), fate);
+    }
+    return fate;
+  }
+
+  /** Builds the indexes and sets the deadlines, once every write is entered. */
+  void close(List<Fault> faults) {
+    List<Fault> separations =
+        faults.stream()
+            .filter(Fault::separates)
+            .sorted(Comparator.comparingLong(Fault::start))
+            .toList();
+    for (Fate fate : possible()) {
+      Event event = fate.event;
+      event.counters().forEach(key -> add(counted, key, fate));
+      switch (event.type()) {
+        case REVIEW, PHOTO, CHECKIN -> posts.add(fate);
+        case EDIT -> add(edits, event.post(), fate);
+        case DELETE -> add(deletes, event.post(), fate);
+        case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
+        case LIKE, UNLIKE -> {}
+      }
+      for (int home = 0; home < 2; home++) {
+        long saved = fate.acknowledged[home];
+        if (saved != Fate.NEVER) {
+          fate.due[home] = Math.min(fate.due[home], saved + FRESH);
+          fate.due[1 - home] = Math.min(fate.due[1 - home], dueAbroad(saved, separations));
+        }
+      }
+    }
+    Comparator<Fate> newestFirst =
+        Comparator.comparing(fate -> fate.event.place(), Comparator.reverseOrder());
+    posts.sort(newestFirst);
+    edits.values().forEach(list -> list.sort(newestFirst));
+    follows.values().forEach(list -> list.sort(newestFirst));
+  }
+
+  private static long dueAbroad(long saved, List<Fault> separations) {
+    long due = saved + FRESH;
+    for (Fault fault : separations) {
+      if (fault.start() <= due) {
+        due = Math.max(due, fault.caughtUp());
+      }
+    }
+    return due;
+  }
+
+  private static <K> void add(Map<K, List<Fate>> index, K key, Fate fate) {
+    index.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(fate);
+  }
+
+  /** The events that may have been saved, in the order in which that became possible. */
+  List<Fate> possible() {
+    return fates.values().stream()
+        .filter(fate -> fate.firstOffered() != Fate.NEVER)
+        .sorted(Comparator.comparingLong(Fate::firstOffered))
+        .toList();
+  }
+
+  /** Every content that was sent under an identity. */
+  List<Fate> versions(Identity identity) {
+    return versions.getOrDefault(identity, List.of());
+  }
+
+  /** Highest first. */
+  List<Fate> edits(Identity post) {
+    return edits.getOrDefault(post, List.of());
+  }
+
+  List<Fate> deletes(Identity post) {
+    return deletes.getOrDefault(post, List.of());
+  }
+
+  /** A pair's follows and unfollows, highest first. */
+  List<Fate> follows(long follower, long followed) {
+    return follows.getOrDefault(new Pair(follower, followed), List.of());
+  }
+
+  /** In the order of {@link #possible}. */
+  List<Fate> countedIn(CounterKey key) {
+    return counted.getOrDefault(key, List.of());
+  }
+
+  /** The posts below a place, in feed order. */
+  List<Fate> postsBelow(Place place) {
+    int low = 0;
+    int high = posts.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (place.isAbove(posts.get(middle).event.place())) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return posts.subList(low, posts.size());
+  }
+
+  /** The version of a post that is shown in the end. Which one wins is the system's choice. */
+  @Nullable Fate winner(Identity post) {
+    return winners.get(post);
+  }
+
+  void noteFinalEntry(JsonNode entry) {
+    Identity post = Place.of(entry).identity();
+    List<Fate> matching =
+        versions(post).stream().filter(fate -> fate.event.matches(entry)).toList();
+    if (matching.size() == 1) {
+      winners.putIfAbsent(post, matching.getFirst());
+    }
+  }
+}

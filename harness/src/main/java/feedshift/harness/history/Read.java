@@ -1,0 +1,137 @@
+package feedshift.harness.history;
+
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** An answered read of a page, a post or counters, taken apart. Throws if it is malformed. */
+final class Read {
+  private static final int DEFAULT_LIMIT = 50;
+
+  final Exchange exchange;
+
+  /** The path without its query. */
+  final String resource;
+
+  /** The user or restaurant in the path, or -1. */
+  final long owner;
+
+  /** The reader, or -1. */
+  final long viewer;
+
+  final int limit;
+  final String cursor;
+  final boolean isPage;
+  final boolean isHome;
+  final boolean isRestaurant;
+
+  /** The post asked for, if one was. */
+  final @Nullable Identity post;
+
+  final List<JsonNode> entries = new ArrayList<>();
+
+  /** The cursor for the next page, or empty. */
+  final String next;
+
+  /** Each counter in the answer with its values, which are several if entries disagree. */
+  final Map<CounterKey, Set<Long>> counters = new LinkedHashMap<>();
+
+  Read(Exchange exchange) {
+    this.exchange = exchange;
+    URI uri = URI.create(exchange.call().path());
+    resource = uri.getPath();
+    Map<String, String> query = query(uri);
+    List<String> parts = List.of(resource.substring("/v1/".length()).split("/", -1));
+    owner = parts.size() > 1 ? Long.parseLong(parts.get(1)) : -1;
+    boolean isCounters = parts.getLast().equals("counters");
+    isPage = parts.size() == 3 && !isCounters;
+    isRestaurant = parts.getFirst().equals("restaurants");
+    isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
+    viewer = isHome ? owner : Long.parseLong(query.getOrDefault("viewer", "-1"));
+    limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;
+    cursor = query.getOrDefault("cursor", "");
+    post = parts.size() == 4 ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+
+    int status = exchange.reply().status();
+    if (post != null && (status == 404 || status == 410)) {
+      next = "";
+      return;
+    }
+    if (status != 200) {
+      throw new IllegalArgumentException("the status is not one that this read may get");
+    }
+    JsonNode body = exchange.reply().json();
+    next = isPage && !body.required("next").isNull() ? body.required("next").stringValue() : "";
+    if (isPage) {
+      body.required("entries").forEach(this::addEntry);
+    } else if (post != null) {
+      addEntry(body);
+    } else if (parts.size() == 5) {
+      addCounters("posts", owner + ":" + parts.get(3), CounterKey.namesOf("posts"), body);
+    } else if (parts.size() == 3) {
+      addCounters(parts.getFirst(), parts.get(1), CounterKey.namesOf(parts.getFirst()), body);
+    } else {
+      addBatch(query, body);
+    }
+  }
+
+  /** Whether a post is one that this page's feed could hold, follows aside. */
+  boolean covers(Event post) {
+    return isHome || (isRestaurant ? post.target() : post.actor()) == owner;
+  }
+
+  private void addBatch(Map<String, String> query, JsonNode body) {
+    for (String kind : CounterKey.KINDS) {
+      if (query.containsKey(kind)) {
+        for (String subject : query.get(kind).split(",", -1)) {
+          addCounters(
+              kind, subject, CounterKey.namesOf(kind), body.required(kind).required(subject));
+        }
+      }
+    }
+  }
+
+  private void addEntry(JsonNode entry) {
+    entries.add(entry);
+    Identity identity = Place.of(entry).identity();
+    JsonNode sets = entry.required("counters");
+    List<String> postTypes = CounterKey.namesOf("restaurants");
+    addCounters("posts", identity.toString(), CounterKey.namesOf("posts"), sets.required("post"));
+    addCounters("users", Long.toString(identity.actor()), postTypes, sets.required("author"));
+    addCounters(
+        "restaurants",
+        entry.required("restaurant").stringValue(),
+        postTypes,
+        sets.required("restaurant"));
+  }
+
+  private void addCounters(String kind, String subject, List<String> names, JsonNode values) {
+    for (String name : names) {
+      counters
+          .computeIfAbsent(new CounterKey(kind, subject, name), _ -> new TreeSet<>())
+          .add(values.required(name).longValue());
+    }
+  }
+
+  private static Map<String, String> query(URI uri) {
+    Map<String, String> query = new HashMap<>();
+    if (uri.getRawQuery() != null) {
+      for (String pair : uri.getRawQuery().split("&", -1)) {
+        int equals = pair.indexOf('=');
+        query.put(
+            pair.substring(0, equals),
+            URLDecoder.decode(pair.substring(equals + 1), StandardCharsets.UTF_8));
+      }
+    }
+    return query;
+  }
+}

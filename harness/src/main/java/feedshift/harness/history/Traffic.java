@@ -1,0 +1,216 @@
+package feedshift.harness.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Seeded clients. The driver may have any number of calls out at once, and has to hand each back
+ * through {@link #answered}, with {@link Reply#none} if it gave up.
+ */
+public final class Traffic {
+  private static final int SESSIONS = 4;
+  private static final int CURSORS = 50;
+  private static final int MOST_UNANSWERED = 200;
+
+  private final SplittableRandom random;
+  private final World world;
+
+  /** The latest header of each session that has no call out. */
+  private final Map<Long, String> idleSessions = new HashMap<>();
+
+  private final ArrayDeque<Call> unanswered = new ArrayDeque<>();
+
+  /** Calls to make at once, to race with or look at a write. */
+  private final ArrayDeque<Call> urgent = new ArrayDeque<>();
+
+  private final List<String> nextPages = new ArrayList<>();
+  private int writesOut;
+
+  /** {@code unixMillis} gives event times, and has to be near the gateways' time. */
+  public Traffic(long seed, LongSupplier unixMillis) {
+    random = new SplittableRandom(seed);
+    world = new World(random.split(), unixMillis);
+    World.USERS.subList(0, SESSIONS).forEach(user -> idleSessions.put(user, ""));
+  }
+
+  /** About three calls in ten are writes. */
+  public Call next() {
+    return sent(choose());
+  }
+
+  /** After the last {@link #next}: a write to send again, if one is waiting. */
+  public Optional<Call> nextResend() {
+    return unanswered.isEmpty() ? Optional.empty() : Optional.of(sent(unanswered.removeFirst()));
+  }
+
+  public boolean isEveryWriteAnswered() {
+    return writesOut == 0 && unanswered.isEmpty();
+  }
+
+  /** To run once every write is answered, no fault is left and ten more seconds have passed. */
+  public FinalReads finalReads() {
+    return new FinalReads(world.posts());
+  }
+
+  public void answered(Exchange exchange) {
+    Call call = exchange.call();
+    Reply reply = exchange.reply();
+    if (call.session() != null) {
+      idleSessions.put(
+          call.session(),
+          reply
+              .headers()
+              .getOrDefault(
+                  Call.SESSION_HEADER, call.headers().getOrDefault(Call.SESSION_HEADER, "")));
+    }
+    if (!call.isWrite()) {
+      FinalReads.nextPage(exchange).ifPresent(this::keepNextPage);
+      return;
+    }
+    writesOut--;
+    if (reply.isUnknown()) {
+      unanswered.add(Call.post(oneIn(4) ? 1 - call.dc() : call.dc(), call.body()));
+    } else if (oneIn(2)) {
+      Event event = Event.parseLines(call.body()).getLast();
+      urgent.add(Call.get(call.dc(), readOf(event, event.actor())));
+    }
+  }
+
+  private Call sent(Call call) {
+    writesOut += call.isWrite() ? 1 : 0;
+    return call;
+  }
+
+  private Call choose() {
+    if (!urgent.isEmpty()) {
+      return urgent.removeFirst();
+    }
+    if (unanswered.size() >= MOST_UNANSWERED ? oneIn(3) : !unanswered.isEmpty() && oneIn(8)) {
+      return unanswered.removeFirst();
+    }
+    boolean mayWrite = unanswered.size() < MOST_UNANSWERED;
+    int dc = random.nextInt(2);
+    int dice = random.nextInt(100);
+    if (world.isEmpty() || (dice < 27 && mayWrite)) {
+      return newWrite();
+    } else if (dice < 30 && mayWrite) {
+      Event past = world.pastEvent();
+      return write(dc, List.of(past.type().isPost() && oneIn(2) ? world.rivalOf(past) : past));
+    } else if (dice < 42) {
+      return sessionCall(dc, mayWrite);
+    } else if (dice < 45) {
+      return Call.get(dc, Call.STATUS_PATH);
+    } else if (dice < 53 && !nextPages.isEmpty()) {
+      return Call.get(dc, world.any(nextPages));
+    }
+    return Call.get(dc, readOf(world.pastEvent(), oneIn(4) ? world.any(World.USERS) : -1));
+  }
+
+  private Call newWrite() {
+    int user = random.nextInt(World.USERS.size());
+    int dc = oneIn(6) ? random.nextInt(2) : user % 2;
+    List<Event> events = new ArrayList<>(List.of(world.newEvent(World.USERS.get(user))));
+    while (oneIn(3)) {
+      events.add(
+          oneIn(8)
+              ? events.getFirst()
+              : world.newEvent(oneIn(2) ? World.USERS.get(user) : world.any(World.USERS)));
+    }
+    if (oneIn(50)) {
+      events.add(world.invalidEvent(World.USERS.get(user)));
+    } else if (oneIn(20)) {
+      urgent.add(write(oneIn(4) ? dc : 1 - dc, events));
+    } else if (events.getFirst().type().isPost() && oneIn(10)) {
+      urgent.add(write(oneIn(4) ? dc : 1 - dc, List.of(world.rivalOf(events.getFirst()))));
+    }
+    return write(dc, events);
+  }
+
+  private Call sessionCall(int dc, boolean mayWrite) {
+    long user = World.USERS.get(random.nextInt(SESSIONS));
+    String token = idleSessions.remove(user);
+    if (token == null) {
+      return Call.get(dc, readOf(world.pastEvent(), user));
+    }
+    Call call =
+        switch (random.nextInt(4)) {
+          case 0 ->
+              mayWrite
+                  ? write(dc, List.of(world.newEvent(user)))
+                  : Call.get(dc, readOf(world.pastEvent(), user));
+          case 1 -> Call.get(dc, "/v1/users/" + user + "/counters?viewer=" + user);
+          case 2 -> Call.get(dc, with(allCounters(), "viewer=" + user));
+          default -> Call.get(dc, readOf(world.pastEvent(), user));
+        };
+    return call.inSession(user, token);
+  }
+
+  private Call write(int dc, List<Event> events) {
+    return Call.post(
+        dc, events.stream().map(event -> event.toJson(oneIn(2))).collect(Collectors.joining("\n")));
+  }
+
+  /** A read that is likely to show an event. {@code viewer} is -1 for none. */
+  private String readOf(Event event, long viewer) {
+    String limit = oneIn(30) ? "" : "?limit=" + (oneIn(60) ? 200 : 1 + random.nextInt(12));
+    int dice = random.nextInt(10);
+    if (dice < 3) {
+      long reader =
+          viewer >= 0 ? viewer : event.type().namesUser() ? event.actor() : world.any(World.USERS);
+      return "/v1/users/" + reader + "/feed" + limit;
+    }
+    String path;
+    if (dice == 3) {
+      path = "/v1/users/" + event.actor() + "/counters";
+    } else if (dice == 4) {
+      path = allCounters();
+    } else if (event.type().namesUser()) {
+      path = "/v1/counters?users=" + event.actor() + "," + event.target();
+    } else if (dice < 7) {
+      path = event.post().path() + (oneIn(4) ? "/counters" : "");
+    } else if (dice < 9 && event.type().isPost()) {
+      path = "/v1/restaurants/" + event.target() + (oneIn(5) ? "/counters" : "/feed" + limit);
+    } else {
+      path = "/v1/users/" + event.post().actor() + "/posts" + limit;
+    }
+    return viewer < 0 ? path : with(path, "viewer=" + viewer);
+  }
+
+  /** Each event is in two counters on different shards, so this read shows a torn snapshot. */
+  private String allCounters() {
+    String path = FinalReads.ALL_USERS_AND_RESTAURANTS;
+    List<Identity> posts = world.posts();
+    return posts.isEmpty()
+        ? path
+        : path
+            + "&posts="
+            + FinalReads.join(
+                Stream.generate(() -> world.mostlyRecent(posts)).limit(10).distinct().toList());
+  }
+
+  private void keepNextPage(String path) {
+    if (nextPages.size() < CURSORS) {
+      nextPages.add(path);
+    } else {
+      // Low slots are rarely replaced, so that some cursors outlive a cutover.
+      nextPages.set(
+          CURSORS - 1 - random.nextInt(1 + random.nextInt(1 + random.nextInt(CURSORS))), path);
+    }
+  }
+
+  static String with(String path, String parameter) {
+    return path + (path.contains("?") ? "&" : "?") + parameter;
+  }
+
+  private boolean oneIn(int times) {
+    return random.nextInt(times) == 0;
+  }
+}

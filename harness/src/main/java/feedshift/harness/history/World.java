@@ -1,0 +1,189 @@
+package feedshift.harness.history;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** Makes up events among so few users and restaurants that they keep colliding. */
+final class World {
+  static final List<Long> USERS = ids(24);
+  static final List<Long> RESTAURANTS = ids(12);
+
+  private static final int RECENT = 40;
+  private static final List<String> WORDS =
+      List.of("dosa", "crème brûlée", "\"ramen\"", "<b>taco</b>", "寿司", "🍜", "two\nlines");
+
+  /** Each type as often as it should come up. */
+  private static final List<Event.Type> MIX =
+      List.of(
+          Event.Type.REVIEW,
+          Event.Type.REVIEW,
+          Event.Type.PHOTO,
+          Event.Type.CHECKIN,
+          Event.Type.LIKE,
+          Event.Type.LIKE,
+          Event.Type.LIKE,
+          Event.Type.UNLIKE,
+          Event.Type.EDIT,
+          Event.Type.EDIT,
+          Event.Type.DELETE,
+          Event.Type.FOLLOW,
+          Event.Type.UNFOLLOW);
+
+  private final SplittableRandom random;
+  private final LongSupplier unixMillis;
+  private final Map<Long, Integer> eventCounts = new HashMap<>();
+  private final Map<Long, List<Identity>> postsByAuthor = new HashMap<>();
+  private final List<Identity> posts = new ArrayList<>();
+  private final List<Event> events = new ArrayList<>();
+
+  /** For each author, a post that other events name although it is not sent yet. */
+  private final Map<Long, Identity> announced = new HashMap<>();
+
+  World(SplittableRandom random, LongSupplier unixMillis) {
+    this.random = random;
+    this.unixMillis = unixMillis;
+  }
+
+  /** Small and huge ids by turns, so that they sort differently as text, doubles and numbers. */
+  private static long id(int n) {
+    return n % 2 == 0 ? 9L * n : Long.MAX_VALUE - n / 2;
+  }
+
+  private static List<Long> ids(int count) {
+    return IntStream.range(0, count).mapToObj(World::id).toList();
+  }
+
+  Event newEvent(long actor) {
+    Event.Type type = any(MIX);
+    Event event =
+        switch (type) {
+          case REVIEW, PHOTO, CHECKIN -> newPost(actor, type);
+          case LIKE, UNLIKE -> about(actor, type, postOf(any(USERS)));
+          case EDIT, DELETE -> about(actor, type, postOf(actor));
+          case FOLLOW, UNFOLLOW ->
+              new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
+        };
+    events.add(event);
+    return event;
+  }
+
+  /** A delete of another's post, which makes its whole request invalid. */
+  Event invalidEvent(long actor) {
+    return about(actor, Event.Type.DELETE, postOf(otherThan(actor, USERS)));
+  }
+
+  /** The same post's identity with other content. */
+  Event rivalOf(Event post) {
+    return new Event(
+        post.actor(),
+        post.id(),
+        random.nextBoolean() ? post.time() : time(),
+        post.type(),
+        otherThan(post.target(), RESTAURANTS),
+        0,
+        post.rating(),
+        text(),
+        post.url());
+  }
+
+  boolean isEmpty() {
+    return events.isEmpty();
+  }
+
+  Event pastEvent() {
+    return mostlyRecent(events);
+  }
+
+  /** Every post that was sent or named. */
+  List<Identity> posts() {
+    return posts;
+  }
+
+  <T> T any(List<T> list) {
+    return list.get(random.nextInt(list.size()));
+  }
+
+  <T> T mostlyRecent(List<T> list) {
+    return any(
+        random.nextInt(5) == 0
+            ? list
+            : list.subList(Math.max(0, list.size() - 1 - random.nextInt(RECENT)), list.size()));
+  }
+
+  private Event newPost(long actor, Event.Type type) {
+    long id = announce(actor).id();
+    announced.remove(actor);
+    boolean review = type == Event.Type.REVIEW;
+    return new Event(
+        actor,
+        id,
+        time(),
+        type,
+        any(RESTAURANTS),
+        0,
+        review ? 1 + random.nextInt(5) : 0,
+        review || random.nextBoolean() ? text() : "",
+        type == Event.Type.PHOTO ? "https://photos.example/" + id : "");
+  }
+
+  private Event about(long actor, Event.Type type, Identity post) {
+    return new Event(
+        actor,
+        nextId(actor),
+        time(),
+        type,
+        post.actor(),
+        post.id(),
+        0,
+        type == Event.Type.EDIT ? text() : "",
+        "");
+  }
+
+  private Identity postOf(long author) {
+    List<Identity> own = postsByAuthor.getOrDefault(author, List.of());
+    if (own.isEmpty() || random.nextInt(8) == 0) {
+      return announce(author);
+    }
+    return any(random.nextInt(4) == 0 ? own : own.subList(Math.max(0, own.size() - 3), own.size()));
+  }
+
+  private Identity announce(long author) {
+    return announced.computeIfAbsent(
+        author,
+        _ -> {
+          Identity post = new Identity(author, nextId(author));
+          posts.add(post);
+          postsByAuthor.computeIfAbsent(author, _ -> new ArrayList<>()).add(post);
+          return post;
+        });
+  }
+
+  /** All actors go through the same ids, so that some posts tie on both time and id. */
+  private long nextId(long actor) {
+    return id(eventCounts.merge(actor, 1, Integer::sum) - 1);
+  }
+
+  private long time() {
+    long now = unixMillis.getAsLong();
+    return switch (random.nextInt(10)) {
+      case 0 -> now - random.nextLong(60_000);
+      case 1 -> now / 86_400_000 * 86_400_000;
+      case 2, 3 -> now;
+      default -> now / 2000 * 2000;
+    };
+  }
+
+  /** No two texts are equal, so that a text tells which event it came from. */
+  private String text() {
+    return any(WORDS) + " " + Long.toHexString(random.nextLong());
+  }
+
+  private long otherThan(long id, List<Long> ids) {
+    return ids.get((ids.indexOf(id) + 1 + random.nextInt(ids.size() / 2)) % ids.size());
+  }
+}

@@ -1,0 +1,221 @@
+package feedshift.harness.history;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Two data centers that keep every promise in the plainest way: each answer is worked out afresh
+ * from a set of events. Events become visible after a lag, a longer one abroad.
+ */
+final class ModelCluster {
+  private static final long HOME_LAG = 100_000;
+  private static final long LAG_ABROAD = 400_000;
+
+  private record Saved(Event event, int home, long at) {}
+
+  private final List<Saved> log = new ArrayList<>();
+
+  Reply answer(Call call, long now) {
+    if (call.isWrite()) {
+      return write(call, now);
+    }
+    if (call.needsAdminToken()) {
+      return reply(200, "{\"shards\":[{\"shard\":0,\"epoch\":1,\"serving\":\"list\"}]}", "0");
+    }
+    // A session's header is the time of its last call, and it waits until all of that has spread.
+    if (now - Long.parseLong(call.headers().getOrDefault(Call.SESSION_HEADER, "-1000000"))
+        < LAG_ABROAD) {
+      return Reply.none("not caught up");
+    }
+    long viewer =
+        Long.parseLong(
+            call.path().matches("/v1/users/\\d+/feed.*")
+                ? call.path().split("/", -1)[3]
+                : parameter(call.path(), "viewer", "-1"));
+    List<Event> visible =
+        log.stream()
+            .filter(saved ->
+                saved.home == call.dc()
+                    ? saved.event.actor() == viewer || saved.at + HOME_LAG <= now
+                    : saved.at + LAG_ABROAD <= now)
+            .map(Saved::event)
+            .distinct()
+            .toList();
+    return read(call.path(), visible, Long.toString(now));
+  }
+
+  private Reply write(Call call, long now) {
+    List<Event> events = Event.parseLines(call.body());
+    if (!events.stream().allMatch(Event::isValid)) {
+      return reply(400, "{}", Long.toString(now));
+    }
+    List<Integer> conflicts = new ArrayList<>();
+    int saved = 0;
+    for (int i = 0; i < events.size(); i++) {
+      Event event = events.get(i);
+      List<Event> known =
+          log.stream()
+              .filter(other ->
+                  other.event.identity().equals(event.identity())
+                      && (other.home == call.dc() || other.at + LAG_ABROAD <= now))
+              .map(Saved::event)
+              .toList();
+      if (known.isEmpty()) {
+        log.add(new Saved(event, call.dc(), now));
+        saved++;
+      } else if (!known.contains(event)) {
+        conflicts.add(i);
+      }
+    }
+    return conflicts.isEmpty()
+        ? reply(
+            200,
+            "{\"saved\":" + saved + ",\"duplicates\":" + (events.size() - saved) + "}",
+            Long.toString(now))
+        : reply(409, "{\"conflicts\":" + conflicts + "}", Long.toString(now));
+  }
+
+  static Reply reply(int status, String body, String session) {
+    return new Reply(
+        status,
+        Map.of(
+            "Feedshift-Session",
+            session,
+            "Feedshift-Store",
+            "list",
+            "Feedshift-Shard",
+            "0",
+            "Feedshift-Epoch",
+            "1"),
+        body);
+  }
+
+  /** The right answer to a read, for a state of exactly these events. */
+  static Reply read(String path, List<Event> events, String session) {
+    String[] parts = URI.create(path).getPath().substring("/v1/".length()).split("/", -1);
+    Map<CounterKey, Long> counts =
+        events.stream()
+            .flatMap(event -> event.counters().stream())
+            .collect(Collectors.groupingBy(key -> key, Collectors.counting()));
+    ObjectNode body = JsonMapper.shared().createObjectNode();
+    if (parts.length == 1) {
+      for (String kind : CounterKey.KINDS) {
+        ObjectNode subjects = body.putObject(kind);
+        for (String subject : parameter(path, kind, "0").split(",", -1)) {
+          subjects.set(subject, counters(counts, kind, subject));
+        }
+      }
+    } else if (parts[parts.length - 1].equals("counters")) {
+      body =
+          parts.length == 5
+              ? counters(counts, "posts", parts[1] + ":" + parts[3])
+              : counters(counts, parts[0], parts[1]);
+    } else if (parts.length == 4) {
+      Identity identity = new Identity(Long.parseLong(parts[1]), Long.parseLong(parts[3]));
+      Event post = posts(events).get(identity);
+      if (post == null || deleted(events).contains(identity)) {
+        return reply(post == null ? 404 : 410, "{}", session);
+      }
+      body = entry(post, events, counts);
+    } else {
+      int limit = Integer.parseInt(parameter(path, "limit", "50"));
+      List<Event> feed = feed(parts, parameter(path, "cursor", Long.MAX_VALUE + "_0_0"), events);
+      ArrayNode entries = body.putArray("entries");
+      feed.stream().limit(limit).forEach(post -> entries.add(entry(post, events, counts)));
+      Event last = feed.size() > limit ? feed.get(limit - 1) : null;
+      body.put("next", last == null ? null : last.time() + "_" + last.id() + "_" + last.actor());
+    }
+    return reply(200, body.toString(), session);
+  }
+
+  private static List<Event> feed(String[] parts, String cursor, List<Event> events) {
+    long owner = Long.parseLong(parts[1]);
+    long[] top = Arrays.stream(cursor.split("_")).mapToLong(Long::parseLong).toArray();
+    Map<Long, Boolean> follows = new HashMap<>(Map.of(owner, true));
+    if (parts[2].equals("feed")) {
+      events.stream()
+          .filter(event -> event.type().namesUser() && event.actor() == owner)
+          .sorted(Comparator.comparing(Event::place))
+          .forEach(event -> follows.put(event.target(), event.type() == Event.Type.FOLLOW));
+    }
+    Set<Identity> deleted = deleted(events);
+    return posts(events).values().stream()
+        .filter(post ->
+            parts[0].equals("restaurants")
+                ? post.target() == owner
+                : follows.getOrDefault(post.actor(), false))
+        .filter(post ->
+            !deleted.contains(post.identity())
+                && new Place(top[0], top[1], top[2]).isAbove(post.place()))
+        .sorted(Comparator.comparing(Event::place).reversed())
+        .toList();
+  }
+
+  private static Map<Identity, Event> posts(List<Event> events) {
+    return events.stream()
+        .filter(event -> event.type().isPost())
+        .collect(
+            Collectors.toMap(
+                Event::identity,
+                event -> event,
+                (a, b) -> a.text().compareTo(b.text()) > 0 ? a : b));
+  }
+
+  private static Set<Identity> deleted(List<Event> events) {
+    return events.stream()
+        .filter(event -> event.type() == Event.Type.DELETE)
+        .map(Event::post)
+        .collect(Collectors.toSet());
+  }
+
+  private static ObjectNode entry(Event post, List<Event> events, Map<CounterKey, Long> counts) {
+    String text =
+        events.stream()
+            .filter(
+                event -> event.type() == Event.Type.EDIT && event.post().equals(post.identity()))
+            .max(Comparator.comparing(Event::place))
+            .orElse(post)
+            .text();
+    ObjectNode entry =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("id", "" + post.id())
+            .put("author", "" + post.actor())
+            .put("time", post.time())
+            .put("type", post.type().word())
+            .put("restaurant", "" + post.target())
+            .put("rating", post.rating())
+            .put("text", text)
+            .put("url", post.url());
+    entry
+        .putObject("counters")
+        .set("post", counters(counts, "posts", post.identity().toString()))
+        .set("author", counters(counts, "users", "" + post.actor()))
+        .set("restaurant", counters(counts, "restaurants", "" + post.target()));
+    return entry;
+  }
+
+  private static ObjectNode counters(Map<CounterKey, Long> counts, String kind, String subject) {
+    ObjectNode values = JsonMapper.shared().createObjectNode();
+    CounterKey.namesOf(kind)
+        .forEach(
+            name -> values.put(name, counts.getOrDefault(new CounterKey(kind, subject, name), 0L)));
+    return values;
+  }
+
+  private static String parameter(String path, String name, String otherwise) {
+    return path.matches(".*[?&]" + name + "=.*")
+        ? path.replaceFirst(".*[?&]" + name + "=([^&]*).*", "$1")
+        : otherwise;
+  }
+}

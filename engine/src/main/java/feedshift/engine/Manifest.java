@@ -51,12 +51,12 @@ final class Manifest {
         throw new DamagedData(entry.name() + " is not the file that the manifest names");
       }
     }
-    folder.keepOnly(stored.files().stream().map(Entry::name).toList());
-    folder.delete(NAME + ".new");
     if (present.contains(NAME)) {
       // The last store may have ended between its rename and its sync.
       folder.sync();
     }
+    folder.keepOnly(stored.files().stream().map(Entry::name).toList());
+    folder.delete(NAME + ".new");
     saved = new State(List.copyOf(held), stored.position());
     return saved;
   }

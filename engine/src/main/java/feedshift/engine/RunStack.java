@@ -31,6 +31,8 @@ final class RunStack {
   void append(Run run, byte[] position) {
     if (run instanceof MemoryRun && run.bytes() == 0) {
       positions.removeLast();
+    } else if (runs.contains(run)) {
+      throw new IllegalArgumentException("a run is appended once");
     } else {
       runs.add(run);
     }

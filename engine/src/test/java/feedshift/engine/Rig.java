@@ -1,0 +1,107 @@
+package feedshift.engine;
+
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.lang.reflect.Proxy;
+
+/** A store on a simulated node, beside the model of each prefix of what was appended to it. */
+final class Rig {
+  static final Duration FLUSH_EVERY = Duration.ofSeconds(1);
+
+  final SimWorld world;
+  final SimDisk disk;
+  final SplittableRandom random;
+  final List<Model> history = new ArrayList<>(List.of(new Model()));
+  final List<DamagedData> damage = new ArrayList<>();
+  final List<Runnable> starvedTasks = new ArrayList<>();
+  private final long memoryBytes;
+  boolean starved;
+  Pacer pacer = Pacer.NONE;
+  RowStore store;
+  private int openedAt;
+
+  Rig(long seed, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+    world = new SimWorld(seed);
+    disk = world.disk(0);
+    random = new SplittableRandom(seed);
+    open();
+  }
+
+  /** Opens the store, and cuts the history back to the position that it gives. */
+  void open() {
+    RowStore.Options options = new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add);
+    store = RowStore.open(starvable(world.host(0)), disk.folder("s"), Model.TABLES, options);
+    openedAt = store.position().length == 0 ? 0 : Bytes.getInt(store.position(), 0);
+    history.subList(openedAt + 1, history.size()).clear();
+  }
+
+  private Host starvable(Host host) {
+    Executor background = task -> {
+      if (starved) {
+        starvedTasks.add(task);
+      } else {
+        host.background().execute(task);
+      }
+    };
+    return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class},
+        (_, method, arguments) -> method.getName().equals("background") ? background : method.invoke(host, arguments));
+  }
+
+  void endStarvation() {
+    starved = false;
+    starvedTasks.forEach(world.host(0).background()::execute);
+    starvedTasks.clear();
+  }
+
+  int appended() {
+    return history.size() - 1;
+  }
+
+  void append(int cells, boolean toFile) {
+    append(Model.random(random, cells), toFile);
+  }
+
+  void append(Model change, boolean toFile) {
+    Run run = change.build(store.newRun(toFile ? Long.MAX_VALUE : 0, Pacer.NONE));
+    store.append(run, new ByteWriter().putInt(history.size()).toArray());
+    history.add(history.getLast().plus(change));
+  }
+
+  Model modelOf(long version) {
+    return history.get(openedAt + (int) version);
+  }
+
+  void check(long version) {
+    try (Snapshot snapshot = store.read(version)) {
+      modelOf(version).check(snapshot, random);
+    }
+  }
+
+  /** Runs long enough for everything to be flushed and saved. */
+  void settle() {
+    store.forgetBefore(store.version());
+    world.runFor(FLUSH_EVERY.multipliedBy(5));
+  }
+
+  void losePowerAndOpen() {
+    world.powerLoss(0);
+    starvedTasks.clear();
+    open();
+  }
+
+  List<String> rowFiles() {
+    return disk.files().stream().filter(path -> path.endsWith(".rows")).toList();
+  }
+}

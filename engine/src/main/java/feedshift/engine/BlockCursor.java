@@ -17,7 +17,7 @@ final class BlockCursor implements Cells {
   }
 
   private final @Nullable RunTable table;
-  private final @Nullable FileRun file;
+  private final @Nullable FileWindow file;
   private final ByteReader value = new ByteReader(NO_BYTES);
   private byte[] bytes = NO_BYTES;
   private int segmentIndex;
@@ -32,7 +32,7 @@ final class BlockCursor implements Cells {
   private long column;
 
   /** A null table has no cells, and a null file means that the blocks are in memory. */
-  BlockCursor(@Nullable RunTable table, @Nullable FileRun file) {
+  BlockCursor(@Nullable RunTable table, @Nullable FileWindow file) {
     this.table = table;
     this.file = file;
   }
@@ -109,10 +109,8 @@ final class BlockCursor implements Cells {
       // If the read fails, nothing of the buffer may be used again.
       loaded = false;
       blockEnd = 0;
-      if (bytes.length < length + BlockWriter.SLACK) {
-        bytes = new byte[length + length / 8 + BlockWriter.SLACK];
-      }
-      file.readBlock(segment.position() + offset, bytes, length);
+      blockStart = file.load(segment, block);
+      bytes = file.bytes();
     }
     blockEnd = blockStart + length - Integer.BYTES;
     blockRow = segment.keys().row(block);

@@ -41,6 +41,7 @@ abstract sealed class BlockRun implements Run permits MemoryRun, FileRun {
 
   @Override
   public final Cells cells(Table table) {
-    return new BlockCursor(content(table), this instanceof FileRun file ? file : null);
+    return new BlockCursor(
+        content(table), this instanceof FileRun file ? new FileWindow(file) : null);
   }
 }

@@ -2,6 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -44,19 +45,27 @@ final class FileRun extends BlockRun {
     return mapped.byteSize();
   }
 
-  /** Verifies the copy, not the mapping, which could change after the check. */
-  void readBlock(long position, byte[] into, int length) {
+  /** Copies from the mapping, which takes no system call. */
+  void copy(long position, byte[] into, int length) {
     try {
       MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, position, into, 0, length);
-      if (RowFile.isIntact(into, length)) {
-        return;
-      }
     } catch (InternalError fault) {
       // This is how the JVM reports a mapped page that the disk cannot supply.
-      throw folder.report(
-          new DamagedData(name + " is unreadable at byte " + position + ": " + fault));
+      throw damaged(position, fault.toString());
     }
-    throw folder.report(new DamagedData(name + " fails its checksum at byte " + position));
+  }
+
+  /** Reads past the mapping, so that a scan takes no page faults. */
+  void read(long position, byte[] into, int length) {
+    try {
+      file.read(position, into, 0, length);
+    } catch (DamagedData | UncheckedIOException fault) {
+      throw damaged(position, fault.toString());
+    }
+  }
+
+  DamagedData damaged(long position, String how) {
+    return folder.report(new DamagedData(name + " at byte " + position + ": " + how));
   }
 
   /** Adds a reference. The caller already holds one. */

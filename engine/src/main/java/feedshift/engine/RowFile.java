@@ -104,12 +104,10 @@ final class RowFile {
     return new Segment(new KeyIndex(rows, columns), offsets, filter, NO_MEMORY, position);
   }
 
-  /**
-   * Whether the last four of the array's first {@code length} bytes are the checksum of the rest.
-   */
-  static boolean isIntact(byte[] bytes, int length) {
+  /** Whether the range's last four bytes are the checksum of the rest. */
+  static boolean isIntact(byte[] bytes, int offset, int length) {
     int content = length - Integer.BYTES;
-    return Bytes.getInt(bytes, content) == Bytes.checksum(bytes, 0, content);
+    return Bytes.getInt(bytes, offset + content) == Bytes.checksum(bytes, offset, content);
   }
 
   private static void seal(ByteWriter out, int start) {
@@ -122,7 +120,7 @@ final class RowFile {
     }
     byte[] bytes = new byte[length];
     file.read(position, bytes, 0, length);
-    if (!isIntact(bytes, length)) {
+    if (!isIntact(bytes, 0, length)) {
       throw new DamagedData(name + " fails its checksum at byte " + position);
     }
     return new ByteReader(bytes, 0, length - Integer.BYTES);

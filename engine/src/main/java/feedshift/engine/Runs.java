@@ -16,7 +16,7 @@ public final class Runs {
   private static final int WIDEST_MERGE = 16;
 
   /** How strongly a small merge is preferred to a large one that is as well balanced. */
-  private static final double SIZE_PENALTY = 0.2;
+  private static final double SIZE_PENALTY = 0.4;
 
   private Runs() {}
 

@@ -1,5 +1,7 @@
 package feedshift.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -13,8 +15,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Tables of every kind as sorted maps: what a store or a run must read as. */
 final class Model {
   record Key(long row, long column) implements Comparable<Key> {
@@ -25,7 +25,8 @@ final class Model {
   }
 
   /** Joining shows any run that is lost, repeated or out of order. */
-  private static final Table.CellMerger JOIN = (older, newer, out) -> append(newer, append(older, out));
+  private static final Table.CellMerger JOIN =
+      (older, newer, out) -> append(newer, append(older, out));
 
   static final Table JOINED = new Table(0, "joined", false, JOIN);
   static final Table WIDE = new Table(1, "wide", true, JOIN);
@@ -35,7 +36,8 @@ final class Model {
 
   static final List<Table> TABLES = List.of(JOINED, WIDE, CHUNKED);
 
-  private final List<TreeMap<Key, String>> tables = List.of(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+  private final List<TreeMap<Key, String>> tables =
+      List.of(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
   private static ByteWriter append(ByteReader in, ByteWriter out) {
     int length = in.remaining();
@@ -99,7 +101,9 @@ final class Model {
     Model sum = new Model();
     for (Table table : TABLES) {
       sum.cells(table).putAll(cells(table));
-      newer.cells(table).forEach((key, value) -> sum.cells(table).merge(key, value, String::concat));
+      newer
+          .cells(table)
+          .forEach((key, value) -> sum.cells(table).merge(key, value, String::concat));
     }
     return sum;
   }
@@ -126,7 +130,8 @@ final class Model {
 
   private static List<Map.Entry<Key, String>> collect(Consumer<CellSink> source) {
     List<Map.Entry<Key, String>> cells = new ArrayList<>();
-    source.accept((row, column, value, offset, length) -> cells.add(Map.entry(new Key(row, column), text(value, offset, length))));
+    source.accept((row, column, value, offset, length) ->
+        cells.add(Map.entry(new Key(row, column), text(value, offset, length))));
     return cells;
   }
 
@@ -141,7 +146,8 @@ final class Model {
           key = Objects.requireNonNullElse(cells(table).ceilingKey(key), key);
         }
         if (!table.equals(CHUNKED)) {
-          assertThat(text(snapshot.get(table, key.row(), key.column()))).isEqualTo(cells(table).get(key));
+          assertThat(text(snapshot.get(table, key.row(), key.column())))
+              .isEqualTo(cells(table).get(key));
         }
         if (table.readByRow()) {
           checkRow(snapshot, table, key.row());
@@ -151,8 +157,10 @@ final class Model {
   }
 
   private void checkRow(Snapshot snapshot, Table table, long row) {
-    Map<Key, String> expected = cells(table).subMap(new Key(row, 0), true, new Key(row, Long.MAX_VALUE), true);
-    assertThat(collect(out -> snapshot.scanRow(table, row, out))).isEqualTo(collect(out -> write(table, expected, out)));
+    Map<Key, String> expected =
+        cells(table).subMap(new Key(row, 0), true, new Key(row, Long.MAX_VALUE), true);
+    assertThat(collect(out -> snapshot.scanRow(table, row, out)))
+        .isEqualTo(collect(out -> write(table, expected, out)));
     Map<Key, String> joined = new TreeMap<>();
     for (Cells part : snapshot.row(table, row)) {
       do {

@@ -5,15 +5,14 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-
-import feedshift.simhost.SimDisk;
-import feedshift.simhost.SimWorld;
-import java.lang.reflect.Proxy;
 
 /** A store on a simulated node, beside the model of each prefix of what was appended to it. */
 final class Rig {
@@ -41,22 +40,30 @@ final class Rig {
 
   /** Opens the store, and cuts the history back to the position that it gives. */
   void open() {
-    RowStore.Options options = new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add);
+    RowStore.Options options =
+        new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add);
     store = RowStore.open(starvable(world.host(0)), disk.folder("s"), Model.TABLES, options);
     openedAt = store.position().length == 0 ? 0 : Bytes.getInt(store.position(), 0);
     history.subList(openedAt + 1, history.size()).clear();
   }
 
   private Host starvable(Host host) {
-    Executor background = task -> {
-      if (starved) {
-        starvedTasks.add(task);
-      } else {
-        host.background().execute(task);
-      }
-    };
-    return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class},
-        (_, method, arguments) -> method.getName().equals("background") ? background : method.invoke(host, arguments));
+    Executor background =
+        task -> {
+          if (starved) {
+            starvedTasks.add(task);
+          } else {
+            host.background().execute(task);
+          }
+        };
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (_, method, arguments) ->
+                method.getName().equals("background")
+                    ? background
+                    : method.invoke(host, arguments));
   }
 
   void endStarvation() {

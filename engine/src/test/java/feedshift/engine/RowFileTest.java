@@ -1,16 +1,15 @@
 package feedshift.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
+import feedshift.simhost.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import feedshift.simhost.SimDisk;
 
 class RowFileTest {
   private static final String FILE = "s/0.rows";
@@ -30,8 +29,13 @@ class RowFileTest {
     for (String path : rig.disk.files()) {
       for (int at = 0; at < rig.disk.size(path); at++) {
         rig.disk.damage(path, at, 1);
-        assertThatThrownBy(() -> { rig.open(); rig.check(0); })
-            .as("%s at %d", path, at).isInstanceOf(DamagedData.class);
+        assertThatThrownBy(
+                () -> {
+                  rig.open();
+                  rig.check(0);
+                })
+            .as("%s at %d", path, at)
+            .isInstanceOf(DamagedData.class);
         rig.disk.restore(intact);
       }
     }
@@ -55,7 +59,13 @@ class RowFileTest {
           default -> file.write(rig.random.nextInt(size), noise, 0, noise.length);
         }
       }
-      assertThatThrownBy(() -> { rig.open(); rig.check(0); }).as("round %d", round).isInstanceOf(DamagedData.class);
+      assertThatThrownBy(
+              () -> {
+                rig.open();
+                rig.check(0);
+              })
+          .as("round %d", round)
+          .isInstanceOf(DamagedData.class);
       rig.disk.restore(intact);
     }
   }
@@ -114,8 +124,12 @@ class RowFileTest {
     rig.check(0);
     try (Snapshot snapshot = rig.store.read(0)) {
       for (Table table : Model.TABLES) {
-        assertThat(large.cells(table).entrySet()).allMatch(cell ->
-            cell.getValue().equals(Model.text(snapshot.get(table, cell.getKey().row(), cell.getKey().column()))));
+        assertThat(large.cells(table).entrySet())
+            .allMatch(cell ->
+                cell.getValue()
+                    .equals(
+                        Model.text(
+                            snapshot.get(table, cell.getKey().row(), cell.getKey().column()))));
       }
     }
   }

@@ -1,6 +1,10 @@
 package feedshift.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import feedshift.runtime.Pacer;
+import feedshift.simhost.SimDisk;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,11 +14,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import feedshift.simhost.SimDisk;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -191,15 +190,16 @@ class RowStoreTest {
       large.cells(Model.JOINED).put(new Model.Key(row, 0), "x".repeat(10_000));
     }
     AtomicInteger steps = new AtomicInteger();
-    rig.pacer = () -> {
-      if (steps.incrementAndGet() == 2) {
-        assertThat(rig.rowFiles()).containsExactly("s/0.rows");
-        rig.store.close();
-        rig.disk.delete("s");
-        rig.open();
-        rig.append(100, true);
-      }
-    };
+    rig.pacer =
+        () -> {
+          if (steps.incrementAndGet() == 2) {
+            assertThat(rig.rowFiles()).containsExactly("s/0.rows");
+            rig.store.close();
+            rig.disk.delete("s");
+            rig.open();
+            rig.append(100, true);
+          }
+        };
     rig.append(large, false);
     rig.settle();
     assertThat(steps).hasValue(2);
@@ -213,8 +213,10 @@ class RowStoreTest {
   void runsThatCancelOutLeaveNoFileButKeepTheirPosition() {
     Rig rig = new Rig(6, 0);
     Table vanishing = new Table(0, "vanishing", true, (Table.RowMerger) (_, _, _) -> {});
-    RowStore.Options options = new RowStore.Options(1 << 20, Rig.FLUSH_EVERY, () -> Pacer.NONE, rig.damage::add);
-    Store store = RowStore.open(rig.world.host(0), rig.disk.folder("v"), List.of(vanishing), options);
+    RowStore.Options options =
+        new RowStore.Options(1 << 20, Rig.FLUSH_EVERY, () -> Pacer.NONE, rig.damage::add);
+    Store store =
+        RowStore.open(rig.world.host(0), rig.disk.folder("v"), List.of(vanishing), options);
     for (byte i = 1; i <= 2; i++) {
       RunBuilder builder = store.newRun(0, Pacer.NONE);
       builder.table(vanishing).add(7, 0, new byte[1], 0, 1);

@@ -1,5 +1,8 @@
 package feedshift.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import feedshift.runtime.Pacer;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,10 +10,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,7 +38,8 @@ class RunsTest {
       assertThat(expected.keySet()).allMatch(key -> run.mayContain(table, key.row(), key.column()));
       Cells cells = run.cells(table);
       for (int i = 0; i < 3000; i++) {
-        Model.Key wanted = new Model.Key(Model.randomKey(random, size), Model.randomKey(random, size));
+        Model.Key wanted =
+            new Model.Key(Model.randomKey(random, size), Model.randomKey(random, size));
         Model.Key key = expected.ceilingKey(wanted);
         assertThat(cells.seek(wanted.row(), wanted.column())).isEqualTo(key != null);
         for (int steps = random.nextInt(4); key != null && steps > 0; steps--) {
@@ -84,7 +84,10 @@ class RunsTest {
       sink.add(i / 10, 2L * i, new byte[0], 0, 0);
     }
     Run run = builder.finish();
-    long passed = IntStream.range(0, 200_000).filter(i -> run.mayContain(Model.JOINED, i / 10, 2L * i + 1)).count();
+    long passed =
+        IntStream.range(0, 200_000)
+            .filter(i -> run.mayContain(Model.JOINED, i / 10, 2L * i + 1))
+            .count();
     assertThat(passed).isLessThan(600);
   }
 
@@ -94,7 +97,8 @@ class RunsTest {
     CellSink sink = builder.table(Model.WIDE);
     sink.add(5, 5, new byte[0], 0, 0);
     for (long[] key : new long[][] {{5, 5}, {5, 4}, {4, 9}, {6, -1}}) {
-      assertThatThrownBy(() -> sink.add(key[0], key[1], new byte[0], 0, 0)).isInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(() -> sink.add(key[0], key[1], new byte[0], 0, 0))
+          .isInstanceOf(IllegalArgumentException.class);
     }
     assertThatThrownBy(() -> builder.table(Model.JOINED)).isInstanceOf(IllegalStateException.class);
   }

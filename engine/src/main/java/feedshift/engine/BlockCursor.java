@@ -72,7 +72,7 @@ final class BlockCursor implements Cells {
     int columnWidth = in[at] & 15;
     int length = in[at + 1] & 0xff;
     row += Bytes.getLong(in, at + 2) & MASKS[rowWidth];
-    long sameRow = (rowWidth - 1) >> 31;
+    long sameRow = (rowWidth - 1L) >> 63;
     column = (column & sameRow) + (Bytes.getLong(in, at + 2 + rowWidth) & MASKS[columnWidth]);
     at += 2 + rowWidth + columnWidth;
     if (length == BlockWriter.LONG_VALUE) {

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -93,7 +94,7 @@ final class Model {
     return in == null ? null : text(in.array(), in.position(), in.remaining());
   }
 
-  TreeMap<Key, String> cells(Table table) {
+  NavigableMap<Key, String> cells(Table table) {
     return tables.get(table.id());
   }
 

@@ -7,7 +7,7 @@ import feedshift.runtime.Pacer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +34,7 @@ class RunsTest {
     Model model = Model.random(random, size).plus(Model.random(random, size));
     Run run = model.build(MemoryRun.builder());
     for (Table table : List.of(Model.JOINED, Model.WIDE)) {
-      TreeMap<Model.Key, String> expected = model.cells(table);
+      NavigableMap<Model.Key, String> expected = model.cells(table);
       assertThat(expected.keySet()).allMatch(key -> run.mayContain(table, key.row(), key.column()));
       Cells cells = run.cells(table);
       for (int i = 0; i < 3000; i++) {

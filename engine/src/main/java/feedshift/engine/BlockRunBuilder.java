@@ -25,8 +25,10 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     void discard();
   }
 
-  private static final int CELL_BLOCK_BYTES = 768;
-  private static final int ROW_BLOCK_BYTES = 2560;
+  private static final int CELL_BLOCK_BYTES = 512;
+  private static final int CELL_BLOCK_CELLS = 24;
+  private static final int ROW_BLOCK_BYTES = 1024;
+  private static final int WHOLE_ROW_BLOCK_BYTES = 2560;
   private static final int SEGMENT_KEYS = 120_000;
 
   private final Output output;
@@ -39,6 +41,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private final LongArrayList hashes = new LongArrayList();
   private @Nullable Table table;
   private int blockBytes;
+  private int blockCells;
+  private int cellsInBlock;
   private int segmentSize;
   private long lastRow;
   private long lastColumn;
@@ -60,7 +64,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       tables.add(new ArrayList<>());
     }
     table = next;
-    blockBytes = next.merger() instanceof Table.RowMerger ? ROW_BLOCK_BYTES : CELL_BLOCK_BYTES;
+    // A point read copies and walks a whole block, while a row read uses most of what it copies.
+    int rowBytes =
+        next.merger() instanceof Table.RowMerger ? WHOLE_ROW_BLOCK_BYTES : ROW_BLOCK_BYTES;
+    blockBytes = next.readByRow() ? rowBytes : CELL_BLOCK_BYTES;
+    blockCells = next.readByRow() ? Integer.MAX_VALUE : CELL_BLOCK_CELLS;
     lastRow = -1;
     return this;
   }
@@ -73,13 +81,13 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       throw new IllegalArgumentException(
           "%s: key %d/%d is negative or out of order".formatted(current.name(), row, column));
     }
-    if (block.size() > 0 && block.size() + length > blockBytes) {
+    if (cellsInBlock > 0 && (cellsInBlock == blockCells || block.size() + length > blockBytes)) {
       endBlock();
       if (segmentSize >= output.segmentBytes() || hashes.size() >= SEGMENT_KEYS) {
         endSegment();
       }
     }
-    if (block.size() == 0) {
+    if (cellsInBlock++ == 0) {
       blockRows.add(row);
       blockColumns.add(newRow ? 0 : column);
       blockOffsets.add(segmentSize);
@@ -99,6 +107,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     int length = block.seal();
     output.addBlock(block.array(), length);
     segmentSize += length;
+    cellsInBlock = 0;
   }
 
   private void endSegment() {
@@ -114,7 +123,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   }
 
   private void endTable() {
-    if (block.size() > 0) {
+    if (cellsInBlock > 0) {
       endBlock();
       endSegment();
     }

@@ -31,7 +31,7 @@ final class ClusterRules {
         !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
     inRange("partitions", config.partitions(), 1, 256);
     inRange("shards", config.shards(), 1, 4096);
-    inRange("row_copies", config.rowCopies(), 3, 1000);
+    inRange("row_copies", config.rowCopies(), 3, 30);
     inRange("cut_interval_ms", config.cutIntervalMs(), 1, 1000);
     inRange("list_latency_micros", config.listLatencyMicros(), 0, 1_000_000);
     inRange("row_latency_micros", config.rowLatencyMicros(), 0, 1_000_000);

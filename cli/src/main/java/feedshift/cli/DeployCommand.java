@@ -1,0 +1,66 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "deploy",
+    description = "Turns a list of machines into a cluster file, with fresh secrets.")
+final class DeployCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "HOSTS_FILE",
+      description = "Lines of NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB].")
+  Path hosts = Path.of("");
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster file to write.")
+  Path out = Path.of("");
+
+  @Option(
+      names = "--force",
+      description = "Replace FILE, and with it the secrets and layout of its cluster.")
+  boolean force;
+
+  @Mixin DeployPlanner planner = new DeployPlanner();
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(out) && !force) {
+      throw Failure.usage(out + " exists, and a cluster may depend on it; --force replaces it");
+    }
+    List<String> lines =
+        new String(Files.readAllBytes(hosts), StandardCharsets.UTF_8).lines().toList();
+    ClusterConfig config = planner.plan(Machine.parse(hosts.toString(), lines));
+    ClusterFile.write(out, config);
+    System.out.printf(
+        "%s: %d partitions, %d shards, %d row copies, a cut every %d ms%n",
+        out, config.partitions(), config.shards(), config.rowCopies(), config.cutIntervalMs());
+    config.nodes().stream()
+        .collect(
+            Collectors.groupingBy(
+                node ->
+                    "%s %s, %d cores, %d MiB heap"
+                        .formatted(node.dc(), node.roles(), node.cores(), node.heapMb()),
+                TreeMap::new,
+                Collectors.counting()))
+        .forEach((kind, count) -> System.out.printf("%5d x %s%n", count, kind));
+    System.out.println("Copy it to each machine and run: feedshift node --config FILE --name NAME");
+    System.out.println("Add --new-cluster to the very first start of each node, and never again.");
+    return 0;
+  }
+}

@@ -1,0 +1,193 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Sizes a cluster for a set of machines. Its fields are the flags that override its choices. */
+final class DeployPlanner {
+  static final int INJECTED_LIST_MICROS = 200;
+  static final int INJECTED_ROW_MICROS = 2000;
+
+  /**
+   * A page asks every node of one copy, so larger clusters get more copies instead of wider ones.
+   */
+  private static final int MOST_NODES_IN_A_COPY = 16;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Log partitions; fixed for the cluster's life.")
+  @Nullable Integer partitions;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards; fixed for the cluster's life.")
+  @Nullable Integer shards;
+
+  @Option(
+      names = "--row-copies",
+      paramLabel = "N",
+      description = "Replicas of each shard in the row store.")
+  @Nullable Integer rowCopies;
+
+  @Option(names = "--cut-ms", paramLabel = "MS", description = "The least time between two cuts.")
+  @Nullable Integer cutMs;
+
+  @Option(
+      names = "--heap-percent",
+      paramLabel = "ROLE=N",
+      split = ",",
+      description = "Heap as a part of memory, as in list=80,row=40.")
+  Map<Role, Integer> heapPercents = new EnumMap<>(Role.class);
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "The first peer port on each host (default: ${DEFAULT-VALUE}).")
+  int port = 7400;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "N",
+      description = "The first HTTP port on each host (default: ${DEFAULT-VALUE}).")
+  int httpPort = 8400;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Each node keeps its data in DIR/NAME (default: ${DEFAULT-VALUE}).")
+  Path dataDir = Path.of("/var/lib/feedshift");
+
+  @Option(
+      names = "--inject-latency",
+      description = "Add 0.2 ms to list store reads and 2 ms to row store reads, for benchmarks.")
+  boolean injectLatency;
+
+  ClusterConfig plan(List<Machine> unassigned) {
+    if (rowCopies != null && (rowCopies < 3 || rowCopies > 30)) {
+      throw Failure.usage("--row-copies must be from 3 to 30");
+    }
+    if (heapPercents.values().stream().anyMatch(percent -> percent < 1 || percent > 95)) {
+      throw Failure.usage("--heap-percent must be from 1 to 95");
+    }
+    int copies =
+        rowCopies != null
+            ? rowCopies
+            : Math.max(
+                3,
+                Math.ceilDiv(
+                    counts(assign(unassigned, 3), Role.ROW).min().orElseThrow(),
+                    MOST_NODES_IN_A_COPY));
+    List<Machine> machines = assign(unassigned, copies);
+    return new ClusterConfig(
+        ClusterConfig.FORMAT,
+        Secrets.next(),
+        Secrets.next(),
+        Secrets.next(),
+        partitions != null ? partitions : choosePartitions(machines),
+        shards != null ? shards : chooseShards(machines, copies),
+        copies,
+        cutMs != null ? cutMs : chooseCutMs(machines),
+        injectLatency ? INJECTED_LIST_MICROS : 0,
+        injectLatency ? INJECTED_ROW_MICROS : 0,
+        nodes(machines));
+  }
+
+  private static List<Machine> assign(List<Machine> machines, int copies) {
+    return Arrays.stream(Dc.values())
+        .flatMap(dc ->
+            RolePlanner.assign(
+                machines.stream().filter(machine -> machine.dc() == dc).toList(), copies)
+                .stream())
+        .toList();
+  }
+
+  /** How many machines have the role, in each data center. */
+  private static IntStream counts(List<Machine> machines, Role role) {
+    return Arrays.stream(Dc.values())
+        .mapToInt(dc ->
+            (int)
+                machines.stream()
+                    .filter(machine -> machine.dc() == dc && machine.roles().contains(role))
+                    .count());
+  }
+
+  /**
+   * Each log node leads as many partitions as the next, up to 32 in all; larger logs have one for
+   * every three nodes.
+   */
+  private static int choosePartitions(List<Machine> machines) {
+    int nodes = Math.max(1, counts(machines, Role.LOG).max().orElseThrow());
+    return nodes <= 32
+        ? nodes * Math.ceilDiv(6, nodes)
+        : Math.min(256, Math.ceilDiv(nodes, Layout.RAFT_REPLICAS));
+  }
+
+  /** About eight shards for each store node, in a number that spreads evenly if one is near. */
+  private static int chooseShards(List<Machine> machines, int copies) {
+    int listNodes = Math.max(1, counts(machines, Role.LIST).max().orElseThrow());
+    int nodesInCopy =
+        Math.max(1, Math.ceilDiv(counts(machines, Role.ROW).max().orElseThrow(), copies));
+    int widest = Math.max(listNodes, nodesInCopy);
+    int least = Math.max(Math.clamp(8L * widest, 16, 256), widest);
+    return IntStream.range(least, 2 * least)
+        .filter(n -> n % listNodes == 0 && n % nodesInCopy == 0)
+        .findFirst()
+        .orElse(least);
+  }
+
+  /** Control talks to every store node for each cut, so more of them means fewer cuts. */
+  private static int chooseCutMs(List<Machine> machines) {
+    int storeNodes =
+        counts(machines, Role.LIST).max().orElseThrow()
+            + counts(machines, Role.ROW).max().orElseThrow();
+    return Math.clamp(2L * storeNodes, 50, 400);
+  }
+
+  private List<Node> nodes(List<Machine> machines) {
+    Map<String, Integer> nodesOnHost = new HashMap<>();
+    List<Node> nodes = new ArrayList<>();
+    for (Machine machine : machines) {
+      int place = nodesOnHost.merge(machine.host(), 1, Integer::sum) - 1;
+      String address = machine.host().contains(":") ? "[" + machine.host() + "]" : machine.host();
+      String url =
+          machine.roles().contains(Role.GATEWAY)
+              ? "http://" + address + ":" + (httpPort + place)
+              : null;
+      int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
+      nodes.add(
+          new Node(
+              machine.name(),
+              machine.dc(),
+              machine.roles(),
+              machine.host(),
+              port + place,
+              0,
+              url,
+              dataDir.resolve(machine.name()).toString(),
+              machine.cores(),
+              (int) ((long) machine.memoryMb() * percent / 100),
+              0));
+    }
+    return nodes;
+  }
+
+  /** The list store is all heap. The others leave room for the page cache and socket buffers. */
+  private int heapPercent(Role role) {
+    return heapPercents.getOrDefault(role, role == Role.LIST ? 75 : 45);
+  }
+}

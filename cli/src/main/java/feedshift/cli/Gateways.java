@@ -1,0 +1,153 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls whichever of some gateways answers. Every call that it makes is safe to repeat. */
+final class Gateways {
+  private static final int CONNECT_MILLIS = 2000;
+
+  private final List<String> urls;
+  private final String token;
+  private final AtomicInteger preferred = new AtomicInteger();
+  private final Duration timeout;
+  private final Duration patience;
+
+  /** A final answer. The caller closes or reads the body. */
+  record Answer(int status, InputStream body) {
+    JsonNode json() throws IOException {
+      try (body) {
+        return JsonMapper.shared().readTree(body);
+      } catch (JacksonException e) {
+        throw new IOException("a gateway's answer with status " + status + " is not JSON", e);
+      }
+    }
+
+    Failure refusal() throws IOException {
+      return Failure.failed("the gateway answered " + status + ": " + detail(json()));
+    }
+  }
+
+  /** Takes in an answer. An {@link IOException} sends the call to the next gateway. */
+  interface Reader<T> {
+    T read(Answer answer) throws IOException;
+  }
+
+  /**
+   * Gateways that are tried in turn.
+   *
+   * @param timeout how long one gateway may stay silent
+   * @param patience how long a call goes on trying
+   */
+  Gateways(List<String> urls, String token, Duration timeout, Duration patience) {
+    this.urls = urls;
+    this.token = token;
+    this.timeout = timeout;
+    this.patience = patience;
+  }
+
+  static List<String> urls(ClusterConfig config, Dc dc) {
+    return config.nodes().stream()
+        .filter(node -> node.dc() == dc && node.roles().contains(Role.GATEWAY))
+        .map(node -> Objects.requireNonNull(node.url()))
+        .toList();
+  }
+
+  /** A problem document's explanation, which may quote a user's text, made safe for a terminal. */
+  static String detail(JsonNode problem) {
+    return printable(problem.path("detail").asString(problem.path("title").asString("")));
+  }
+
+  static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+
+  static boolean isReady(String url) {
+    try {
+      HttpURLConnection connection = open(url, "/readyz", Duration.ofSeconds(2));
+      boolean ready = connection.getResponseCode() == 200;
+      connection.disconnect();
+      return ready;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  <T> T get(String path, Reader<T> reader) throws InterruptedException {
+    return call(path, null, new byte[0], reader);
+  }
+
+  <T> T post(String path, String contentType, byte[] body, Reader<T> reader)
+      throws InterruptedException {
+    return call(path, contentType, body, reader);
+  }
+
+  private <T> T call(String path, @Nullable String contentType, byte[] body, Reader<T> reader)
+      throws InterruptedException {
+    Deadline deadline = Deadline.after(patience);
+    for (int attempt = 1, gateway = preferred.get();
+        ;
+        attempt++, gateway = (gateway + 1) % urls.size()) {
+      String url = urls.get(gateway);
+      String trouble;
+      long restMillis = 250;
+      try {
+        HttpURLConnection connection = open(url, path, timeout);
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        if (contentType != null) {
+          connection.setRequestProperty("Content-Type", contentType);
+          connection.setDoOutput(true);
+          try (OutputStream out = connection.getOutputStream()) {
+            out.write(body);
+          }
+        }
+        int status = connection.getResponseCode();
+        InputStream content =
+            status < 400 ? connection.getInputStream() : connection.getErrorStream();
+        Answer answer =
+            new Answer(status, Objects.requireNonNullElse(content, InputStream.nullInputStream()));
+        if (status != 429 && status != 503) {
+          preferred.set(gateway);
+          return reader.read(answer);
+        }
+        restMillis = Math.clamp(1000 * connection.getHeaderFieldLong("Retry-After", 1), 50, 10_000);
+        trouble = status + " " + detail(answer.json());
+      } catch (IOException e) {
+        trouble = String.valueOf(e.getMessage());
+      }
+      if (attempt >= urls.size() && deadline.hasPassed()) {
+        throw new Failure(
+            Failure.UNREACHABLE,
+            "no gateway could answer; the last was " + url + " (" + trouble + ")");
+      }
+      if (attempt % urls.size() == 0) {
+        Thread.sleep(restMillis);
+      }
+    }
+  }
+
+  private static HttpURLConnection open(String url, String path, Duration timeout)
+      throws IOException {
+    var connection =
+        (HttpURLConnection) URI.create(url).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(CONNECT_MILLIS);
+    connection.setReadTimeout((int) timeout.toMillis());
+    return connection;
+  }
+}

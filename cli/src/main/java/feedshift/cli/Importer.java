@@ -1,0 +1,115 @@
+package feedshift.cli;
+
+import feedshift.cli.EventBatches.Batch;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Sends batches side by side. Their order is of no account, since answers follow from the set. */
+final class Importer {
+  private static final int CONFLICTS_NAMED = 20;
+
+  private final List<Gateways> senders;
+  private long saved;
+  private long duplicates;
+  private long conflicts;
+  private final TreeSet<Long> firstConflictLines = new TreeSet<>();
+  private volatile @Nullable RuntimeException failure;
+  private long failedLine = Long.MAX_VALUE;
+
+  /** Each sender has one request in flight at a time. */
+  Importer(List<Gateways> senders) {
+    this.senders = senders;
+  }
+
+  /** Stops at the first invalid event, but goes on past conflicts and fails at the end. */
+  void run(EventBatches batches, Runnable onProgress) throws IOException, InterruptedException {
+    Semaphore free = new Semaphore(senders.size());
+    try (ExecutorService threads = Executors.newFixedThreadPool(senders.size())) {
+      for (int turn = 0; ; turn = (turn + 1) % senders.size()) {
+        Batch batch = batches.next();
+        free.acquire();
+        if (batch == null || failure != null) {
+          break;
+        }
+        Gateways sender = senders.get(turn);
+        threads.execute(() -> {
+          try {
+            sender.post(
+                "/v1/events",
+                "application/x-ndjson",
+                batch.body(),
+                answer -> tally(batch, answer.status(), answer.json()));
+            onProgress.run();
+          } catch (RuntimeException e) {
+            fail(batch, e);
+          } catch (InterruptedException e) {
+            fail(batch, Failure.failed("interrupted"));
+          } finally {
+            free.release();
+          }
+        });
+      }
+    }
+    throwIfIncomplete();
+  }
+
+  synchronized String summary() {
+    return String.format(Locale.ROOT, "%,d saved, %,d duplicates", saved, duplicates)
+        + (conflicts == 0 ? "" : ", " + conflicts + " conflicts");
+  }
+
+  private synchronized Batch tally(Batch batch, int status, JsonNode answer) {
+    if (status != 200 && status != 409) {
+      String where =
+          answer.has("position")
+              ? "line " + batch.lines()[answer.path("position").asInt()]
+              : "lines " + batch.lines()[0] + " to " + batch.lines()[batch.lines().length - 1];
+      // The gateway counts positions within the request, which would only mislead here.
+      String detail = Gateways.detail(answer).replaceFirst("^[Ee]vent \\d+[:,] ", "");
+      throw Failure.failed("%s: %s (status %d)".formatted(where, detail, status));
+    }
+    saved += answer.path("saved").asLong(0);
+    duplicates += answer.path("duplicates").asLong(0);
+    for (JsonNode position : answer.path("conflicts")) {
+      conflicts++;
+      firstConflictLines.add(batch.lines()[position.asInt()]);
+      if (firstConflictLines.size() > CONFLICTS_NAMED) {
+        firstConflictLines.pollLast();
+      }
+    }
+    return batch;
+  }
+
+  private synchronized void fail(Batch batch, RuntimeException cause) {
+    if (batch.lines()[0] < failedLine) {
+      failedLine = batch.lines()[0];
+      failure = cause;
+    }
+  }
+
+  private synchronized void throwIfIncomplete() {
+    if (failure != null) {
+      throw failure;
+    }
+    if (conflicts > 0) {
+      throw Failure.failed(
+          "the (actor, id) on line%s %s%s was saved before with other content; every other event is saved"
+              .formatted(
+                  conflicts == 1 ? "" : "s",
+                  firstConflictLines.stream()
+                      .map(String::valueOf)
+                      .collect(Collectors.joining(", ")),
+                  conflicts > CONFLICTS_NAMED
+                      ? " and " + (conflicts - CONFLICTS_NAMED) + " more"
+                      : ""));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The JVM options for a node. The launcher asks for them before it starts one. */
+@Command(name = "java-options", hidden = true)
+final class JavaOptions implements Runnable {
+  /** Below this, the serial collector's pauses are short and it needs the least memory. */
+  private static final int PAUSE_FREE_HEAP_MB = 512;
+
+  @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
+
+  static List<String> of(int heapMb, int cores) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + heapMb + "m",
+                "-XX:ActiveProcessorCount=" + cores,
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem")); // its mapped file can stall a safepoint behind a
+    // busy disk
+    if (heapMb >= PAUSE_FREE_HEAP_MB) {
+      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
+    } else {
+      // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
+      options.addAll(
+          List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMb / 3 + "m"));
+    }
+    return options;
+  }
+
+  @Override
+  public void run() {
+    ClusterConfig config = flags.target.read();
+    Node node = config.nodes().get(Target.nodeNumber(config, flags.name));
+    System.out.println(String.join(" ", of(node.heapMb(), node.cores())));
+  }
+}

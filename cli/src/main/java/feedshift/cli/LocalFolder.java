@@ -1,0 +1,69 @@
+package feedshift.cli;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** The files of a local cluster. */
+record LocalFolder(Path dir) {
+  static final String CLUSTER_FILE = "cluster.json";
+
+  /** Resolves links, since processes are recognized by the path on their command line. */
+  static LocalFolder at(Path dir) throws IOException {
+    return new LocalFolder(dir.toRealPath());
+  }
+
+  static LocalFolder existing(Target target) throws IOException {
+    Path file = target.file().toAbsolutePath();
+    if (!file.endsWith(CLUSTER_FILE) || !Files.exists(file)) {
+      throw Failure.usage(
+          "no local cluster at " + file + "; start one with: feedshift local up --dir D");
+    }
+    return at(Objects.requireNonNull(file.getParent()));
+  }
+
+  Path clusterFile() {
+    return dir.resolve(CLUSTER_FILE);
+  }
+
+  Path data() {
+    return dir.resolve("data");
+  }
+
+  Path logs() {
+    return dir.resolve("logs");
+  }
+
+  Path log(String process) {
+    return logs().resolve(process + ".log");
+  }
+
+  /** Waits for any other command on this folder. The system lets go if the holder dies. */
+  Closeable lock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  /** Why a process exited, as far as its log says. */
+  Failure exited(String process) throws IOException {
+    try (InputStream in = Files.newInputStream(log(process))) {
+      in.skipNBytes(Math.max(0, Files.size(log(process)) - 16_384));
+      String last =
+          new String(in.readAllBytes(), StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+              .reduce("no output", (_, line) -> line);
+      return Failure.failed(
+          process + " stopped: " + Gateways.printable(last) + " (see " + log(process) + ")");
+    }
+  }
+}

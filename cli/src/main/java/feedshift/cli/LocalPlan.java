@@ -1,0 +1,167 @@
+package feedshift.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of a local cluster, and their share of this machine. */
+final class LocalPlan {
+  static final String HOST = "127.0.0.1";
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final boolean SMALL_MACHINE = CORES <= 4;
+  private static final int PORTS_PER_NODE = 3;
+
+  /** Like nodes of one data center. Each gets heap in proportion to its weight. */
+  private record Group(String name, int count, int weight, List<Role> roles) {}
+
+  private static final List<Group> GROUPS =
+      List.of(
+          new Group("gateway", 2, 2, List.of(Role.GATEWAY)),
+          new Group("log", 3, 3, List.of(Role.LOG, Role.CONTROL)),
+          new Group("row", 3, 3, List.of(Role.ROW)),
+          new Group("list", 1, 5, List.of(Role.LIST)));
+
+  private LocalPlan() {}
+
+  /** A new cluster, which has no ports or folders until it is {@link #placed}. */
+  static ClusterConfig create(
+      @Nullable Integer shards, @Nullable Integer partitions, @Nullable Double memoryGb) {
+    List<Node> nodes = new ArrayList<>();
+    for (Dc dc : Dc.values()) {
+      for (Group group : GROUPS) {
+        for (int i = 1; i <= group.count(); i++) {
+          nodes.add(
+              new Node(
+                  dc + "-" + group.name() + "-" + i,
+                  dc,
+                  group.roles(),
+                  HOST,
+                  0,
+                  0,
+                  null,
+                  "",
+                  Math.clamp(CORES / 8, 1, 8),
+                  0,
+                  0));
+        }
+      }
+    }
+    ClusterConfig config =
+        new ClusterConfig(
+            ClusterConfig.FORMAT,
+            Secrets.next(),
+            Secrets.next(),
+            Secrets.next(),
+            Objects.requireNonNullElse(partitions, SMALL_MACHINE ? 2 : 4),
+            Objects.requireNonNullElse(shards, 16),
+            3,
+            50,
+            DeployPlanner.INJECTED_LIST_MICROS,
+            DeployPlanner.INJECTED_ROW_MICROS,
+            nodes);
+    return resized(config, memoryGb == null ? defaultMemoryGb() : memoryGb);
+  }
+
+  static ClusterConfig resized(ClusterConfig config, double memoryGb) {
+    double mbPerWeight =
+        1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
+    return changed(
+        config,
+        n ->
+            new Node(
+                n.name(),
+                n.dc(),
+                n.roles(),
+                n.host(),
+                n.port(),
+                n.relayPort(),
+                n.url(),
+                n.dataDir(),
+                n.cores(),
+                (int) (mbPerWeight * weight(n)),
+                n.pid()));
+  }
+
+  /** Sets ports and data folders. A folder that was moved or copied thus uses its own data. */
+  static ClusterConfig placed(ClusterConfig config, LocalFolder folder, int firstPort) {
+    return changed(
+        config,
+        n -> {
+          int port = firstPort + PORTS_PER_NODE * config.nodes().indexOf(n);
+          String url =
+              n.roles().contains(Role.GATEWAY) ? "http://" + HOST + ":" + (port + 2) : null;
+          return new Node(
+              n.name(),
+              n.dc(),
+              n.roles(),
+              HOST,
+              port,
+              port + 1,
+              url,
+              folder.data().resolve(n.name()).toString(),
+              n.cores(),
+              n.heapMb(),
+              n.pid());
+        });
+  }
+
+  static ClusterConfig withPids(ClusterConfig config, Map<String, ProcessHandle> running) {
+    return changed(
+        config,
+        n -> {
+          ProcessHandle process = running.get(n.name());
+          return new Node(
+              n.name(),
+              n.dc(),
+              n.roles(),
+              n.host(),
+              n.port(),
+              n.relayPort(),
+              n.url(),
+              n.dataDir(),
+              n.cores(),
+              n.heapMb(),
+              process == null ? n.pid() : process.pid());
+        });
+  }
+
+  /** With what 19 JVMs need besides their heaps, 4.5 GiB stays within 8. */
+  private static double defaultMemoryGb() {
+    double machineGb =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            / (double) (1 << 30);
+    return CORES < 16 || machineGb < 60 ? 4.5 : 16;
+  }
+
+  private static int weight(Node node) {
+    return GROUPS.stream()
+        .filter(group -> !Collections.disjoint(group.roles(), node.roles()))
+        .mapToInt(Group::weight)
+        .sum();
+  }
+
+  private static ClusterConfig changed(ClusterConfig c, UnaryOperator<Node> change) {
+    return new ClusterConfig(
+        c.format(),
+        c.appToken(),
+        c.adminToken(),
+        c.secret(),
+        c.partitions(),
+        c.shards(),
+        c.rowCopies(),
+        c.cutIntervalMs(),
+        c.listLatencyMicros(),
+        c.rowLatencyMicros(),
+        c.nodes().stream().map(change).toList());
+  }
+}

@@ -1,0 +1,81 @@
+package feedshift.cli;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One line of a hosts file.
+ *
+ * @param roles empty if the planner is to choose
+ */
+record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int memoryMb) {
+  private static final int MEMORY_MB_PER_CORE = 4096;
+
+  /** Reads lines of {@code NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]}. */
+  static List<Machine> parse(String file, List<String> lines) {
+    List<Machine> machines = new ArrayList<>();
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).replaceFirst("#.*", "").replace("\uFEFF", "").strip();
+      try {
+        if (!line.isEmpty()) {
+          machines.add(parse(line.split("[\\s,]+", -1)));
+        }
+      } catch (Failure e) {
+        throw Failure.usage(file + " line " + (i + 1) + ": " + e.getMessage());
+      }
+    }
+    return machines;
+  }
+
+  private static Machine parse(String[] words) {
+    if (words.length < 3) {
+      throw Failure.usage("expected NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]");
+    }
+    int cores = count("cores", words[2]);
+    Set<Role> roles = EnumSet.noneOf(Role.class);
+    String host = words[0];
+    int memoryMb = cores * MEMORY_MB_PER_CORE;
+    for (String word : List.of(words).subList(3, words.length)) {
+      String value = word.substring(word.indexOf('=') + 1);
+      if (word.startsWith("host=")) {
+        host = value;
+      } else if (word.startsWith("memory=")) {
+        memoryMb = 1024 * count("memory", value);
+      } else {
+        roles.add(oneOf("role", Role.values(), word));
+      }
+    }
+    return new Machine(
+        words[0],
+        oneOf("data center", Dc.values(), words[1]),
+        cores,
+        List.copyOf(roles),
+        host,
+        memoryMb);
+  }
+
+  Machine with(List<Role> chosen) {
+    return new Machine(name, dc, cores, chosen, host, memoryMb);
+  }
+
+  private static int count(String what, String word) {
+    if (!word.matches("[1-9]\\d{0,3}")) {
+      throw Failure.usage(what + " must be a whole number from 1 to 9999, not " + word);
+    }
+    return Integer.parseInt(word);
+  }
+
+  private static <T> T oneOf(String what, T[] choices, String word) {
+    return Arrays.stream(choices)
+        .filter(choice -> String.valueOf(choice).equalsIgnoreCase(word))
+        .findFirst()
+        .orElseThrow(() ->
+            Failure.usage(
+                "unknown " + what + " " + word + "; use one of " + Arrays.toString(choices)));
+  }
+}

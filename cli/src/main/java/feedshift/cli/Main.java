@@ -1,0 +1,94 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterFile;
+import feedshift.harness.BenchCommand;
+import feedshift.harness.DemoCommand;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.NewerFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code feedshift} command. */
+@Command(
+    name = "feedshift",
+    description =
+        "Social feeds and live counters in two data centers, with a live move between stores.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Main.Version.class)
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          MigrateCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          DeployCommand.class,
+          NodeCommand.class,
+          BenchCommand.class,
+          JavaOptions.class,
+          RelayCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    CommandLine root = new CommandLine(new Main());
+    COMMANDS.forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((e, _) -> {
+          CommandLine command = e.getCommandLine();
+          command
+              .getErr()
+              .printf(
+                  "feedshift: %s (see %s --help)%n",
+                  e.getMessage().replaceFirst("^Error: ", ""),
+                  command.getCommandSpec().qualifiedName());
+          return Failure.USAGE;
+        })
+        .setExecutionExceptionHandler((e, command, _) -> {
+          command.getErr().println("feedshift: " + explain(e));
+          return e instanceof Failure failure
+              ? failure.exitCode()
+              : e instanceof ClusterFile.Invalid ? Failure.USAGE : Failure.FAILED;
+        });
+  }
+
+  /** One line for what an operator can put right. Anything else is a bug, and keeps its trace. */
+  private static String explain(Exception e) throws Exception {
+    return switch (e) {
+      case Failure _, ClusterFile.Invalid _, NewerFormat _, DamagedData _ ->
+          String.valueOf(e.getMessage());
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> "no permission to use " + denied.getFile();
+      case FileAlreadyExistsException taken -> taken.getFile() + " exists and is not a folder";
+      case UncheckedIOException unchecked -> {
+        String what = String.valueOf(unchecked.getMessage());
+        String why = explain(Objects.requireNonNull(unchecked.getCause()));
+        yield what.contains(why) ? what : what + ": " + why;
+      }
+      case IOException _ -> String.valueOf(e.getMessage());
+      default -> throw e;
+    };
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"feedshift " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package feedshift.cli;
+
+import feedshift.cli.MigrationStatus.Shard;
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "migrate",
+    description = "Moves shards from the list store to the row store, and back.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:done",
+      "1:a gateway refused",
+      "2:wrong flags or cluster file",
+      "3:a data center did not answer",
+      "4:with --wait, a shard failed"
+    })
+final class MigrateCommand {
+  /** The flags that every step takes. */
+  static final class Scope {
+    @Mixin Target target = new Target();
+
+    @Option(names = "--dc", description = "Only this data center: east or west.")
+    @Nullable Dc dc;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "LIST",
+        description = "Only these shards, as in 0,3,5-7.")
+    @Nullable String shards;
+
+    @Option(names = "--json", description = "Print the status as one line of JSON.")
+    boolean json;
+
+    Migration open() {
+      ClusterConfig config = target.read();
+      BitSet chosen =
+          ShardList.parse(shards == null ? "0-" + (config.shards() - 1) : shards, config.shards());
+      return new Migration(config, dc == null ? List.of(Dc.values()) : List.of(dc), chosen, json);
+    }
+  }
+
+  /** The flags of a step that takes time. */
+  static final class Wish {
+    @Mixin Scope scope = new Scope();
+
+    @Option(
+        names = "--wait",
+        description = "Follow progress to the end. Ctrl-C stops only the waiting.")
+    boolean wait;
+  }
+
+  @Command(description = "Shows where each shard is.")
+  void status(
+      @Mixin Scope scope,
+      @Option(names = "--watch", description = "Repeat every second.") boolean watch)
+      throws InterruptedException {
+    Migration migration = scope.open();
+    migration.print(migration.status());
+    while (watch && migration.hasReachableDc() && !System.out.checkError()) {
+      Thread.sleep(1000);
+      Map<Dc, MigrationStatus> statuses = migration.status();
+      if (!scope.json) {
+        System.out.print(ProgressLine.isTerminal() ? "\033[H\033[J" : "\n");
+      }
+      migration.print(statuses);
+    }
+    migration.throwIfIncomplete();
+  }
+
+  @Command(description = "Backfills, verifies and cuts over each shard.")
+  void start(
+      @Mixin Wish wish,
+      @Option(names = "--no-cutover", description = "Stop at ready.") boolean noCutover,
+      @Option(
+              names = "--no-throttle",
+              description = "Backfill flat out, whatever it costs live traffic.")
+          boolean noThrottle)
+      throws InterruptedException {
+    run(
+        wish,
+        "start",
+        Map.of("cutover", !noCutover, "throttle", !noThrottle),
+        shard -> isOnRowStore(shard) || (noCutover && shard.isIn("ready")));
+  }
+
+  @Command(description = "Holds the backfill where it is.")
+  void pause(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "pause", Map.of(), shard -> shard.paused() || !shard.isIn("backfilling"));
+  }
+
+  @Command(description = "Goes on after a pause.")
+  void resume(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "resume", Map.of(), shard -> !shard.isWorking());
+  }
+
+  @Command(description = "Compares the digests of all copies at one cut.")
+  void verify(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "verify", Map.of(), shard -> !shard.isWorking());
+  }
+
+  @Command(description = "Hands ready shards to the row store.")
+  void cutover(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "cutover", Map.of(), shard -> isOnRowStore(shard) || shard.isIn("idle"));
+  }
+
+  @Command(description = "Returns shards to the list store, from any state.")
+  void rollback(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "rollback", Map.of(), shard -> shard.serving().equals("list") && !shard.isWorking());
+  }
+
+  @Command(description = "Frees the list copies of shards that are on the row store.")
+  void finish(@Mixin Wish wish) throws InterruptedException {
+    run(wish, "finish", Map.of(), shard -> !shard.isIn("moved"))
+        .forEach((dc, status) -> {
+          BitSet freed = status.numbersOf(MigrateCommand::isOnRowStore);
+          System.err.println(
+              freed.isEmpty()
+                  ? dc + ": nothing is freed, since none of these shards is on the row store"
+                  : dc
+                      + ": frees the list copies of shards "
+                      + ShardList.format(freed)
+                      + "; a rollback must now rebuild them from the log first");
+        });
+  }
+
+  private static boolean isOnRowStore(Shard shard) {
+    return shard.isIn("moved", "finished");
+  }
+
+  private static Map<Dc, MigrationStatus> run(
+      Wish wish, String action, Map<String, Object> options, Predicate<Shard> arrived)
+      throws InterruptedException {
+    Migration migration = wish.scope.open();
+    migration.ask(action, options);
+    Map<Dc, MigrationStatus> statuses = wish.wait ? migration.await(arrived) : migration.status();
+    migration.print(statuses);
+    migration.throwIfIncomplete();
+    statuses.forEach((dc, status) -> {
+      BitSet failed = status.numbersOf(shard -> shard.isIn("failed"));
+      if (wish.wait && !failed.isEmpty()) {
+        throw new Failure(
+            Failure.SHARD_FAILED, dc + ": shards " + ShardList.format(failed) + " failed");
+      }
+    });
+    return statuses;
+  }
+}

@@ -1,0 +1,116 @@
+package feedshift.cli;
+
+import feedshift.core.Dc;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** One data center's answer to {@code GET /v1/admin/migration}, narrowed to the chosen shards. */
+record MigrationStatus(JsonNode json, List<Shard> shards) {
+  record Shard(
+      int number,
+      String serving,
+      int epoch,
+      String state,
+      double progress,
+      boolean paused,
+      String detail) {
+    boolean isIn(String... states) {
+      return List.of(states).contains(state);
+    }
+
+    boolean isWorking() {
+      return isIn("backfilling", "verifying", "rolling_back");
+    }
+  }
+
+  static MigrationStatus of(JsonNode json, BitSet chosen) {
+    return new MigrationStatus(
+        json,
+        json.path("shards")
+            .valueStream()
+            .map(shard ->
+                new Shard(
+                    shard.path("shard").asInt(),
+                    shard.path("serving").asString(),
+                    shard.path("epoch").asInt(),
+                    shard.path("state").asString(),
+                    shard.path("progress").asDouble(0),
+                    shard.path("paused").asBoolean(false),
+                    Gateways.printable(shard.path("detail").asString(""))))
+            .filter(shard -> chosen.get(shard.number()))
+            .toList());
+  }
+
+  BitSet numbersOf(Predicate<Shard> test) {
+    BitSet numbers = new BitSet();
+    shards.stream().filter(test).forEach(shard -> numbers.set(shard.number()));
+    return numbers;
+  }
+
+  /** How many shards are in each state, and how far the replay is. */
+  String summary() {
+    var counts =
+        shards.stream()
+            .collect(Collectors.groupingBy(Shard::state, TreeMap::new, Collectors.counting()));
+    String states =
+        counts.entrySet().stream()
+            .map(state -> state.getValue() + " " + state.getKey())
+            .collect(Collectors.joining(", "));
+    var replayed = shards.stream().filter(Shard::isWorking).mapToDouble(Shard::progress).average();
+    return replayed.isEmpty()
+        ? states
+        : states + " (" + (int) (100 * replayed.getAsDouble()) + "%)";
+  }
+
+  /** A table in which shards that look alike share a line. */
+  String table(Dc dc) {
+    StringBuilder out =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                "%s: %s%n  page p99 %.1f ms, ack p99 %.1f ms, lag %d ms, pace %.0f%%",
+                dc,
+                summary(),
+                json.path("page_p99_ms").asDouble(0),
+                json.path("ack_p99_ms").asDouble(0),
+                json.path("lag_ms").asLong(0),
+                100 * json.path("pace").asDouble(1)));
+    String heldBy = json.path("pace_held_by").asString("");
+    out.append(heldBy.isEmpty() ? "" : " (held by " + heldBy + ")").append('\n');
+    Map<String, BitSet> alike = new LinkedHashMap<>();
+    for (Shard shard : shards) {
+      String line =
+          "%-7s  %5d  %-12s  %s%s%s"
+              .formatted(
+                  shard.serving(),
+                  shard.epoch(),
+                  shard.state(),
+                  shard.isWorking() ? ProgressLine.bar(shard.progress()) + "  " : "",
+                  shard.paused() ? "paused  " : "",
+                  shard.detail());
+      alike.computeIfAbsent(line.stripTrailing(), _ -> new BitSet()).set(shard.number());
+    }
+    int width =
+        alike.values().stream()
+            .mapToInt(numbers -> ShardList.format(numbers).length())
+            .reduce("shards".length(), Math::max);
+    BiConsumer<String, String> addLine =
+        (numbers, rest) ->
+            out.append("  ")
+                .append(numbers)
+                .repeat(' ', width - numbers.length() + 2)
+                .append(rest)
+                .append('\n');
+    addLine.accept("shards", "serving  epoch  state");
+    alike.forEach((line, numbers) -> addLine.accept(ShardList.format(numbers), line));
+    return out.toString();
+  }
+}

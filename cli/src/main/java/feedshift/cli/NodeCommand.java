@@ -1,0 +1,78 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.gateway.GatewayRole;
+import feedshift.host.RealHost;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground, until SIGTERM or Ctrl-C.")
+final class NodeCommand implements Callable<Integer> {
+  /** Which node to run. */
+  static final class Flags {
+    @Mixin Target target = new Target();
+
+    @Option(
+        names = "--name",
+        required = true,
+        paramLabel = "NODE",
+        description = "The node's name in the cluster file.")
+    String name = "";
+
+    @Option(
+        names = "--new-cluster",
+        description =
+            "Let the log and control groups start from nothing. For a cluster's first start only.")
+    boolean newCluster;
+  }
+
+  @Mixin Flags flags = new Flags();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterConfig config = flags.target.read();
+    Layout layout = new Layout(config);
+    int number = Target.nodeNumber(config, flags.name);
+    Node node = layout.node(number);
+    Logger log = LoggerFactory.getLogger(NodeCommand.class);
+    log.info(
+        "Starting {} in {} as {} on {}:{}, pid {}",
+        node.name(),
+        node.dc(),
+        node.roles(),
+        node.host(),
+        node.port(),
+        ProcessHandle.current().pid());
+    RealHost host = new RealHost(layout, number);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  log.info("Stopping {}", node.name());
+                  host.close();
+                },
+                "stop"));
+    if (flags.newCluster) {
+      Roles.markNewCluster(node, host.disk());
+    }
+    Roles roles = Roles.start(host, layout);
+    BooleanSupplier gatewayIsReady =
+        node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
+    BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();
+    host.serveNodeApi(isReady);
+    for (boolean wasReady = false; ; Thread.sleep(250)) {
+      if (isReady.getAsBoolean() != wasReady) {
+        wasReady = !wasReady;
+        log.info("{} is {}", node.name(), wasReady ? "ready" : "no longer ready");
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package feedshift.cli;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.control.ControlRole;
+import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.log.LogRole;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.store.StoreRole;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A node's log, control and store roles, on a real host or a simulated one. */
+public final class Roles {
+  private final List<BooleanSupplier> readiness;
+
+  private Roles(List<BooleanSupplier> readiness) {
+    this.readiness = List.copyOf(readiness);
+  }
+
+  /**
+   * Starts the roles that the layout gives this node, except a gateway, which needs real sockets.
+   */
+  public static Roles start(Host host, Layout layout) {
+    ClusterConfig.Node node = layout.node(host.node());
+    List<BooleanSupplier> readiness = new ArrayList<>();
+    if (usesRaft(node)) {
+      RaftGroups groups = new RaftGroups(host);
+      if (node.roles().contains(Role.LOG)) {
+        readiness.add(LogRole.start(host, layout, groups)::isReady);
+      }
+      if (node.roles().contains(Role.CONTROL)) {
+        readiness.add(ControlRole.start(host, layout, groups)::isReady);
+      }
+    }
+    for (Role store : List.of(Role.LIST, Role.ROW)) {
+      if (node.roles().contains(store)) {
+        readiness.add(StoreRole.start(host, layout, store)::isReady);
+      }
+    }
+    return new Roles(readiness);
+  }
+
+  /** Prepares a node's disk for the very first start of its cluster. */
+  public static void markNewCluster(ClusterConfig.Node node, Disk disk) {
+    if (usesRaft(node)) {
+      RaftGroups.markNewCluster(disk);
+    }
+  }
+
+  /** Whether every role has caught up. Safe on any thread. */
+  public boolean isReady() {
+    return readiness.stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
+  private static boolean usesRaft(ClusterConfig.Node node) {
+    return node.roles().contains(Role.LOG) || node.roles().contains(Role.CONTROL);
+  }
+}

@@ -1,0 +1,72 @@
+package feedshift.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterFile;
+import feedshift.runtime.NewerFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+  private final ClusterConfig config = Plans.plan(Plans.hosts(9, 2));
+  @TempDir Path dir;
+
+  @Test
+  void roundTripsThroughAPrivateFileWithTheDocumentedNames() throws IOException {
+    Path file = dir.resolve("cluster.json");
+    ClusterFile.write(file, config);
+    assertThat(ClusterFile.read(file)).isEqualTo(config);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThat(Files.readString(file))
+        .contains(
+            "\"app_token\"",
+            "\"admin_token\"",
+            "\"data_dir\"",
+            "\"pid\"",
+            "\"east\"",
+            "\"gateway\"");
+    assertThat(dir.toFile().list()).containsExactly("cluster.json");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "format" : 1      | "format" : 2, "more" : 1 | run a newer Feedshift
+          "format" : 1,     | ''                       | no format number
+          "format" : 1      | "format" : 1, "sharts":1 | unknown field sharts
+          "format" : 1      | "format" : ,             | not valid JSON at line 2
+          "shards" : 16     | "shards" : 0             | shards must be from 1
+          "shards" : 16     | "shards" : []            | shards has the wrong type
+          "east"            | "north"                  | nodes[0].dc must be one of [east, west]
+          "list"            | "list", "row"            | list and row cannot share
+          "list"            | "log"                    | east has 0 list nodes
+          "list"            | "list", "control"        | east has 4 control nodes, but needs exactly 3
+          "row_copies" : 3  | "row_copies" : 4         | east has 3 row nodes, but needs at least 4
+          "name" : "n1"     | "name" : "n0"            | two nodes are named n0
+          "host" : "n1"     | "host" : "n0"            | n0 and n1 both use port 7400 on n0
+          "host" : "n1",    | ''                       | node n1: host is missing
+          http://           | ftp://                   | a gateway needs a url
+          """)
+  void namesWhatIsWrong(String right, String wrong, String message) throws IOException {
+    Path file = dir.resolve("cluster.json");
+    ClusterFile.write(file, config);
+    Files.writeString(file, Files.readString(file).replaceFirst(Pattern.quote(right), wrong));
+    assertThatThrownBy(() -> ClusterFile.read(file))
+        .isInstanceOfAny(ClusterFile.Invalid.class, NewerFormat.class)
+        .hasMessageContaining(message)
+        .hasMessageNotContaining("\n")
+        .hasMessageNotContaining(config.secret());
+  }
+}

@@ -1,0 +1,20 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Cluster files for tests, made as {@code feedshift deploy} makes them. */
+final class Plans {
+  private Plans() {}
+
+  static List<String> hosts(int perDc, int cores) {
+    return IntStream.range(0, 2 * perDc)
+        .mapToObj(i -> "n" + i + (i < perDc ? " east " : " west ") + cores)
+        .toList();
+  }
+
+  static ClusterConfig plan(List<String> hosts) {
+    return new DeployPlanner().plan(Machine.parse("hosts", hosts));
+  }
+}

@@ -1,0 +1,177 @@
+package feedshift.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Import and export against stand-in gateways. */
+class TransferTest {
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final Set<String> saved = ConcurrentHashMap.newKeySet();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void importsGzipPastBusyAndBrokenGatewaysAndIsSafeToRepeat() throws Exception {
+    AtomicInteger requests = new AtomicInteger();
+    Gateways gateways =
+        gateways(
+            HttpExchange::close,
+            exchange -> {
+              if (requests.incrementAndGet() <= 2) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.getResponseHeaders().add("Retry-After", "0");
+                answer(exchange, requests.get() == 1 ? 429 : 503, "{}");
+              } else {
+                ingest(exchange);
+              }
+            });
+    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+    for (String member :
+        List.of("\uFEFF\r\n" + lines(0, 7000), "\n  \n" + lines(7000, 12_000) + "last")) {
+      try (OutputStream out = new GZIPOutputStream(zipped)) {
+        out.write(bytes(member));
+      }
+    }
+    assertThat(run(gateways, zipped.toByteArray())).isEqualTo("12,001 saved, 0 duplicates");
+    assertThat(run(gateways, zipped.toByteArray())).isEqualTo("0 saved, 12,001 duplicates");
+    assertThatThrownBy(
+            () -> run(gateways, Arrays.copyOf(zipped.toByteArray(), zipped.size() - 100)))
+        .hasMessageContaining("cut short");
+  }
+
+  @Test
+  void namesTheLineOfABadEvent() throws IOException {
+    Gateways gateways = gateways(this::ingest);
+    assertThatThrownBy(() -> run(gateways, bytes("\n\n" + lines(0, 6000) + "\nbad\n")))
+        .hasMessage("line 6004: actor is missing (status 400)");
+  }
+
+  @Test
+  void savesTheRestAndNamesTheLinesOfConflicts() throws IOException {
+    Gateways gateways = gateways(this::ingest);
+    assertThatThrownBy(() -> run(gateways, bytes("\nconflict\n" + lines(0, 11_000) + "conflict")))
+        .hasMessageContaining("lines 2, 11003 ");
+    assertThat(saved).hasSize(11_000);
+  }
+
+  @Test
+  void longLinesMakeSmallerBatchesAndAnOversizedOneIsNamed() throws Exception {
+    Gateways gateways = gateways(this::ingest);
+    assertThat(run(gateways, bytes(("x".repeat(30_000) + "\n").repeat(400))))
+        .isEqualTo("1 saved, 399 duplicates");
+    assertThatThrownBy(() -> run(gateways, bytes("a\n" + "x".repeat(9 << 20))))
+        .hasMessageStartingWith("line 2 is longer");
+  }
+
+  @Test
+  void anExportThatIsCutShortFails() throws Exception {
+    AtomicBoolean cut = new AtomicBoolean();
+    Gateways gateways =
+        gateways(exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(bytes("a\nb\n"));
+          exchange.getResponseBody().flush();
+          if (cut.get()) {
+            throw new IOException("the server drops the connection between two lines");
+          }
+          exchange.close();
+        });
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    assertThat(ExportCommand.export(gateways, out)).isEqualTo(2);
+    assertThat(out.toString(StandardCharsets.UTF_8)).isEqualTo("a\nb\n");
+    cut.set(true);
+    assertThatThrownBy(() -> ExportCommand.export(gateways, out))
+        .hasMessageContaining("INCOMPLETE");
+  }
+
+  private static String run(Gateways gateways, byte[] file)
+      throws IOException, InterruptedException {
+    Importer importer = new Importer(Collections.nCopies(3, gateways));
+    importer.run(new EventBatches(new ByteArrayInputStream(file)), () -> {});
+    return importer.summary();
+  }
+
+  private void ingest(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    List<String> events = new String(body, StandardCharsets.UTF_8).lines().toList();
+    int bad = events.indexOf("bad");
+    if (body.length > 8 << 20 || events.size() > 10_000) {
+      answer(exchange, 413, "{}");
+    } else if (bad >= 0) {
+      answer(
+          exchange,
+          400,
+          "{\"position\":%d,\"detail\":\"event %d: actor is missing\"}".formatted(bad, bad));
+    } else {
+      List<Integer> conflicts =
+          IntStream.range(0, events.size())
+              .filter(i -> events.get(i).equals("conflict"))
+              .boxed()
+              .toList();
+      long fresh =
+          events.stream().filter(event -> !event.equals("conflict") && saved.add(event)).count();
+      answer(
+          exchange,
+          conflicts.isEmpty() ? 200 : 409,
+          "{\"saved\":%d,\"duplicates\":%d,\"conflicts\":%s}"
+              .formatted(fresh, events.size() - conflicts.size() - fresh, conflicts));
+    }
+  }
+
+  private Gateways gateways(HttpHandler... handlers) throws IOException {
+    List<String> urls = new ArrayList<>();
+    for (HttpHandler handler : handlers) {
+      HttpServer server =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
+      server.start();
+      servers.add(server);
+      urls.add("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+    return new Gateways(urls, "token", Duration.ofSeconds(20), Duration.ofSeconds(20));
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.sendResponseHeaders(status, bytes(body).length);
+    exchange.getResponseBody().write(bytes(body));
+    exchange.close();
+  }
+
+  private static String lines(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> "event" + i + "\r\n")
+        .collect(Collectors.joining());
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -24,7 +24,9 @@ not tune it further.
 | page p99 | 354 to 420 us | 2,155 to 2,221 us | 5 |
 | files | 606 MB | 531 MB | **0.88** |
 
-An earlier RocksDB run took 2.3 s to load and 11.8 s to fan out. The goal of half the bytes is missed:
+An earlier RocksDB run took 2.3 s to load and 11.8 s to fan out. A third run of ours, not pinned to
+cores, took 1.3 s to load, so twice the speed on bulk load is not certain.
+The goal of half the bytes is missed:
 with equal rows nearly all bytes are values, and RocksDB compresses the bodies while we do not.
 
 ```

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param cutIntervalMs the least time between two cuts
  * @param listLatencyMicros injected per connect and per read of the list store; 0 in production
  * @param rowLatencyMicros the same for the row store
+ * @param previous the tokens before the last rotation, which work until they are retired
+ * @param tls secures traffic between nodes; without it that traffic is plain
+ * @param gatewayTls what gateways with an https url present
  */
 public record ClusterConfig(
     int format,
@@ -25,8 +28,57 @@ public record ClusterConfig(
     int cutIntervalMs,
     int listLatencyMicros,
     int rowLatencyMicros,
-    List<Node> nodes) {
+    List<Node> nodes,
+    @Nullable Tokens previous,
+    @Nullable Tls tls,
+    @Nullable Tls gatewayTls) {
   public static final int FORMAT = 1;
+
+  /** A cluster without TLS. */
+  public ClusterConfig(
+      int format,
+      String appToken,
+      String adminToken,
+      String secret,
+      int partitions,
+      int shards,
+      int rowCopies,
+      int cutIntervalMs,
+      int listLatencyMicros,
+      int rowLatencyMicros,
+      List<Node> nodes) {
+    this(
+        format,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        null,
+        null,
+        null);
+  }
+
+  /** The bearer tokens of apps and of operators. */
+  public record Tokens(String appToken, String adminToken) {
+    @Override
+    public String toString() {
+      return "Tokens";
+    }
+  }
+
+  /** A certificate, its PKCS #8 key and the authority that issued it, each as PEM text. */
+  public record Tls(String authority, String certificate, String key) {
+    @Override
+    public String toString() {
+      return "Tls";
+    }
+  }
 
   /**
    * One process.
@@ -47,7 +99,69 @@ public record ClusterConfig(
       String dataDir,
       int cores,
       int heapMb,
-      long pid) {}
+      long pid) {
+    public boolean servesHttps() {
+      return url != null && url.startsWith("https:");
+    }
+  }
+
+  public Tokens tokens() {
+    return new Tokens(appToken, adminToken);
+  }
+
+  public ClusterConfig withTokens(Tokens tokens, @Nullable Tokens previous) {
+    return new ClusterConfig(
+        format,
+        tokens.appToken(),
+        tokens.adminToken(),
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        previous,
+        tls,
+        gatewayTls);
+  }
+
+  public ClusterConfig withTls(@Nullable Tls tls, @Nullable Tls gatewayTls) {
+    return new ClusterConfig(
+        format,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        previous,
+        tls,
+        gatewayTls);
+  }
+
+  public ClusterConfig withNodes(List<Node> nodes) {
+    return new ClusterConfig(
+        format,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        List.copyOf(nodes),
+        previous,
+        tls,
+        gatewayTls);
+  }
 
   @Override
   public String toString() {

@@ -3,12 +3,15 @@ package feedshift.core;
 import feedshift.runtime.NewerFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -43,7 +46,7 @@ public final class ClusterFile {
 
   /** A cluster that cannot work as described. The message is one line for an operator. */
   public static final class Invalid extends RuntimeException {
-    Invalid(String message) {
+    public Invalid(String message) {
       super(message);
     }
   }
@@ -91,6 +94,17 @@ public final class ClusterFile {
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  /** Tells versions of a file apart, and gives none of its secrets away. */
+  public static long digest(ClusterConfig config) {
+    try {
+      return ByteBuffer.wrap(
+              MessageDigest.getInstance("SHA-256").digest(JSON.writeValueAsBytes(config)))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +30,9 @@ final class ClusterRules {
     token("secret", config.secret());
     require(
         !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
+    checkPrevious(config);
+    checkTls("tls", config.tls());
+    checkTls("gateway_tls", config.gatewayTls());
     inRange("partitions", config.partitions(), 1, 256);
     inRange("shards", config.shards(), 1, 4096);
     inRange("row_copies", config.rowCopies(), 3, 30);
@@ -37,6 +41,9 @@ final class ClusterRules {
     inRange("row_latency_micros", config.rowLatencyMicros(), 0, 1_000_000);
     require(config.nodes() != null, "nodes is missing");
     config.nodes().forEach(new ClusterRules()::checkNode);
+    require(
+        config.gatewayTls() != null || config.nodes().stream().noneMatch(Node::servesHttps),
+        "a gateway has an https url, but gateway_tls is missing");
     Layout layout = new Layout(config);
     for (Dc dc : Dc.values()) {
       for (Role role : Role.values()) {
@@ -50,6 +57,56 @@ final class ClusterRules {
         String has = "%s has %d %s nodes".formatted(dc, count, role);
         require(role != Role.CONTROL || count == least, has + ", but needs exactly " + least);
         require(count >= least, has + ", but needs at least " + least);
+      }
+    }
+  }
+
+  private static void checkPrevious(ClusterConfig config) {
+    ClusterConfig.Tokens previous = config.previous();
+    if (previous != null) {
+      token("previous.app_token", previous.appToken());
+      token("previous.admin_token", previous.adminToken());
+      require(
+          !previous.adminToken().equals(previous.appToken())
+              && !previous.adminToken().equals(config.appToken())
+              && !previous.appToken().equals(config.adminToken()),
+          "no app token may equal an admin token");
+    }
+  }
+
+  private static void checkTls(String field, ClusterConfig.@Nullable Tls tls) {
+    require(
+        tls == null || (tls.authority() != null && tls.certificate() != null && tls.key() != null),
+        field + " needs authority, certificate and key");
+  }
+
+  /** What a running node can take over from a new version of its file. */
+  static void checkChange(ClusterConfig before, ClusterConfig after) {
+    require(before.secret().equals(after.secret()), "secret cannot change while nodes run");
+    require(
+        (before.tls() == null) == (after.tls() == null),
+        "tls cannot be turned on or off while nodes run");
+    require(
+        before.partitions() == after.partitions()
+            && before.shards() == after.shards()
+            && before.rowCopies() == after.rowCopies(),
+        "partitions, shards and row_copies cannot change");
+    require(
+        after.nodes().size() >= before.nodes().size(),
+        "a node cannot leave the list, since its place is its number");
+    for (int number = 0; number < after.nodes().size(); number++) {
+      Node node = after.nodes().get(number);
+      if (number < before.nodes().size()) {
+        Node was = before.nodes().get(number);
+        require(
+            was.name().equals(node.name())
+                && was.dc() == node.dc()
+                && was.roles().equals(node.roles()),
+            "node " + was.name() + " must keep its place, name, dc and roles");
+      } else {
+        require(
+            List.of(Role.ROW, Role.GATEWAY).containsAll(node.roles()),
+            "only row nodes and gateways can be added, unlike " + node.name());
       }
     }
   }
@@ -97,7 +154,9 @@ final class ClusterRules {
   private static int httpPort(@Nullable String url) {
     try {
       URI parsed = new URI(url == null ? "" : url);
-      return "http".equals(parsed.getScheme()) ? parsed.getPort() : -1;
+      return "http".equals(parsed.getScheme()) || "https".equals(parsed.getScheme())
+          ? parsed.getPort()
+          : -1;
     } catch (URISyntaxException e) {
       return -1;
     }

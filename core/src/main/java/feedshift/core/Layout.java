@@ -1,25 +1,52 @@
 package feedshift.core;
 
 import feedshift.runtime.Bytes;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Which partition and shard hold a subject, and which nodes hold those. */
 public final class Layout {
   public static final int RAFT_REPLICAS = 3;
 
-  private final ClusterConfig config;
-  private final int[][][] nodesByDcAndRole = new int[Dc.values().length][Role.values().length][];
+  private final int partitions;
+  private final int shards;
+  private volatile ClusterConfig config;
+  private volatile int[][][] nodesByDcAndRole;
 
   public Layout(ClusterConfig config) {
+    partitions = config.partitions();
+    shards = config.shards();
     this.config = config;
+    nodesByDcAndRole = index(config.nodes());
+  }
+
+  /**
+   * Takes over a new version of the cluster file: tokens, certificates, addresses, and further row
+   * nodes or gateways. Throws {@link ClusterFile.Invalid} for a change that a running node cannot
+   * follow.
+   */
+  public void update(ClusterConfig next) {
+    ClusterRules.checkChange(config, next);
+    config = next; // first, so that whoever sees a new number can look it up
+    nodesByDcAndRole = index(next.nodes());
+  }
+
+  private static int[][][] index(List<ClusterConfig.Node> nodes) {
+    int[][][] index = new int[Dc.values().length][Role.values().length][];
     for (Dc dc : Dc.values()) {
       for (Role role : Role.values()) {
-        nodesByDcAndRole[dc.ordinal()][role.ordinal()] =
-            IntStream.range(0, config.nodes().size())
-                .filter(n -> node(n).dc() == dc && node(n).roles().contains(role))
+        index[dc.ordinal()][role.ordinal()] =
+            IntStream.range(0, nodes.size())
+                .filter(n -> nodes.get(n).dc() == dc && nodes.get(n).roles().contains(role))
                 .toArray();
       }
     }
+    return index;
+  }
+
+  /** Whether this node's file has the node, which another may have learned of first. */
+  public boolean knows(int node) {
+    return node < config.nodes().size();
   }
 
   /** Places a user or restaurant in one of {@code count} partitions or shards. */
@@ -36,11 +63,11 @@ public final class Layout {
   }
 
   public int partitions() {
-    return config.partitions();
+    return partitions;
   }
 
   public int shards() {
-    return config.shards();
+    return shards;
   }
 
   public int partitionOf(long actor) {

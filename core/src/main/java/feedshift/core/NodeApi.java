@@ -24,6 +24,12 @@ public final class NodeApi {
       long messages,
       long networkBytes) {}
 
+  public static final Method<Method.None, FileVersion> FILE_VERSION =
+      Method.of(84, "file-version", Method.None.class, FileVersion.class);
+
+  /** The {@link ClusterFile#digest} of the cluster file that the node follows. */
+  public record FileVersion(long digest) {}
+
   public static final Method<Method.None, Metrics> METRICS =
       Method.of(81, "metrics", Method.None.class, Metrics.class);
 

@@ -10,7 +10,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import javax.net.ssl.SSLException;
 
 /** Either end of a framed connection. Only its channel's thread uses it. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close shows as the channel's end
@@ -112,7 +114,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException || cause instanceof DamagedData) {
+    if (cause.getCause() instanceof NotSslRecordException) {
+      onBroken(new DamagedData("the other end does not speak TLS"));
+    } else if (cause.getCause() instanceof SSLException tls) {
+      onBroken(tls);
+    } else if (cause instanceof IOException || cause instanceof DamagedData) {
       onBroken(cause);
     } else {
       transport.threads().crash().accept(cause);

@@ -6,6 +6,7 @@ import feedshift.runtime.Refused;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -20,7 +21,7 @@ public final class NettyLoop implements Loop {
   private final EventLoop eventLoop;
   private final long id;
   private final PendingCalls calls;
-  private final @Nullable Peer[] peers;
+  private @Nullable Peer[] peers;
   private final List<Peer> usedPeers = new ArrayList<>();
   private final RandomGenerator random;
 
@@ -94,6 +95,9 @@ public final class NettyLoop implements Loop {
   }
 
   private Peer peer(int node) {
+    if (node >= peers.length) {
+      peers = Arrays.copyOf(peers, node + 1);
+    }
     Peer peer = peers[node];
     if (peer == null) {
       peer = new Peer(transport, this, calls, node);

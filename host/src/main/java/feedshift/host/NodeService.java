@@ -1,5 +1,6 @@
 package feedshift.host;
 
+import feedshift.core.ClusterFile;
 import feedshift.core.NodeApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
@@ -21,6 +22,10 @@ record NodeService(
 
   void serveOn(Host host) {
     serve(host, NodeApi.INFO, this::info);
+    serve(
+        host,
+        NodeApi.FILE_VERSION,
+        () -> new NodeApi.FileVersion(ClusterFile.digest(transport.layout().config())));
     serve(host, NodeApi.METRICS, this::metricsText);
     serve(host, NodeApi.EVICT, this::evict);
     serve(host, NodeApi.STOP, this::stop);

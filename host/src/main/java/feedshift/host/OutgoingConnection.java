@@ -32,6 +32,7 @@ final class OutgoingConnection extends Connection {
 
   void connect(EventLoop loop) {
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    transport.encryption().secureCaller(channel);
     channel.pipeline().addLast(this);
     loop.register(channel);
     transport.locate(

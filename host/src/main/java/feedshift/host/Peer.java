@@ -77,11 +77,15 @@ final class Peer {
   }
 
   String name() {
-    return transport.layout().node(node).name();
+    return transport.layout().knows(node) ? transport.layout().node(node).name() : "node " + node;
   }
 
   private void connectIfIdle() {
     if (connection != null || backingOff != null) {
+      return;
+    }
+    if (!transport.layout().knows(node)) {
+      backOff("this node's cluster file does not list it yet");
       return;
     }
     var caller =

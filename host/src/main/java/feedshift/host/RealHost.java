@@ -1,10 +1,13 @@
 package feedshift.host;
 
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterFile;
 import feedshift.core.Layout;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
+import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,9 +48,9 @@ public final class RealHost implements Host, AutoCloseable {
     cores = Math.max(1, layout.node(node).cores());
     Path folder = Path.of(layout.node(node).dataDir());
     disk = new FileDisk(folder);
-    lock = new FolderLock(folder);
     Threads threads = new Threads(this::crash);
     transport = new Transport(layout, node, threads);
+    lock = new FolderLock(folder);
     try {
       server = new Server(transport, cores);
     } catch (RuntimeException e) {
@@ -57,6 +60,7 @@ public final class RealHost implements Host, AutoCloseable {
     workers = threads.pool("worker", cores, () -> {});
     background = threads.pool("background", Math.max(1, cores - 1), Linux::lowerThreadPriority);
     transport.traffic().register(metrics);
+    transport.encryption().register(metrics);
   }
 
   @Override
@@ -117,6 +121,19 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
     server.serve(method, handler);
+  }
+
+  /**
+   * Takes over a new version of the cluster file, or throws {@link ClusterFile.Invalid} and changes
+   * nothing.
+   */
+  public void follow(ClusterConfig next) {
+    transport.encryption().follow(next, () -> transport.layout().update(next));
+  }
+
+  /** Puts TLS in front of a connection to this node's https url. */
+  public void secureHttp(Channel channel) {
+    transport.encryption().secureHttp(channel);
   }
 
   /** Answers {@link NodeApi}. {@code ready} is asked on another thread. */

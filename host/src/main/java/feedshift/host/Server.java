@@ -39,7 +39,10 @@ final class Server implements AutoCloseable {
       Listener.open(
           address,
           threads,
-          channel -> channel.pipeline().addLast(new IncomingConnection(transport, channel, this)));
+          channel -> {
+            transport.encryption().secureServer(channel);
+            channel.pipeline().addLast(new IncomingConnection(transport, channel, this));
+          });
     } catch (RuntimeException e) {
       close();
       throw e;

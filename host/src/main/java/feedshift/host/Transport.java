@@ -18,6 +18,7 @@ final class Transport implements AutoCloseable {
   private final int self;
   private final Threads threads;
   private final Handshake handshake;
+  private final Encryption encryption;
   private final Traffic traffic = new Traffic();
   private final ThreadPoolExecutor chores;
 
@@ -26,6 +27,7 @@ final class Transport implements AutoCloseable {
     this.self = self;
     this.threads = threads;
     handshake = new Handshake(layout.config().secret());
+    encryption = new Encryption(layout.config());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
   }
 
@@ -43,6 +45,10 @@ final class Transport implements AutoCloseable {
 
   Handshake handshake() {
     return handshake;
+  }
+
+  Encryption encryption() {
+    return encryption;
   }
 
   Traffic traffic() {

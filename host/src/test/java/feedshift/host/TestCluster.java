@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real hosts on free loopback ports: a gateway and a row node in the east, a list node in the west.
@@ -45,6 +46,7 @@ final class TestCluster implements AutoCloseable {
   private final List<AutoCloseable> opened = new ArrayList<>();
   String secret = "the cluster's secret";
   int rowLatencyMicros;
+  ClusterConfig.@Nullable Tls tls;
 
   TestCluster(Path folder) throws IOException {
     List<ServerSocket> held = new ArrayList<>();
@@ -71,7 +73,8 @@ final class TestCluster implements AutoCloseable {
   Layout layout() {
     return new Layout(
         new ClusterConfig(
-            1, "app", "admin", secret, 1, 1, 3, 20, 0, rowLatencyMicros, List.copyOf(nodes)));
+                1, "app", "admin", secret, 1, 1, 3, 20, 0, rowLatencyMicros, List.copyOf(nodes))
+            .withTls(tls, null));
   }
 
   RealHost start(int node) {

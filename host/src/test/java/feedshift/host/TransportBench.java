@@ -32,11 +32,32 @@ final class TransportBench {
         }
       }
     }
+    for (boolean tls : new boolean[] {false, true, false, true}) {
+      compare(folder, tls);
+    }
     new FileDisk(folder.getParent()).delete(folder.getFileName().toString());
   }
 
+  private static void compare(Path folder, boolean tls) throws Exception {
+    try (TestCluster cluster = new TestCluster(folder)) {
+      cluster.tls = tls ? Authority.create().issueForMembers() : null;
+      cluster.start(TestCluster.ROW);
+      Loop loop = cluster.start(TestCluster.GATEWAY).newLoop("bench");
+      for (int bytes : new int[] {200, 16 << 10, 1 << 20}) {
+        int calls = Math.min(50_000, (1 << 30) / bytes);
+        measure(loop, calls, 1, bytes);
+        System.out.printf(
+            "TLS %b, %d bytes each way: %s%n", tls, bytes, measure(loop, calls, 1, bytes));
+      }
+    }
+  }
+
   private static String measure(Loop loop, int calls, int inFlight) {
-    Run run = new Run(loop, new long[calls]);
+    return measure(loop, calls, inFlight, 200);
+  }
+
+  private static String measure(Loop loop, int calls, int inFlight, int bytes) {
+    Run run = new Run(loop, new long[calls], new Blob(0, new byte[bytes]));
     long cpuBefore = cpuNanos();
     loop.execute(() -> IntStream.range(0, inFlight).forEach(_ -> run.next()));
     run.done.join();
@@ -55,7 +76,7 @@ final class TransportBench {
   }
 
   private static final class Run {
-    private static final Blob REQUEST = new Blob(0, new byte[200]);
+    private final Blob request;
 
     private final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final Loop loop;
@@ -63,7 +84,8 @@ final class TransportBench {
     private int sent;
     private int answered;
 
-    Run(Loop loop, long[] nanos) {
+    Run(Loop loop, long[] nanos, Blob request) {
+      this.request = request;
       this.loop = loop;
       this.nanos = nanos;
     }
@@ -76,7 +98,7 @@ final class TransportBench {
         loop.call(
             TestCluster.ROW,
             TestCluster.READ,
-            REQUEST,
+            request,
             TestCluster.PATIENCE,
             _ -> {
               nanos[answered++] = System.nanoTime() - start;

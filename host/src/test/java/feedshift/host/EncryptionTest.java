@@ -1,0 +1,158 @@
+package feedshift.host;
+
+import static feedshift.host.TestCluster.ECHO;
+import static feedshift.host.TestCluster.GATEWAY;
+import static feedshift.host.TestCluster.PATIENCE;
+import static feedshift.host.TestCluster.ROW;
+import static feedshift.host.TestCluster.WEST;
+import static feedshift.host.TestCluster.call;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ClusterConfig.Tls;
+import feedshift.core.ClusterFile;
+import feedshift.host.TestCluster.Blob;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EncryptionTest {
+  private final Authority authority = Authority.create();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void plan(@TempDir Path folder) throws IOException {
+    cluster = new TestCluster(folder);
+    cluster.tls = authority.issueForMembers();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+    assertThat(cluster.crashes).isEmpty();
+  }
+
+  @Test
+  void carriesSmallAndLargeFramesInOrder() {
+    cluster.start(ROW);
+    Loop loop = cluster.start(GATEWAY).newLoop("test");
+    Random random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    List<CompletableFuture<Blob>> answers = new ArrayList<>();
+    for (int i = 0; i < 23; i++) {
+      sent.add(new byte[1 << i]);
+      random.nextBytes(sent.getLast());
+      answers.add(call(loop, ROW, ECHO, new Blob(i, sent.getLast()), PATIENCE));
+    }
+    for (int i = 0; i < sent.size(); i++) {
+      assertThat(Arrays.mismatch(answers.get(i).join().bytes(), sent.get(i))).isNegative();
+    }
+  }
+
+  @Test
+  void refusesACallerFromAnotherAuthority() {
+    cluster.start(ROW);
+    Tls foreign = Authority.create().issueForMembers();
+    cluster.tls = new Tls(authority.certificate(), foreign.certificate(), foreign.key());
+    assertUnreachable();
+  }
+
+  @Test
+  void refusesAServerFromAnotherAuthority() {
+    Tls own = cluster.tls;
+    Tls foreign = Authority.create().issueForMembers();
+    cluster.tls = new Tls(authority.certificate(), foreign.certificate(), foreign.key());
+    cluster.start(ROW);
+    cluster.tls = own;
+    assertUnreachable();
+  }
+
+  @Test
+  void refusesAGatewaysCertificateAsAMembers() {
+    cluster.start(ROW);
+    cluster.tls = authority.issueForGateways(List.of("127.0.0.1"));
+    assertUnreachable();
+  }
+
+  @Test
+  void refusesAPlainCaller() {
+    cluster.start(ROW);
+    cluster.tls = null;
+    assertUnreachable();
+  }
+
+  @Test
+  void namesAPlainServer() {
+    Tls own = cluster.tls;
+    cluster.tls = null;
+    cluster.start(ROW);
+    cluster.tls = own;
+    assertThat(assertUnreachable()).hasMessageContaining("does not speak TLS");
+  }
+
+  @Test
+  void followsRenewedCertificatesAndANewAddress() {
+    RealHost old = cluster.start(ROW);
+    RealHost caller = cluster.start(GATEWAY);
+    Loop loop = caller.newLoop("test");
+    TestCluster.awaitEcho(loop, ROW);
+    old.close();
+
+    Node row = cluster.nodes.get(ROW);
+    int sparePort = cluster.nodes.get(WEST).relayPort();
+    cluster.nodes.set(
+        ROW,
+        new Node(
+            row.name(),
+            row.dc(),
+            row.roles(),
+            row.host(),
+            sparePort,
+            0,
+            null,
+            row.dataDir(),
+            1,
+            64,
+            0));
+    cluster.tls = authority.issueForMembers();
+    cluster.start(ROW);
+    caller.follow(cluster.layout().config());
+    TestCluster.awaitEcho(loop, ROW);
+  }
+
+  @Test
+  void keepsItsCertificateWhenTheNewOneIsUnusable() {
+    RealHost server = cluster.start(ROW);
+    ClusterConfig broken = cluster.layout().config().withTls(new Tls("no", "such", "thing"), null);
+    assertThatThrownBy(() -> server.follow(broken))
+        .isInstanceOf(ClusterFile.Invalid.class)
+        .hasMessageContaining("tls");
+    TestCluster.awaitEcho(cluster.start(GATEWAY).newLoop("test"), ROW);
+  }
+
+  @Test
+  void refusesToIssueWithAnotherAuthoritysKey() {
+    Authority mixed = new Authority(authority.certificate(), Authority.create().key());
+    assertThatThrownBy(mixed::issueForMembers).isInstanceOf(ClusterFile.Invalid.class);
+  }
+
+  private Refused assertUnreachable() {
+    Refused refusal =
+        TestCluster.refusal(
+            call(cluster.start(GATEWAY).newLoop("test"), ROW, ECHO, new Blob(1), PATIENCE));
+    assertThat(refusal.reason()).isEqualTo(Refused.Reason.UNREACHABLE);
+    return refusal;
+  }
+}

@@ -1,0 +1,97 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.checkin;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminTest {
+  private final SimulatedGateway sim = new SimulatedGateway(3);
+  private final FakeCluster cluster = sim.cluster;
+
+  @Test
+  void commandsReachControlsLeader() {
+    cluster.leader = 3;
+    assertThat(
+            sim.post("/v1/admin/migration/start", "{\"shards\":[3,0],\"cutover\":false}").status())
+        .isEqualTo(202);
+    assertThat(sim.post("/v1/admin/migration/rollback", "").status()).isEqualTo(202);
+    assertThat(cluster.commands)
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(
+            new ControlApi.Command(
+                ControlApi.Action.START, new int[] {0, 3}, false, true, "test via n0"),
+            new ControlApi.Command(
+                ControlApi.Action.ROLLBACK, new int[] {0, 1, 2, 3}, true, true, "test via n0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'shards':[4]}",
+        "{'shards':[]}",
+        "{'shards':[1.5]}",
+        "{'shard':[1]}",
+        "{'cutover':'no'}",
+        "[]",
+        "null",
+        "{",
+        "{} x"
+      })
+  void aBadCommandDoesNothing(String body) {
+    assertThat(sim.post("/v1/admin/migration/start", body.replace('\'', '"')).status())
+        .isEqualTo(400);
+    assertThat(cluster.commands).isEmpty();
+  }
+
+  @Test
+  void theStatusIsFreshAndNeverGoesBack() {
+    Arrays.fill(cluster.epochs, 2);
+    cluster.cut(1, 2);
+    var shard = sim.get("/v1/admin/migration").json().at("/shards/1");
+    assertThat(List.of(shard.get("serving").asString(), shard.get("state").asString()))
+        .containsExactly("row", "rolling_back");
+    cluster.leader = 3;
+    cluster.visibleAt[3] = 0;
+    sim.world.kill(1);
+    sim.world.kill(2);
+    assertThat(sim.get("/v1/admin/migration").number("/shards/1/epoch")).isEqualTo(2);
+    sim.world.kill(3);
+    assertThat(sim.get("/v1/admin/migration").number("/shards/1/epoch")).isEqualTo(2);
+    sim.world.runFor(Duration.ofSeconds(4));
+    assertThat(sim.get("/readyz").status()).isEqualTo(503);
+  }
+
+  @Test
+  void tokensGuardTheirCalls() {
+    sim.headers.put("authorization", "bearer app");
+    assertThat(sim.get("/v1/users/1/feed").status()).isEqualTo(200);
+    assertThat(sim.get("/v1/admin/migration").status()).isEqualTo(403);
+    assertThat(sim.get("/v1/%61dmin/migration").status()).isEqualTo(403);
+    assertThat(sim.get("/v1/users/1/feed?gather=unbatched").status()).isEqualTo(403);
+    sim.headers.put("authorization", "Bearer ap");
+    assertThat(sim.write(checkin(1, 1)).status()).isEqualTo(401);
+    sim.headers.remove("authorization");
+    assertThat(sim.get("/v1/users/1/feed").status()).isEqualTo(401);
+    assertThat(sim.get("/metrics").text())
+        .contains("feedshift_gateway_requests_total{kind=\"page\",status=\"200\"} 1");
+  }
+
+  @Test
+  void nodesAreListedEvenWhenDown() {
+    sim.world.kill(5);
+    var nodes = sim.get("/v1/admin/nodes").json().get("nodes");
+    assertThat(nodes.get(5).get("up").booleanValue()).isFalse();
+    assertThat(nodes.get(6).get("disk_bytes").longValue()).isEqualTo(4);
+    assertThat(
+            List.of("n6", "n5", "n99").stream()
+                .map(name -> sim.post("/v1/admin/nodes/" + name + "/evict", "").status()))
+        .containsExactly(200, 503, 404);
+  }
+}

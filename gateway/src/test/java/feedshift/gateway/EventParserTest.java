@@ -1,0 +1,180 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.LAYOUT;
+import static feedshift.gateway.Fixtures.TIME;
+import static feedshift.gateway.Fixtures.checkin;
+import static feedshift.gateway.Fixtures.event;
+import static feedshift.gateway.Fixtures.onPost;
+import static feedshift.gateway.Fixtures.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class EventParserTest {
+  private static final String GOOD = checkin(1, 1);
+
+  /** Each row changes one part of a valid check-in. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'id':1         | 'id':-1                                         | id
+          'id':1         | 'id':1.0                                        | id
+          'id':1         | 'id':1e3                                        | id
+          'id':1         | 'id':9223372036854775808                        | id
+          'id':1         | 'id':'18446744073709551617'                     | id
+          'id':1         | 'id':''                                         | id
+          'id':1         | 'id':'+1'                                       | id
+          'id':1         | 'id':null                                       | id
+          'id':1         | 'id':1,'id':1                                   | id
+          'id':1         | 'id':1,'colour':null                            | colour
+          'actor':1      | 'actor':[1]                                     | actor
+          1600000000001  | 1600000000                                      | time
+          1600000000001  | 1600086400001                                   | time
+          1600000000001  | '2020-01-01T00:00:00'                           | time
+          1600000000001  | '2020-02-30T00:00:00Z'                          | time
+          1600000000001  | '2020-01-01T00:00Z'                             | time
+          1600000000001  | '2000-01-01T00:00:00+00:01'                     | time
+          'checkin'      | 'CHECKIN'                                       | type
+          'checkin'      | null                                            | type
+          'checkin'      | 'checkin','rating':3                            | rating
+          'checkin'      | 'checkin','text':5                              | text
+          'checkin'      | 'checkin','text':'a\\ud800'                     | text
+          'checkin'      | 'checkin','text':'\\udc00\\ud800'               | text
+          'checkin'      | 'photo'                                         | url
+          'checkin'      | 'review','rating':5                             | text
+          'checkin'      | 'review','text':'','rating':6                   | rating
+          'checkin'      | 'review','text':'','rating':'5'                 | rating
+          'checkin'      | 'follow','user':2                               | restaurant
+          'checkin','restaurant':7 | 'follow','user':'1'                   | user
+          'checkin','restaurant':7 | 'delete','post':{'author':2,'id':1}   | post
+          'checkin','restaurant':7 | 'like','post':'2:1'                   | post
+          'checkin','restaurant':7 | 'like','post':{'author':2}            | post.id
+          'checkin','restaurant':7 | 'like','post':{'id':2,'id':2}         | post.id
+          'checkin','restaurant':7 | 'like','post':{'author':2,'id':1,'x':1} | post.x
+          """)
+  void aBadEventIsNamedByPositionAndField(String part, String replacement, String field) {
+    String bad = GOOD.replace(part.replace('\'', '"'), replacement.replace('\'', '"'));
+    JsonNode problem = problem(utf8(GOOD + "\n\n" + bad), true);
+    assertThat(
+            List.of(
+                problem.get("status").intValue(),
+                problem.get("position").intValue(),
+                problem.get("field").asString()))
+        .containsExactly(400, 1, field);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "E x", "E E", "E\nE", "[E", "[E,]", "[E]]", "[[E]]", "[E,null]", "7"})
+  void aBadDocumentIsRefused(String shape) {
+    assertThat(problem(utf8(shape.replace("E", GOOD)), false).get("status").intValue())
+        .isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EE", "E,\nE", "[E]", "E\n{", "E\nx"})
+  void badLinesAreRefused(String shape) {
+    assertThat(problem(utf8(shape.replace("E", GOOD)), true).get("status").intValue())
+        .isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\u00ff", "\u00c0\u0080", "\u00ed\u00a0\u0080", "\u00f4\u0090\u0080\u0080"})
+  void bytesThatAreNotUtf8AreTracedToTheirField(String latin1) {
+    String body =
+        "[" + GOOD + "," + event(1, 2, "checkin", "'restaurant':7,'text':'" + latin1 + "'") + "]";
+    assertThat(problem(body.getBytes(StandardCharsets.ISO_8859_1), false).get("detail").asString())
+        .startsWith("event 1: text is not UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1600000000001",
+        "'2020-09-13T12:26:40.001Z'",
+        "'2020-09-13t12:26:40.001999999999z'",
+        "'2020-09-13 17:56:40.001+05:30'",
+        "'2020-09-12T13:26:40.001-23:00'"
+      })
+  void spellingDoesNotChangeContent(String time) {
+    String body =
+        "\ufeff\r\n{'text':null, 'restaurant':'07','type':'checkin','actor':'1','id':1,'time':"
+            + time
+            + "}\r\n \r\n";
+    assertThat(bytes(utf8(body.replace('\'', '"')))).isEqualTo(bytes(utf8(GOOD)));
+  }
+
+  @Test
+  void limitsAreExact() {
+    assertThat(EventParser.parse(utf8("[]"), false, LAYOUT, TIME).size()).isZero();
+    assertThat(EventParser.parse(utf8((GOOD + "\n").repeat(10_000)), true, LAYOUT, TIME).size())
+        .isEqualTo(10_000);
+    assertThat(problem(utf8((GOOD + "\n").repeat(10_001)), true).get("status").intValue())
+        .isEqualTo(413);
+    String text = "\ud83d\ude00".repeat(8192);
+    assertThat(
+            bytes(
+                utf8(event(Long.MAX_VALUE, 1, "checkin", "'restaurant':7,'text':'" + text + "'"))))
+        .hasSizeGreaterThan(32 * 1024);
+    assertThat(
+            problem(utf8(event(1, 1, "checkin", "'restaurant':7,'text':'a" + text + "'")), true)
+                .get("field")
+                .asString())
+        .isEqualTo("text");
+  }
+
+  @Test
+  void aDamagedBodyIsRefusedOrSurvivesAnExport() {
+    Random random = new Random(4);
+    List<String> seeds =
+        List.of(
+            onPost(1, 2, "edit", 1, 1),
+            onPost(1, 2, "like", 3, 1),
+            event(1, 1, "unfollow", "'user':2"),
+            event(1, 1, "photo", "'restaurant':7,'url':'u\u00e9\\t','text':'x'"),
+            event(1, 1, "review", "'restaurant':7,'rating':1,'text':'y'"));
+    int accepted = 0;
+    for (int round = 0; round < 20_000; round++) {
+      byte[] body = utf8(seeds.get(round % seeds.size()));
+      body[random.nextInt(body.length)] = (byte) random.nextInt(256);
+      byte[] events;
+      try {
+        events = bytes(body);
+      } catch (Problem problem) {
+        assertThat(document(problem).get("status").intValue()).isEqualTo(400);
+        continue;
+      }
+      assertThat(bytes(EventJson.toLines(events))).isEqualTo(events);
+      accepted++;
+    }
+    assertThat(accepted).isBetween(100, 10_000);
+  }
+
+  private static byte[] bytes(byte[] lines) {
+    return EventParser.parse(lines, true, LAYOUT, TIME).parts().getFirst().events().toArray();
+  }
+
+  private static JsonNode problem(byte[] body, boolean lines) {
+    return document(
+        catchThrowableOfType(Problem.class, () -> EventParser.parse(body, lines, LAYOUT, TIME)));
+  }
+
+  private static JsonNode document(Problem problem) {
+    return parse(StandardCharsets.UTF_8.decode(problem.toResponse().body()).toString());
+  }
+
+  private static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}

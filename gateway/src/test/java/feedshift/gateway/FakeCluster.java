@@ -1,0 +1,232 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.LAYOUT;
+
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Event;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Outcome;
+import feedshift.core.NodeApi;
+import feedshift.core.Role;
+import feedshift.core.StoreApi;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.runtime.Refused.Reason;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Log, control and stores over one shared memory. Nothing is visible until a test makes a cut. */
+final class FakeCluster {
+  final List<List<Event>> streams = new ArrayList<>();
+  final List<Cut> cuts = new ArrayList<>(List.of(Cut.first(LAYOUT)));
+  final int[] visibleAt = new int[Fixtures.NODES];
+  final int[] epochs = Cut.first(LAYOUT).epochs();
+  final List<ControlApi.Command> commands = new ArrayList<>();
+
+  /** What the log does with a non-empty append before it answers. */
+  Supplier<CompletableFuture<?>> beforeAppend = () -> CompletableFuture.completedFuture(true);
+
+  int leader = 2;
+  int oldestCut;
+  long ownWritesWaitFor;
+  long twinOffset = Long.MAX_VALUE;
+
+  private final Map<String, Integer> calls = new HashMap<>();
+
+  FakeCluster() {
+    IntStream.range(0, LAYOUT.streams()).forEach(_ -> streams.add(new ArrayList<>()));
+  }
+
+  /** Makes a cut of everything saved, and shows it on the given control replicas. */
+  synchronized void cut(int... replicas) {
+    cuts.add(
+        new Cut(cuts.size(), streams.stream().mapToLong(List::size).toArray(), epochs.clone()));
+    Arrays.stream(replicas).forEach(node -> visibleAt[node] = cuts.size() - 1);
+  }
+
+  void show() {
+    cut(Fixtures.QUORUM);
+  }
+
+  /** Saves an event as if it had been mirrored from the other data center. */
+  void mirror(String json) {
+    EventBatch.Part part =
+        EventParser.parse(json.getBytes(StandardCharsets.UTF_8), false, LAYOUT, Long.MAX_VALUE / 2)
+            .parts()
+            .getFirst();
+    streams
+        .get(LAYOUT.stream(Dc.WEST, part.partition()))
+        .add(Event.readSized(new ByteReader(part.events().toArray())));
+  }
+
+  synchronized int calls(Method<?, ?> method, int... nodes) {
+    return Arrays.stream(nodes).map(node -> calls.getOrDefault(method.name() + node, 0)).sum();
+  }
+
+  void serveOn(Host host) {
+    int node = host.node();
+    serve(host, ControlApi.VISIBLE, query -> visible(node, query));
+    serve(host, ControlApi.STATUS, _ -> status(node));
+    serve(
+        host,
+        ControlApi.COMMAND,
+        command -> {
+          ControlApi.Status status = status(node);
+          commands.add(command);
+          return status;
+        });
+    host.serve(
+        LogApi.APPEND,
+        (_, append) -> {
+          requireLeader(node);
+          return append.events().length == 0
+              ? CompletableFuture.completedFuture(append(node, append))
+              : beforeAppend.get().thenApply(_ -> append(node, append));
+        });
+    serve(host, LogApi.OWN_WRITES, this::ownWrites);
+    serve(host, LogApi.EVENTS, this::nextEvent);
+    serve(host, StoreApi.FEED, query -> feed(node, query));
+    serve(
+        host,
+        StoreApi.GATHER,
+        query -> {
+          FakeStore.shards(query)
+              .forEach(shard -> requireServing(node, query.cut(), shard, query.epochs()[shard]));
+          return storeAt(query.cut()).gather(query);
+        });
+    serve(host, NodeApi.INFO, _ -> new NodeApi.Info(true, 1, 2, 3, 4, 5, 6));
+    serve(host, NodeApi.EVICT, none -> none);
+  }
+
+  private <Q, R> void serve(Host host, Method<Q, R> method, Function<Q, R> handler) {
+    host.serve(
+        method,
+        (_, query) -> {
+          synchronized (this) {
+            calls.merge(method.name() + host.node(), 1, Integer::sum);
+            return CompletableFuture.completedFuture(handler.apply(query));
+          }
+        });
+  }
+
+  private ControlApi.Visible visible(int node, ControlApi.VisibleQuery query) {
+    if (query.raiseTo() != null) {
+      visibleAt[node] = Math.max(visibleAt[node], (int) query.raiseTo().number());
+    }
+    return new ControlApi.Visible(
+        visibleAt[node], visibleAt[node] > query.known() ? cuts.get(visibleAt[node]) : null);
+  }
+
+  private ControlApi.Status status(int node) {
+    requireLeader(node);
+    Cut visible = cuts.get(visibleAt[node]);
+    int[] stores = {Fixtures.LIST, 5, 6, 7};
+    var shards =
+        Arrays.stream(visible.epochs())
+            .mapToObj(epoch ->
+                new ControlApi.ShardStatus(
+                    ControlApi.ShardState.ROLLING_BACK, epoch, false, 0.5, stores, stores, 9, ""))
+            .toList();
+    return new ControlApi.Status(
+        visible.number(),
+        visible,
+        visible.number(),
+        0,
+        shards,
+        List.of(),
+        1,
+        "",
+        1500,
+        0,
+        List.of());
+  }
+
+  private synchronized LogApi.Appended append(int node, LogApi.Append append) {
+    calls.merge(LogApi.APPEND.name() + node, append.events().length > 0 ? 1 : 0, Integer::sum);
+    List<Event> home = streams.get(append.partition());
+    ByteWriter outcomes = new ByteWriter();
+    for (ByteReader in = new ByteReader(append.events()); in.hasRemaining(); ) {
+      Event event = Event.readSized(in);
+      Outcome outcome =
+          home.stream()
+              .filter(e -> e.actor() == event.actor() && e.id() == event.id())
+              .findFirst()
+              .map(e ->
+                  Arrays.equals(FakeStore.bytes(e), FakeStore.bytes(event))
+                      ? Outcome.DUPLICATE
+                      : Outcome.CONFLICT)
+              .orElse(Outcome.SAVED);
+      if (outcome == Outcome.SAVED) {
+        home.add(event);
+      }
+      outcomes.putByte(outcome.ordinal());
+    }
+    return new LogApi.Appended(outcomes.toArray(), home.size());
+  }
+
+  private LogApi.OwnWrites ownWrites(LogApi.OwnWritesQuery query) {
+    List<Event> home = streams.get(query.partition());
+    return new LogApi.OwnWrites(
+        IntStream.range((int) query.homePosition(), home.size())
+            .filter(i -> ownWritesWaitFor == 0 && home.get(i).actor() == query.viewer())
+            .mapToObj(i -> new LogApi.OwnWrite(i, twinOffset, FakeStore.bytes(home.get(i))))
+            .toList(),
+        ownWritesWaitFor);
+  }
+
+  private LogApi.Events nextEvent(LogApi.EventsQuery query) {
+    ByteWriter out = new ByteWriter();
+    streams.get(query.partition()).get((int) query.from().east()).writeSized(out);
+    return new LogApi.Events(new LogApi.Place(query.from().east() + 1, 0), out.toArray());
+  }
+
+  private StoreApi.FeedRow feed(int node, StoreApi.FeedQuery query) {
+    int shard = LAYOUT.shardOf(query.subject());
+    requireServing(node, query.cut(), shard, query.epoch());
+    long[] entries = storeAt(query.cut()).feed(query);
+    int through = (int) query.cut();
+    while (through + 1 < cuts.size()
+        && cuts.get(through + 1).epochs()[shard] == query.epoch()
+        && Arrays.equals(storeAt(through + 1).feed(query), entries)) {
+      through++;
+    }
+    return new StoreApi.FeedRow(through, entries);
+  }
+
+  private FakeStore storeAt(long cut) {
+    List<Event> events = new ArrayList<>();
+    for (int stream = 0; stream < streams.size(); stream++) {
+      events.addAll(streams.get(stream).subList(0, (int) cuts.get((int) cut).positions()[stream]));
+    }
+    return new FakeStore(events);
+  }
+
+  private void requireServing(int node, long cut, int shard, int epoch) {
+    if (cut < oldestCut) {
+      throw new Refused(Reason.CUT_TOO_OLD, "old");
+    }
+    if (cuts.get((int) cut).epochs()[shard] != epoch
+        || !LAYOUT.node(node).roles().contains(Role.servingIn(epoch))) {
+      throw new Refused(Reason.STALE_EPOCH, "stale");
+    }
+  }
+
+  private void requireLeader(int node) {
+    if (node != leader) {
+      throw new Refused(Reason.NOT_LEADER, "follower", leader);
+    }
+  }
+}

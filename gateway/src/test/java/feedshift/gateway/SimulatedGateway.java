@@ -1,0 +1,117 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.LAYOUT;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** A ready gateway in front of a {@link FakeCluster}, in virtual time. */
+final class SimulatedGateway {
+  record Reply(int status, Map<String, String> headers, String text, long millis) {
+    JsonNode json() {
+      return Fixtures.parse(text);
+    }
+
+    List<String> ids() {
+      return json().get("entries").valueStream().map(entry -> entry.get("id").asString()).toList();
+    }
+
+    long number(String pointer) {
+      return json().at(pointer).longValue();
+    }
+  }
+
+  final SimWorld world;
+  final FakeCluster cluster = new FakeCluster();
+
+  /** Sent with every request. */
+  final Map<String, String> headers =
+      new HashMap<>(
+          Map.of("authorization", "Bearer admin", "content-type", "application/x-ndjson"));
+
+  private final Loop loop;
+  private final Gateway gateway;
+
+  SimulatedGateway(long seed) {
+    world = new SimWorld(seed);
+    world.jumpClock(
+        Fixtures.GATEWAY,
+        Duration.ofMillis(Math.max(0, Fixtures.TIME - world.host(Fixtures.GATEWAY).wallMillis())));
+    for (int node = 1; node < Fixtures.NODES; node++) {
+      world.boot(node, cluster::serveOn);
+    }
+    Host host = world.host(Fixtures.GATEWAY);
+    loop = host.newLoop("gateway");
+    GatewayNode node = GatewayNode.start(host, host.newLoop("shared"), LAYOUT);
+    gateway = new Gateway(host, loop, LAYOUT, node);
+    world.runUntil(node::isReady, Duration.ofSeconds(2));
+  }
+
+  CompletableFuture<Reply> start(String method, String uri, String body) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Request request =
+        new Request(
+            method,
+            uri,
+            new HashMap<>(headers)::get,
+            body.getBytes(StandardCharsets.UTF_8),
+            "test");
+    long start = world.nanoTime();
+    loop.execute(() ->
+        gateway.handle(
+            request,
+            response -> {
+              String text = StandardCharsets.UTF_8.decode(response.body()).toString();
+              if (!reply.complete(
+                  new Reply(
+                      response.status(),
+                      response.headers(),
+                      text,
+                      (world.nanoTime() - start) / 1_000_000))) {
+                throw new AssertionError("answered twice");
+              }
+            }));
+    return reply;
+  }
+
+  Reply await(CompletableFuture<Reply> reply) {
+    world.runUntil(reply::isDone, Duration.ofSeconds(20));
+    return reply.join();
+  }
+
+  Reply get(String uri) {
+    return await(start("GET", uri, ""));
+  }
+
+  Reply post(String uri, String body) {
+    return await(start("POST", uri, body));
+  }
+
+  Reply write(String... events) {
+    return post("/v1/events", String.join("\n", events));
+  }
+
+  /** A read during which the next cut comes only after 100 ms. */
+  Reply getBeforeCut(String uri) {
+    world.after(Duration.ofMillis(100), cluster::show);
+    return get(uri);
+  }
+
+  void keepSessionOf(Reply reply) {
+    headers.put("feedshift-session", reply.headers.get(Session.HEADER));
+  }
+
+  void moveToRowStore() {
+    Arrays.fill(cluster.epochs, 2);
+    cluster.show();
+  }
+}

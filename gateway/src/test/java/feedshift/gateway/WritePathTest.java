@@ -1,0 +1,94 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.QUORUM;
+import static feedshift.gateway.Fixtures.checkin;
+import static feedshift.gateway.Fixtures.event;
+import static feedshift.gateway.Fixtures.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.LogApi;
+import feedshift.gateway.SimulatedGateway.Reply;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WritePathTest {
+  private final SimulatedGateway sim = new SimulatedGateway(2);
+  private final FakeCluster cluster = sim.cluster;
+
+  @Test
+  void conflictsAreListedByPositionAndTheRestIsSaved() {
+    sim.write(IntStream.range(0, 6).mapToObj(actor -> checkin(actor, 1)).toArray(String[]::new));
+    String other = "'restaurant':8";
+    Reply reply =
+        sim.write(
+            checkin(9, 1),
+            event(5, 1, "checkin", other),
+            checkin(1, 1),
+            event(0, 1, "checkin", other),
+            checkin(9, 1),
+            event(3, 1, "checkin", other));
+    assertThat(reply.status()).isEqualTo(409);
+    assertThat(reply.json().get("conflicts")).isEqualTo(json("[1,3,5]"));
+    assertThat(List.of(reply.number("/saved"), reply.number("/duplicates")))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void anInvalidEventSavesNothing() {
+    assertThat(sim.write(checkin(1, 1), "{}").number("/position")).isOne();
+    assertThat(cluster.streams).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void concurrentRequestsShareAppendsButNotOutcomes() {
+    var replies =
+        IntStream.range(0, 100)
+            .mapToObj(i -> sim.start("POST", "/v1/events", checkin(1, i / 2)))
+            .toList();
+    for (int i = 0; i < 100; i++) {
+      assertThat(sim.await(replies.get(i)).number("/duplicates")).isEqualTo(i % 2);
+    }
+    assertThat(cluster.calls(LogApi.APPEND, QUORUM)).isLessThan(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aWriteFollowsAFailover(boolean frozen) {
+    if (frozen) {
+      sim.world.pause(2);
+    } else {
+      sim.world.kill(2);
+    }
+    sim.world.after(Duration.ofMillis(400), () -> cluster.leader = 1);
+    Reply reply = sim.write(checkin(1, 1), checkin(1, 2));
+    assertThat(reply.number("/saved")).isEqualTo(2);
+    assertThat(reply.millis()).isLessThan(500);
+  }
+
+  @Test
+  void aLeaderThatHoldsAnAppendIsNotLeft() {
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    cluster.beforeAppend = () -> held;
+    sim.world.after(Duration.ofSeconds(3), () -> held.complete(true));
+    assertThat(sim.write(checkin(1, 1)).number("/saved")).isOne();
+    assertThat(cluster.calls(LogApi.APPEND, QUORUM)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OVERLOADED,429", "DISK_FULL,503", "NOT_READY,503"})
+  void aRefusalAsksForARetry(Refused.Reason reason, int status) {
+    cluster.beforeAppend =
+        () -> {
+          throw new Refused(reason, "no");
+        };
+    Reply reply = sim.write(checkin(1, 1));
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reply.headers()).containsKeys("Retry-After", Session.HEADER);
+  }
+}

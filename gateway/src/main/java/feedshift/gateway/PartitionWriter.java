@@ -18,7 +18,22 @@ import java.util.Locale;
  */
 final class PartitionWriter {
   /** One request's events for this partition. */
-  record Write(EventBatch.Part part, Receipt receipt, long sinceNanos, Runnable settled) {
+  static final class Write {
+    private final EventBatch.Part part;
+    private final Receipt receipt;
+    private final long sinceNanos;
+    private final Runnable settled;
+
+    /** The appends of it that are not known to have had no effect. */
+    private int attempts;
+
+    Write(EventBatch.Part part, Receipt receipt, long sinceNanos, Runnable settled) {
+      this.part = part;
+      this.receipt = receipt;
+      this.sinceNanos = sinceNanos;
+      this.settled = settled;
+    }
+
     void fail(Problem problem) {
       receipt.fail(problem);
       settled.run();
@@ -68,7 +83,7 @@ final class PartitionWriter {
 
   void tick() {
     long now = host.nanoTime();
-    while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > PATIENCE.toNanos()) {
+    while (!waiting.isEmpty() && now - waiting.element().sinceNanos > PATIENCE.toNanos()) {
       waiting.remove().fail(unknown(503, lastRefusal));
     }
     if (!answered
@@ -89,10 +104,11 @@ final class PartitionWriter {
       ByteWriter events = new ByteWriter();
       do {
         Write write = waiting.remove();
+        write.attempts++;
         flight.writes.add(write);
-        events.put(write.part().events().array(), 0, write.part().events().size());
+        events.put(write.part.events().array(), 0, write.part.events().size());
       } while (!waiting.isEmpty()
-          && events.size() + waiting.element().part().events().size() <= MERGED_BYTES);
+          && events.size() + waiting.element().part.events().size() <= MERGED_BYTES);
       flights.add(flight);
       loop.call(
           flight.node,
@@ -159,15 +175,22 @@ final class PartitionWriter {
       metrics.appends.labelValues("answered").inc();
       int first = 0;
       for (Write write : writes) {
-        write.receipt().add(write.part(), appended, first);
-        first += write.part().positions().size();
-        write.settled().run();
+        int duplicates = write.receipt.add(write.part, appended, first);
+        if (duplicates > 0 && write.attempts > 1) {
+          // They may be this request's own events, from an attempt whose answer was lost.
+          write.receipt.fail(unknown(503, "its leader changed"));
+        }
+        first += write.part.positions().size();
+        write.settled.run();
       }
       flush();
     }
 
     @Override
     public void refused(Refused refusal) {
+      if (!refusal.reason().leavesDoubt()) {
+        writes.forEach(write -> write.attempts--);
+      }
       if (!flights.contains(this)) {
         return;
       }

@@ -22,8 +22,12 @@ final class Receipt {
     homePositions = new long[partitions];
   }
 
-  /** Takes a part's outcomes, which start at index {@code first} of a merged append's. */
-  void add(EventBatch.Part part, LogApi.Appended appended, int first) {
+  /**
+   * Takes a part's outcomes, which start at index {@code first} of a merged append's, and returns
+   * how many are duplicates.
+   */
+  int add(EventBatch.Part part, LogApi.Appended appended, int first) {
+    int duplicatesBefore = duplicates;
     homePositions[part.partition()] = appended.homePosition();
     for (int i = 0; i < part.positions().size(); i++) {
       int outcome = appended.outcomes()[first + i];
@@ -35,6 +39,7 @@ final class Receipt {
         conflicts.add(part.positions().getInt(i));
       }
     }
+    return duplicates - duplicatesBefore;
   }
 
   void fail(Problem problem) {

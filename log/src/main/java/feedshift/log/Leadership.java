@@ -60,6 +60,9 @@ final class Leadership {
   /** The log's end, with the entries in flight. Raft numbers those, so the index is not kept. */
   private LogPoint tail;
 
+  /** How many of the entries in flight are in the log. Raft drops the others in a hand-over. */
+  private int logged;
+
   private boolean ended;
 
   Leadership(
@@ -119,6 +122,11 @@ final class Leadership {
     }
   }
 
+  /** The next entry in flight is in this replica's log. */
+  void logged() {
+    logged++;
+  }
+
   /** Whether a committed entry is the oldest in flight. Any other comes from a later leader. */
   boolean isNext(byte[] entry) {
     return !inFlight.isEmpty() && Arrays.equals(inFlight.getFirst().bytes(), entry);
@@ -127,6 +135,7 @@ final class Leadership {
   /** The oldest entry in flight is committed, and the index has it. */
   void committed(LogEntry entry) {
     InFlight oldest = inFlight.remove();
+    logged--;
 
     laneOf(entry).inFlight--;
     oldest.answers().forEach(this::send);
@@ -138,10 +147,11 @@ final class Leadership {
     ended = true;
     control.stop();
     mirror.stop();
-    inFlight.forEach(entry ->
-        entry
-            .answers()
-            .forEach(answer -> answer.request().answer().completeExceptionally(refusal)));
+    Refused inDoubt = new Refused(Refused.Reason.IN_DOUBT, refusal.getMessage(), refusal.leader());
+    for (InFlight entry : inFlight) {
+      Refused why = logged-- > 0 ? inDoubt : refusal;
+      entry.answers().forEach(answer -> answer.request().answer().completeExceptionally(why));
+    }
   }
 
   private boolean appendHome() {

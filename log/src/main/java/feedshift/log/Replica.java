@@ -57,7 +57,7 @@ final class Replica implements ReplicatedLog.Listener {
     ranges =
         new RangeService(
             partition, recent, new LogReader(this::log, recent), indexKeeper, waiters, caches);
-    inbox = new Inbox(Math.min(partition.heapShare(8), 32 << 20));
+    inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
   }
@@ -110,6 +110,10 @@ final class Replica implements ReplicatedLog.Listener {
   @Override
   public void appended(long index, byte[] entry) {
     ownWrites.appended(new LogEntry(index, entry));
+    Leadership current = leadership;
+    if (current != null) {
+      current.logged();
+    }
   }
 
   @Override

@@ -22,7 +22,14 @@ public final class Refused extends RuntimeException {
     /** A queue is full. Slow down. */
     OVERLOADED,
     DISK_FULL,
-    FAILED
+    FAILED,
+    /** The callee stopped leading with the request in its log, where it may yet commit. */
+    IN_DOUBT;
+
+    /** Whether the request may have had its effect, or may still have it. */
+    public boolean leavesDoubt() {
+      return this == UNREACHABLE || this == TIMEOUT || this == IN_DOUBT;
+    }
   }
 
   public static final int NO_LEADER = -1;

@@ -8,18 +8,22 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds a step's changes, shard by shard, until the whole range is here. What exceeds its memory
  * goes to scratch files, so that a backfill can write each row once. Safe on any thread.
  */
 final class Spool {
+  private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
   private static final int BLOCK_BYTES = 1 << 20;
 
   /** How much a step may fetch before it stops short of its target. */
@@ -148,7 +152,11 @@ final class Spool {
       if (file != null && scratch != null) {
         file.close();
         file = null;
-        scratch.delete(name);
+        try {
+          scratch.delete(name);
+        } catch (UncheckedIOException e) {
+          LOG.warn("scratch file {} may stay until the next start: {}", name, e.getMessage());
+        }
       }
     }
   }

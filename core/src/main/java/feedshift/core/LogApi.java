@@ -41,6 +41,17 @@ public final class LogApi {
   public static final Method<OwnWritesQuery, OwnWrites> OWN_WRITES =
       Method.of(21, "own_writes", OwnWritesQuery.class, OwnWrites.class);
 
+  /**
+   * How far a partition's home stream is saved, from one current replica. The higher of any two
+   * replicas' answers holds every write that was acknowledged before the calls.
+   */
+  public static final Method<SavedQuery, Saved> SAVED =
+      Method.of(25, "saved", SavedQuery.class, Saved.class);
+
+  public record SavedQuery(int partition) {}
+
+  public record Saved(long homePosition) {}
+
   /** Asks for the viewer's committed home events at or after a position of the home stream. */
   public record OwnWritesQuery(int partition, long viewer, long homePosition) {}
 

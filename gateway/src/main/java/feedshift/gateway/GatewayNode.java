@@ -23,6 +23,7 @@ public final class GatewayNode {
   private final GatewayMetrics metrics;
   private final LogWriter log;
   private final StatusBoard status;
+  private final Freshness freshness;
   private final AtomicReference<Cut> safeCut;
   private volatile long cutReadNanos;
 
@@ -33,6 +34,7 @@ public final class GatewayNode {
     metrics = new GatewayMetrics(host.metrics());
     log = new LogWriter(host, loop, layout, metrics);
     status = new StatusBoard(host, loop, layout, metrics);
+    freshness = new Freshness(this, loop);
     safeCut = new AtomicReference<>(Cut.first(layout));
     cutReadNanos = host.nanoTime() - STALE.toNanos();
   }
@@ -44,6 +46,7 @@ public final class GatewayNode {
       node.keepWarm(loop, Role.LOG, Role.CONTROL);
       node.log.start();
       node.status.poll();
+      node.freshness.sample();
       VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop));
       loop.every(
           CUT_REFRESH,
@@ -72,6 +75,9 @@ public final class GatewayNode {
     int shard = status.firstUnservedShard(seen.status());
     if (shard >= 0) {
       return "shard " + shard + " has no live copy in its serving store";
+    }
+    if (!freshness.holdsAt(safeCut())) {
+      return "the visible cut is not known to hold all that was saved 3 seconds ago";
     }
     return log.reachedAll() ? null : "a log partition has not answered yet";
   }
@@ -114,6 +120,10 @@ public final class GatewayNode {
 
   LogWriter log() {
     return log;
+  }
+
+  Freshness freshness() {
+    return freshness;
   }
 
   StatusBoard status() {

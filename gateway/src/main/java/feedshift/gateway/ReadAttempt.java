@@ -67,6 +67,10 @@ final class ReadAttempt implements VisibleCuts.Reader {
       waitFor("what this session has written or seen");
       return;
     }
+    if (!node.freshness().holdsAt(offered)) {
+      waitFor("what may have been saved 3 seconds ago");
+      return;
+    }
     cut = offered;
     advance();
   }

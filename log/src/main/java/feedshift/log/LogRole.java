@@ -52,6 +52,7 @@ public final class LogRole {
         LogApi.APPEND, (from, append) -> replica(append.partition()).append(append.events()));
     host.serve(
         LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
+    host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).ownWrites().saved());
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
     host.serve(LogApi.EVENTS, (from, query) -> replica(query.partition()).ranges().events(query));
     host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).ranges().pull(pull));

@@ -3,6 +3,7 @@ package feedshift.log;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
+import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrite;
 import feedshift.core.LogApi.OwnWrites;
 import feedshift.core.LogApi.OwnWritesQuery;
@@ -15,10 +16,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Answers {@link LogApi#OWN_WRITES} on the caller's thread, so that no page waits behind a sync.
+ * Answers {@link LogApi#OWN_WRITES} and {@link LogApi#SAVED} on the caller's thread, so that no
+ * page waits behind a sync.
  */
 final class OwnWritesService {
   private static final int MAX_EVENTS = 64;
@@ -94,24 +97,38 @@ final class OwnWritesService {
   }
 
   CompletableFuture<OwnWrites> answer(OwnWritesQuery query) {
+    return onceSettled(
+        entry -> lastIndexOf(query.viewer(), entry.actors) >= 0, () -> committedWrites(query));
+  }
+
+  CompletableFuture<LogApi.Saved> saved() {
+    return onceSettled(
+        _ -> true,
+        () -> {
+          checkReady();
+          return new LogApi.Saved(partition.homePosition(recent.committed().place()));
+        });
+  }
+
+  /** Answers once the fate is known of each entry that matters and may have been acknowledged. */
+  private <R> CompletableFuture<R> onceSettled(Predicate<Unsettled> matters, Supplier<R> answer) {
     checkReady();
     List<Unsettled> awaited = new ArrayList<>();
     for (Unsettled entry : unsettled) {
-      if (lastIndexOf(query.viewer(), entry.actors) >= 0) {
+      if (matters.test(entry)) {
         awaited.add(entry);
       }
     }
     if (awaited.isEmpty()) {
-      return CompletableFuture.completedFuture(committedWrites(query));
+      return CompletableFuture.completedFuture(answer.get());
     }
     return waiters
         .await(() -> awaited.stream().allMatch(entry -> entry.settled), PATIENCE)
         .thenApply(settled -> {
           if (!settled) {
-            throw new Refused(
-                Refused.Reason.NOT_READY, "a write of the viewer's is still in doubt");
+            throw new Refused(Refused.Reason.NOT_READY, "a write is still in doubt");
           }
-          return committedWrites(query);
+          return answer.get();
         });
   }
 

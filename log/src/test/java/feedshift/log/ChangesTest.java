@@ -92,7 +92,7 @@ class ChangesTest {
                     null))
             .toList();
     int fromDisk = EAST_LOG[2];
-    cluster.world.setMachine(2, 8 << 20);
+    cluster.world.setMachine(2, 64 << 20);
     cluster.boot(fromDisk);
     for (int first = 0; first < events.size(); first += 30) {
       cluster.append(EAST, events.subList(first, first + 30));

@@ -9,16 +9,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** The parts of cluster.json that a client needs. */
-record ClusterFile(String appToken, String adminToken, List<ClusterFile.Node> nodes) {
-  record Node(
+public record ClusterFile(String appToken, String adminToken, List<ClusterFile.Node> nodes) {
+  public record Node(
       String name,
       String dc,
       List<String> roles,
       @Nullable String url,
       @Nullable String host,
-      int cores) {}
+      int cores,
+      long pid,
+      @Nullable String dataDir) {}
 
-  static ClusterFile read(Path file) {
+  public static ClusterFile read(Path file) {
     if (!Files.isRegularFile(file)) {
       throw new RunFailed(
           file + " does not exist; start a cluster with `feedshift local up --dir D`");
@@ -34,7 +36,7 @@ record ClusterFile(String appToken, String adminToken, List<ClusterFile.Node> no
     }
   }
 
-  List<Node> nodesIn(int dc) {
+  public List<Node> nodesIn(int dc) {
     return nodes.stream().filter(node -> node.dc().equals(Share.DC_NAMES.get(dc))).toList();
   }
 

@@ -9,53 +9,72 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A cluster in a temporary folder, which is stopped and deleted on close or on Ctrl-C. */
-final class LocalCluster implements AutoCloseable {
+/** A cluster that is stopped, and its folder deleted, on close or on Ctrl-C. */
+public final class LocalCluster implements AutoCloseable {
   private static final String LAUNCHER_PROPERTY = "feedshift.launcher";
 
   private final String launcher;
   private final Path dir;
-  private @Nullable Process starting;
+  private final List<Process> commands = new ArrayList<>();
+  private boolean keepFiles;
   private boolean closed;
 
   LocalCluster() {
+    this(null);
+  }
+
+  /** A null folder means a temporary one. */
+  public LocalCluster(@Nullable Path folder) {
     String path = System.getProperty(LAUNCHER_PROPERTY);
     if (path == null) {
       throw new RunFailed("run this through bin/feedshift, which sets " + LAUNCHER_PROPERTY);
     }
     launcher = path;
     try {
-      dir = Files.createTempDirectory("feedshift-");
+      dir =
+          folder == null
+              ? Files.createTempDirectory("feedshift-")
+              : Files.createDirectories(folder).toAbsolutePath();
     } catch (IOException e) {
-      throw new RunFailed("cannot make a temporary folder", e);
+      throw new RunFailed("cannot make the cluster's folder", e);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  Path dir() {
+  public Path dir() {
     return dir;
   }
 
-  Path clusterFile() {
+  public Path clusterFile() {
     return dir.resolve("cluster.json");
   }
 
   /** Runs {@code local up} with more options, and returns when the cluster is ready. */
-  void up(List<String> options) {
+  public void up(List<String> options) {
+    run("up", options);
+  }
+
+  /** Runs a {@code local} command to its end. Several may run at once. */
+  public void run(String verb, List<String> options) {
     Process process;
     synchronized (this) {
       if (closed) {
         throw new RunFailed("interrupted");
       }
-      process = launch("up", options);
-      starting = process;
+      process = launch(verb, options);
+      commands.add(process);
     }
-    await(process, "up");
+    await(process, verb);
   }
 
   /** Leaves the cluster running after this process ends. */
   synchronized void keep() {
     closed = true;
+  }
+
+  /** Leaves the folder in place when the cluster stops. */
+  public synchronized void keepFiles(boolean keep) {
+    keepFiles = keep;
   }
 
   @Override
@@ -64,7 +83,7 @@ final class LocalCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    if (starting != null && starting.isAlive()) {
+    for (Process starting : commands.stream().filter(Process::isAlive).toList()) {
       List<ProcessHandle> nodes = starting.descendants().toList();
       starting.destroyForcibly().onExit().join();
       nodes.forEach(ProcessHandle::destroyForcibly);
@@ -72,6 +91,13 @@ final class LocalCluster implements AutoCloseable {
     if (Files.exists(clusterFile())) {
       await(launch("down", List.of()), "down");
     }
+    if (!keepFiles) {
+      delete(dir);
+    }
+  }
+
+  /** Deletes a folder and all that it holds. */
+  public static void delete(Path dir) {
     try (Stream<Path> files = Files.walk(dir)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
@@ -88,7 +114,7 @@ final class LocalCluster implements AutoCloseable {
     try {
       return new ProcessBuilder(command)
           .redirectErrorStream(true)
-          .redirectOutput(output(verb).toFile())
+          .redirectOutput(ProcessBuilder.Redirect.appendTo(output(verb).toFile()))
           .start();
     } catch (IOException e) {
       throw new RunFailed("cannot run " + launcher, e);

@@ -8,10 +8,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Blocking helpers for the parts of a run that are not timed request by request. */
-final class Threads {
+public final class Threads {
   private Threads() {}
 
-  static void sleep(Duration time) {
+  public static void sleep(Duration time) {
     try {
       Thread.sleep(time);
     } catch (InterruptedException e) {
@@ -21,7 +21,7 @@ final class Threads {
   }
 
   /** Runs each task on a thread of its own. The first failure stops the rest. */
-  static void runAll(List<Runnable> tasks) {
+  public static void runAll(List<Runnable> tasks) {
     ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
     try {

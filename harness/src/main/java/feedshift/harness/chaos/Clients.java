@@ -1,0 +1,103 @@
+package feedshift.harness.chaos;
+
+import feedshift.harness.RunFailed;
+import feedshift.harness.Threads;
+import feedshift.harness.history.Call;
+import feedshift.harness.history.Exchange;
+import feedshift.harness.history.FinalReads;
+import feedshift.harness.history.Traffic;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Drives the seeded traffic at a steady rate, each call on a thread of its own. */
+final class Clients {
+  private static final int MOST_CALLS_OUT = 1500;
+  private static final int FINAL_READERS = 8;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration IDLE = Duration.ofMillis(5);
+
+  private final Recorder recorder;
+  private final Traffic traffic;
+
+  Clients(Recorder recorder, long seed) {
+    this.recorder = recorder;
+    traffic = new Traffic(seed, System::currentTimeMillis);
+  }
+
+  /** Returns once {@code going} is false and every call is back. */
+  void run(int callsPerSecond, BooleanSupplier going) {
+    Semaphore room = new Semaphore(MOST_CALLS_OUT);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (going.getAsBoolean()) {
+        LockSupport.parkNanos(1_000_000_000L / callsPerSecond);
+        room.acquireUninterruptibly();
+        threads.execute(() -> {
+          exchange(() -> Optional.of(traffic.next()), traffic::answered);
+          room.release();
+        });
+      }
+    }
+  }
+
+  void resendUnanswered() {
+    repeat(
+        "some writes were never answered",
+        traffic::isEveryWriteAnswered,
+        traffic::nextResend,
+        traffic::answered);
+  }
+
+  void readEverything() {
+    FinalReads reads = traffic.finalReads();
+    Runnable reader =
+        () ->
+            repeat(
+                "some final reads were never answered",
+                reads::isDone,
+                reads::next,
+                reads::answered);
+    Threads.runAll(Collections.nCopies(FINAL_READERS, reader));
+  }
+
+  private void repeat(
+      String failure,
+      BooleanSupplier done,
+      Supplier<Optional<Call>> next,
+      Consumer<Exchange> answered) {
+    long lastAnswer = System.nanoTime();
+    while (!locked(done::getAsBoolean)) {
+      if (exchange(next, answered)) {
+        lastAnswer = System.nanoTime();
+      } else if (System.nanoTime() - lastAnswer > PATIENCE.toNanos()) {
+        throw new RunFailed(failure);
+      } else {
+        Threads.sleep(IDLE);
+      }
+    }
+  }
+
+  /** Makes the next call, if there is one. Returns whether it got an answer. */
+  private boolean exchange(Supplier<Optional<Call>> next, Consumer<Exchange> answered) {
+    Optional<Call> call = locked(next);
+    if (call.isEmpty()) {
+      return false;
+    }
+    Exchange exchange = recorder.send(call.get());
+    synchronized (this) {
+      answered.accept(exchange);
+    }
+    return !exchange.reply().isUnknown();
+  }
+
+  private synchronized <T> T locked(Supplier<T> action) {
+    return action.get();
+  }
+}

@@ -1,0 +1,147 @@
+package feedshift.harness.chaos;
+
+import feedshift.harness.RunFailed;
+import feedshift.harness.Threads;
+import feedshift.harness.history.Call;
+import feedshift.harness.history.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Keeps shards moving, pausing, rolling back and finishing, whatever state they are in. */
+final class Operator {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** What may come next. Each is a few commands in a row, with short waits between them. */
+  private static final List<List<String>> PLANS =
+      List.of(
+          List.of("start"),
+          List.of("rollback"),
+          List.of("start", "rollback"),
+          List.of("start", "pause", "resume"),
+          List.of("prepare", "verify", "cutover"),
+          List.of("start", "finish"),
+          List.of("finish", "rollback"),
+          List.of("rollback", "start"));
+
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private final Consumer<String> log;
+  private final Set<String> failures = new TreeSet<>();
+  private int commands;
+
+  Operator(Recorder recorder, SplittableRandom random, Consumer<String> log) {
+    this.recorder = recorder;
+    this.random = random;
+    this.log = log;
+  }
+
+  void run(BooleanSupplier going) {
+    while (going.getAsBoolean()) {
+      Threads.sleep(Duration.ofMillis(random.nextInt(300, 3000)));
+      List<Integer> dcs = random.nextBoolean() ? List.of(0, 1) : List.of(random.nextInt(2));
+      SplittableRandom picks = random.split();
+      List<Integer> some =
+          shards(dcs.getFirst()).stream()
+              .map(shard -> shard.path("shard").asInt())
+              .filter(_ -> picks.nextBoolean())
+              .toList();
+      List<Integer> chosen = random.nextBoolean() ? some : List.of();
+      for (String verb : PLANS.get(random.nextInt(PLANS.size()))) {
+        dcs.forEach(dc -> command(dc, verb, chosen));
+        Threads.sleep(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2000)));
+      }
+    }
+  }
+
+  /** Gives a command for all shards until all are in one of the given states. */
+  void bringAll(String verb, Set<String> states) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (int dc = 0; dc < 2; dc++) {
+      while (!command(dc, "resume", List.of()) || !command(dc, verb, List.of())) {
+        waitOrFail(deadline, verb + " is refused");
+      }
+    }
+    for (int dc = 0; dc < 2; dc++) {
+      for (List<JsonNode> shards = shards(dc);
+          shards.isEmpty()
+              || !shards.stream()
+                  .allMatch(shard -> states.contains(shard.path("state").asString()));
+          shards = shards(dc)) {
+        waitOrFail(
+            deadline, verb + " did not complete in " + Call.DATA_CENTERS.get(dc) + ": " + shards);
+      }
+    }
+  }
+
+  int commands() {
+    return commands;
+  }
+
+  /** The shards that were ever seen in the state {@code failed}. */
+  Set<String> failures() {
+    return failures;
+  }
+
+  /** How often each shard changed its store, added up over both data centers. */
+  long switches() {
+    return Stream.of(0, 1)
+        .flatMap(dc -> shards(dc).stream())
+        .mapToLong(shard -> shard.path("epoch").asLong() - 1)
+        .sum();
+  }
+
+  private static void waitOrFail(long deadline, String failure) {
+    if (System.nanoTime() - deadline > 0) {
+      throw new RunFailed(failure);
+    }
+    Threads.sleep(Duration.ofMillis(250));
+  }
+
+  /** No shards means all. {@code prepare} is a start that stops before the cutover. */
+  private boolean command(int dc, String verb, List<Integer> shards) {
+    ObjectNode body = JsonMapper.shared().createObjectNode();
+    if (!shards.isEmpty()) {
+      body.putPOJO("shards", shards);
+    }
+    boolean prepare = verb.equals("prepare");
+    if (prepare) {
+      body.put("cutover", false);
+    }
+    int status =
+        recorder
+            .admin(dc, Call.STATUS_PATH + "/" + (prepare ? "start" : verb), body.toString())
+            .status();
+    log.accept(Call.DATA_CENTERS.get(dc) + " " + verb + " " + body + ": " + status);
+    commands += status == 202 ? 1 : 0;
+    return status == 202;
+  }
+
+  /** Empty if the data center does not answer. */
+  private List<JsonNode> shards(int dc) {
+    Reply reply = recorder.admin(dc, Call.STATUS_PATH, "");
+    List<JsonNode> shards =
+        reply.status() == 200
+            ? JsonMapper.shared().readTree(reply.body()).path("shards").valueStream().toList()
+            : List.of();
+    for (JsonNode shard : shards) {
+      if (shard.path("state").asString().equals("failed")) {
+        failures.add(
+            Call.DATA_CENTERS.get(dc)
+                + " shard "
+                + shard.path("shard")
+                + " failed: "
+                + shard.path("detail"));
+      }
+    }
+    return shards;
+  }
+}

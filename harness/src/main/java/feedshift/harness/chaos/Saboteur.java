@@ -1,0 +1,265 @@
+package feedshift.harness.chaos;
+
+import feedshift.harness.ClusterFile;
+import feedshift.harness.LocalCluster;
+import feedshift.harness.RunFailed;
+import feedshift.harness.Threads;
+import feedshift.harness.history.Call;
+import feedshift.harness.history.Exchange;
+import feedshift.harness.history.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Causes one fault at a time, and ends it before the next. Only one disk is ever wiped, made old or
+ * corrupted before all nodes are ready again, so no fault goes beyond what the promises cover.
+ */
+final class Saboteur {
+  enum Kind {
+    KILL,
+    FREEZE,
+    KILL_GROUP,
+    FREEZE_GROUP,
+    WIPE,
+    OLD_DISK,
+    FLIP_BITS,
+    TORN_TAILS,
+    RESTART_ALL,
+    PARTITION,
+    PARTITION_AND_KILL
+  }
+
+  private static final List<String> ROLES = List.of("gateway", "log", "control", "list", "row");
+
+  private final LocalCluster cluster;
+  private final Nodes nodes;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+  private final Consumer<String> log;
+  private final List<String> crashes = new ArrayList<>();
+
+  /** The nodes whose disks have an old copy. */
+  private final List<ClusterFile.Node> copied = new ArrayList<>();
+
+  Saboteur(
+      LocalCluster cluster,
+      Nodes nodes,
+      Recorder recorder,
+      SplittableRandom random,
+      Consumer<String> log) {
+    this.cluster = cluster;
+    this.nodes = nodes;
+    this.recorder = recorder;
+    this.random = random;
+    this.log = log;
+  }
+
+  /** Goes through the kinds in shuffled rounds, with calm spells in which only shards move. */
+  void run(List<Kind> kinds, BooleanSupplier going) {
+    List<Kind> round = new ArrayList<>();
+    for (pause(4000, 6000); going.getAsBoolean(); pause(2000, 7000)) {
+      reviveCrashed();
+      if (round.isEmpty()) {
+        round.addAll(kinds);
+        Collections.shuffle(round, random);
+      }
+      try {
+        cause(round.removeLast());
+      } catch (IOException e) {
+        throw new RunFailed("cannot change a node's disk", e);
+      }
+    }
+    reviveCrashed();
+  }
+
+  /** The nodes that ended without being killed. */
+  List<String> crashes() {
+    return crashes;
+  }
+
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  private void cause(Kind kind) throws IOException {
+    String dc = any(Call.DATA_CENTERS);
+    List<ClusterFile.Node> group = group(dc, any(ROLES));
+    List<ClusterFile.Node> one = List.of(any(group));
+    switch (kind) {
+      case KILL -> restart(kind, one, () -> keepCopy(one.getFirst()));
+      case KILL_GROUP -> restart(kind, group, () -> keepCopy(one.getFirst()));
+      case FREEZE -> freeze(kind, one);
+      case FREEZE_GROUP -> freeze(kind, group);
+      case WIPE -> {
+        ClusterFile.Node node = any(group(dc, any(List.of("log", "control", "row"))));
+        restart(kind, List.of(node), () -> DiskDamage.wipe(nodes.dataDir(node)));
+      }
+      case OLD_DISK -> restoreOldDisk(dc);
+      case FLIP_BITS -> {
+        ClusterFile.Node node = any(group(dc, "row"));
+        restart(
+            kind,
+            List.of(node),
+            () ->
+                log.accept(
+                    "flipped a bit in "
+                        + DiskDamage.flipBits(nodes.dataDir(node), random)
+                        + " files"));
+      }
+      case TORN_TAILS ->
+          restart(
+              kind,
+              group(dc, "log"),
+              () -> {
+                for (ClusterFile.Node node : group(dc, "log")) {
+                  log.accept(
+                      "tore "
+                          + DiskDamage.tearLogTails(nodes.dataDir(node), random)
+                          + " logs of "
+                          + node.name());
+                }
+              });
+      case RESTART_ALL ->
+          during(
+              name(kind),
+              nodes.all(),
+              () -> {
+                nodes.kill(nodes.all());
+                nodes.startAll();
+              });
+      case PARTITION -> partition(() -> pause(4000, 15000));
+      case PARTITION_AND_KILL ->
+          partition(() -> {
+            pause(500, 3000);
+            restart(kind, one, () -> {});
+            pause(0, 2000);
+          });
+    }
+  }
+
+  private void restoreOldDisk(String dc) throws IOException {
+    if (copied.isEmpty()) {
+      ClusterFile.Node node = any(group(dc, any(List.of("log", "control", "row"))));
+      restart(Kind.KILL, List.of(node), () -> keepCopy(node));
+      pause(2000, 4000);
+    }
+    ClusterFile.Node node = any(copied);
+    restart(
+        Kind.OLD_DISK, List.of(node), () -> DiskDamage.copy(oldCopy(node), nodes.dataDir(node)));
+  }
+
+  private void keepCopy(ClusterFile.Node node) throws IOException {
+    if (!copied.contains(node)
+        && !Collections.disjoint(node.roles(), List.of("log", "control", "row"))) {
+      DiskDamage.copy(nodes.dataDir(node), oldCopy(node));
+      copied.add(node);
+    }
+  }
+
+  private Path oldCopy(ClusterFile.Node node) {
+    return cluster.dir().resolve("old-disks").resolve(node.name());
+  }
+
+  private void restart(Kind kind, List<ClusterFile.Node> victims, Action whileDown)
+      throws IOException {
+    during(
+        name(kind),
+        victims,
+        () -> {
+          nodes.kill(victims);
+          whileDown.run();
+          pause(0, 4000);
+          nodes.start(victims);
+        });
+  }
+
+  private void freeze(Kind kind, List<ClusterFile.Node> victims) throws IOException {
+    during(
+        name(kind),
+        victims,
+        () -> {
+          nodes.signal("STOP", victims);
+          pause(500, 7000);
+          nodes.signal("CONT", victims);
+        });
+  }
+
+  private void partition(Action whileCut) throws IOException {
+    long start = recorder.now();
+    log.accept("partition");
+    try {
+      cluster.run("partition", List.of());
+      whileCut.run();
+      cluster.run("heal", List.of());
+    } finally {
+      recorder.add(new Fault(name(Kind.PARTITION), Fault.Reach.PARTITION, start, recorder.now()));
+    }
+    log.accept("healed");
+  }
+
+  private void during(String name, List<ClusterFile.Node> victims, Action action)
+      throws IOException {
+    long start = recorder.now();
+    log.accept(name + " " + victims.stream().map(ClusterFile.Node::name).toList());
+    try {
+      action.run();
+      nodes.awaitReady();
+    } finally {
+      recorder.add(new Fault(name, reach(victims), start, recorder.now()));
+    }
+    log.accept("all ready");
+  }
+
+  private void reviveCrashed() {
+    List<ClusterFile.Node> dead = nodes.dead();
+    if (!dead.isEmpty()) {
+      dead.forEach(node ->
+          crashes.add(
+              node.name() + " ended by itself before " + recorder.now() / Exchange.SECOND + " s"));
+      log.accept("reviving " + dead.stream().map(ClusterFile.Node::name).toList());
+      nodes.start(dead);
+      nodes.awaitReady();
+    }
+  }
+
+  /** The list store has one copy, so losing its node is an outage. */
+  private Fault.Reach reach(List<ClusterFile.Node> victims) {
+    boolean outage =
+        victims.stream()
+            .anyMatch(victim ->
+                victim.roles().stream()
+                    .filter(role -> !role.equals("gateway"))
+                    .anyMatch(role -> {
+                      List<ClusterFile.Node> group = group(victim.dc(), role);
+                      return role.equals("list")
+                          || 2 * group.stream().filter(victims::contains).count() >= group.size();
+                    }));
+    return outage ? Fault.Reach.OUTAGE : Fault.Reach.MINORITY;
+  }
+
+  private List<ClusterFile.Node> group(String dc, String role) {
+    return nodes.all().stream()
+        .filter(node -> node.dc().equals(dc) && node.roles().contains(role))
+        .toList();
+  }
+
+  private static String name(Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private <T> T any(List<T> list) {
+    return list.get(random.nextInt(list.size()));
+  }
+
+  private void pause(int fromMs, int toMs) {
+    Threads.sleep(Duration.ofMillis(random.nextInt(fromMs, toMs)));
+  }
+}

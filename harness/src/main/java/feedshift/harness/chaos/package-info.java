@@ -1,0 +1,4 @@
+/**
+ * The fault run: breaks a local cluster of real processes under traffic, and checks the history.
+ */
+package feedshift.harness.chaos;

@@ -1,0 +1,393 @@
+package feedshift.harness.history;
+
+import static feedshift.harness.history.Promise.EXACTLY_ONCE;
+import static feedshift.harness.history.Promise.FEED_ORDER;
+import static feedshift.harness.history.Promise.FENCED_EPOCHS;
+import static feedshift.harness.history.Promise.FRESH_ABROAD;
+import static feedshift.harness.history.Promise.FRESH_AT_HOME;
+import static feedshift.harness.history.Promise.FULL_PAGES;
+import static feedshift.harness.history.Promise.NEVER_BACKWARD;
+import static feedshift.harness.history.Promise.NEVER_LOST;
+import static feedshift.harness.history.Promise.NEVER_REORDERED;
+import static feedshift.harness.history.Promise.ONE_IDENTITY;
+import static feedshift.harness.history.Promise.ONE_SNAPSHOT;
+import static feedshift.harness.history.Promise.OWN_WRITES;
+import static feedshift.harness.history.Promise.READS_SERVED;
+import static feedshift.harness.history.Promise.RIGHT_ENTRIES;
+import static feedshift.harness.history.Promise.SAME_IN_THE_END;
+import static feedshift.harness.history.Promise.SESSION;
+import static feedshift.harness.history.Promise.WELL_FORMED;
+import static feedshift.harness.history.Promise.WRITES_TAKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.harness.history.Event.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Plants one violation at a time, and expects exactly its promise to be reported. */
+class CheckerTest {
+  private static final int EAST = 0;
+  private static final int WEST = 1;
+  private static final String POSTS = "/v1/users/1/posts";
+  private static final String HOME = "/v1/users/2/feed";
+  private static final String COUNTERS = "/v1/users/1/counters";
+
+  private static final Event P = new Event(1, 10, 1000, Type.CHECKIN, 7, 0, 0, "p", "");
+  private static final Event RIVAL = new Event(1, 10, 1000, Type.CHECKIN, 8, 0, 0, "rival", "");
+  private static final Event Q = new Event(1, 9, 1000, Type.CHECKIN, 7, 0, 0, "q", "");
+  private static final Event OTHERS = new Event(3, 10, 1000, Type.REVIEW, 7, 0, 5, "other", "");
+  private static final Event DELETE = new Event(1, 11, 2000, Type.DELETE, 1, 10, 0, "", "");
+  private static final Event EDIT = new Event(1, 12, 2000, Type.EDIT, 1, 10, 0, "edit", "");
+  private static final Event OLDER_EDIT = new Event(1, 13, 1500, Type.EDIT, 1, 10, 0, "older", "");
+  private static final Event FOLLOW = new Event(2, 1, 500, Type.FOLLOW, 1, 0, 0, "", "");
+  private static final Event UNFOLLOW = new Event(2, 2, 500, Type.UNFOLLOW, 1, 0, 0, "", "");
+  private static final Event LIKE = new Event(2, 3, 500, Type.LIKE, 1, 10, 0, "", "");
+
+  private final List<Exchange> exchanges = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private long now;
+
+  @Test
+  void aLostEvent() {
+    save(EAST, P);
+    finalRead(EAST, COUNTERS);
+    finalRead(WEST, COUNTERS);
+    expect(NEVER_LOST);
+  }
+
+  @Test
+  void aRetryCountedTwice() {
+    add(write(EAST, P), Reply.none("lost"));
+    save(WEST, P);
+    read(EAST, COUNTERS, P, P);
+    expect(EXACTLY_ONCE);
+  }
+
+  @Test
+  void aRetrySavedAgain() {
+    save(EAST, P);
+    save(EAST, P);
+    expect(EXACTLY_ONCE);
+  }
+
+  @Test
+  void aRefusedEventThatCounts() {
+    add(write(EAST, P, new Event(2, 5, 1, Type.DELETE, 1, 10, 0, "", "")), reply(400, "{}"));
+    read(EAST, COUNTERS, P);
+    expect(EXACTLY_ONCE);
+  }
+
+  @Test
+  void anUnansweredWriteMayCountOrNot() {
+    add(write(EAST, P), Reply.none("lost"));
+    pass(60);
+    read(EAST, POSTS);
+    read(EAST, POSTS, P);
+    expect();
+  }
+
+  @Test
+  void otherContentAccepted() {
+    save(EAST, P);
+    save(EAST, RIVAL);
+    expect(ONE_IDENTITY);
+  }
+
+  @Test
+  void aConflictWithNothing() {
+    add(write(EAST, P), reply(409, "{\"conflicts\":[0]}"));
+    expect(ONE_IDENTITY);
+  }
+
+  @Test
+  void aPostTwice() {
+    save(EAST, P, Q);
+    ObjectNode page = (ObjectNode) ModelCluster.read(POSTS, List.of(P), "s").json();
+    page.withArrayProperty("entries").add(page.get("entries").get(0));
+    add(Call.get(EAST, POSTS), reply(200, page.toString()));
+    expect(FEED_ORDER, RIGHT_ENTRIES);
+  }
+
+  @Test
+  void idsComparedAsText() {
+    save(EAST, P, Q);
+    ObjectNode page = (ObjectNode) ModelCluster.read(POSTS, List.of(P, Q), "s").json();
+    page.withArrayProperty("entries").add(page.withArrayProperty("entries").remove(0));
+    add(Call.get(EAST, POSTS), reply(200, page.toString()));
+    expect(FEED_ORDER);
+  }
+
+  @Test
+  void aPostThatWasNeverSent() {
+    read(EAST, POSTS, P);
+    expect(RIGHT_ENTRIES);
+  }
+
+  @Test
+  void aResurrectedPost() {
+    save(EAST, P);
+    save(EAST, DELETE);
+    read(EAST, P.post().path(), P, DELETE);
+    read(EAST, POSTS, P);
+    expect(RIGHT_ENTRIES, NEVER_BACKWARD);
+  }
+
+  @Test
+  void aBlinkingEntry() {
+    save(EAST, P, FOLLOW);
+    read(EAST, POSTS, P);
+    read(EAST, HOME, FOLLOW);
+    expect(RIGHT_ENTRIES, NEVER_BACKWARD);
+  }
+
+  @Test
+  void anOlderEditOverANewerOne() {
+    save(EAST, P, EDIT, OLDER_EDIT);
+    read(EAST, POSTS, P, EDIT);
+    read(EAST, POSTS, P, OLDER_EDIT);
+    expect(RIGHT_ENTRIES, NEVER_BACKWARD);
+  }
+
+  @Test
+  void aShortPage() {
+    save(EAST, P, Q);
+    add(
+        Call.get(EAST, POSTS + "?limit=2"),
+        ModelCluster.read(POSTS + "?limit=1", List.of(P, Q), "s"));
+    expect(FULL_PAGES);
+  }
+
+  @Test
+  void aCursorAtTheEnd() {
+    save(EAST, P);
+    add(
+        Call.get(EAST, POSTS + "?limit=1"),
+        reply(200, ModelCluster.read(POSTS, List.of(P), "s").body().replace("null", "\"c\"")));
+    expect(FULL_PAGES);
+  }
+
+  @Test
+  void anOwnUnfollowIgnored() {
+    save(EAST, P, FOLLOW);
+    save(EAST, UNFOLLOW);
+    read(EAST, HOME, P, FOLLOW);
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aViewerMaySeeOwnWritesFirst() {
+    save(EAST, P);
+    read(EAST, POSTS + "?viewer=1", P);
+    read(EAST, POSTS);
+    read(EAST, COUNTERS);
+    expect();
+  }
+
+  @Test
+  void aCounterThatFalls() {
+    save(EAST, P, Q);
+    read(EAST, COUNTERS, P);
+    read(EAST, COUNTERS);
+    expect(NEVER_BACKWARD);
+  }
+
+  @Test
+  void overlappingReadsMayDisagree() {
+    save(EAST, P);
+    read(EAST, COUNTERS, P);
+    now -= 1500;
+    read(EAST, COUNTERS);
+    expect();
+  }
+
+  @Test
+  void countersFromTwoStates() {
+    save(EAST, LIKE);
+    String path = "/v1/counters?users=2&posts=1:10";
+    ObjectNode body = (ObjectNode) ModelCluster.read(path, List.of(LIKE), "s").json();
+    body.set("posts", ModelCluster.read(path, List.of(), "s").json().get("posts"));
+    add(Call.get(EAST, path), reply(200, body.toString()));
+    expect(ONE_SNAPSHOT);
+  }
+
+  @Test
+  void anEntryAheadOfItsCounters() {
+    save(EAST, P);
+    add(
+        Call.get(EAST, POSTS),
+        reply(
+            200,
+            ModelCluster.read(POSTS, List.of(P), "s")
+                .body()
+                .replace("\"checkins\":1", "\"checkins\":0")));
+    expect(ONE_SNAPSHOT);
+  }
+
+  @Test
+  void anActorsEventsSwapped() {
+    save(EAST, P);
+    save(EAST, Q);
+    read(WEST, POSTS, Q);
+    expect(NEVER_REORDERED);
+  }
+
+  @Test
+  void aLikeAbroadBeforeThePostItsSenderSaw() {
+    save(EAST, P);
+    read(EAST, POSTS, P);
+    save(EAST, LIKE);
+    read(WEST, P.post().path() + "/counters", LIKE);
+    read(WEST, POSTS);
+    expect(NEVER_REORDERED);
+  }
+
+  @Test
+  void anotherOrderAbroadThanAtHome() {
+    save(EAST, P, OTHERS);
+    read(EAST, POSTS, P);
+    read(EAST, "/v1/restaurants/7/feed", P);
+    read(WEST, "/v1/restaurants/7/feed", OTHERS);
+    expect(NEVER_REORDERED);
+  }
+
+  @Test
+  void staleAtHomeWhateverTheFault() {
+    faults.add(new Fault("any", Fault.Reach.OUTAGE, 0, 5 * Exchange.SECOND));
+    save(EAST, P);
+    pass(3);
+    read(EAST, POSTS);
+    expect(FRESH_AT_HOME);
+  }
+
+  @Test
+  void staleAbroadOnlyOnceAPartitionIsTenSecondsPast() {
+    faults.add(new Fault("cut", Fault.Reach.PARTITION, Exchange.SECOND, 20 * Exchange.SECOND));
+    save(EAST, P);
+    pass(29);
+    read(WEST, POSTS);
+    expect();
+    pass(1);
+    read(WEST, POSTS);
+    expect(FRESH_ABROAD);
+  }
+
+  @Test
+  void aSessionThatLosesItsWrite() {
+    add(write(EAST, P).inSession(1, ""), reply(200, "{\"saved\":1,\"duplicates\":0}"));
+    add(
+        Call.get(WEST, POSTS + "?viewer=1").inSession(1, "s"),
+        ModelCluster.read(POSTS, List.of(), "s"));
+    expect(SESSION);
+  }
+
+  @Test
+  void aSessionThatLosesWhatItSaw() {
+    save(EAST, P);
+    add(
+        Call.get(EAST, POSTS + "?viewer=2").inSession(2, ""),
+        ModelCluster.read(POSTS, List.of(P), "s"));
+    add(
+        Call.get(WEST, POSTS + "?viewer=2").inSession(2, "s"),
+        ModelCluster.read(POSTS, List.of(), "s"));
+    expect(SESSION);
+  }
+
+  @Test
+  void twoStoresInAnEpoch() {
+    read(EAST, POSTS);
+    status(1, "row");
+    expect(FENCED_EPOCHS);
+  }
+
+  @Test
+  void anEpochThatReturns() {
+    status(2, "row");
+    status(1, "list");
+    expect(FENCED_EPOCHS);
+  }
+
+  @Test
+  void callsRefusedOrSlowInAPartition() {
+    faults.add(new Fault("cut", Fault.Reach.PARTITION, 0, 9 * Exchange.SECOND));
+    add(write(EAST, P), reply(503, ""));
+    exchanges.add(
+        new Exchange(
+            Call.get(EAST, POSTS),
+            "g",
+            now,
+            now + 2 * Exchange.SECOND,
+            ModelCluster.read(POSTS, List.of(), "s")));
+    expect(WRITES_TAKEN, READS_SERVED);
+  }
+
+  @Test
+  void aServerError() {
+    add(Call.get(EAST, POSTS), reply(500, "{}"));
+    expect(WELL_FORMED);
+  }
+
+  @Test
+  void dataCentersThatKeepDifferentVersions() {
+    save(EAST, P);
+    save(WEST, RIVAL);
+    finalRead(EAST, POSTS, P, RIVAL);
+    add(
+        Call.get(WEST, POSTS).asFinal(),
+        reply(200, ModelCluster.read(POSTS, List.of(P), "s").body()));
+    expect(SAME_IN_THE_END, RIGHT_ENTRIES, NEVER_LOST);
+  }
+
+  private void expect(Promise... broken) {
+    List<Verdict> verdicts = Checker.check(new History(exchanges, faults));
+    assertThat(verdicts.stream().filter(verdict -> !verdict.held()).map(Verdict::promise))
+        .as("%s", verdicts)
+        .containsExactlyInAnyOrder(broken);
+  }
+
+  private void save(int dc, Event... events) {
+    add(write(dc, events), reply(200, "{\"saved\":" + events.length + ",\"duplicates\":0}"));
+  }
+
+  /** Answers from a state of just these events. */
+  private void read(int dc, String path, Event... state) {
+    add(Call.get(dc, path), ModelCluster.read(path, List.of(state), "s"));
+  }
+
+  private void finalRead(int dc, String path, Event... state) {
+    add(Call.get(dc, path).asFinal(), ModelCluster.read(path, List.of(state), "s"));
+  }
+
+  private void status(int epoch, String store) {
+    add(
+        Call.get(EAST, Call.STATUS_PATH),
+        reply(
+            200,
+            "{\"shards\":[{\"shard\":0,\"epoch\":" + epoch + ",\"serving\":\"" + store + "\"}]}"));
+  }
+
+  private void pass(int seconds) {
+    now += seconds * Exchange.SECOND;
+  }
+
+  /** A call that gets no answer comes with a fault that explains it. */
+  private void add(Call call, Reply reply) {
+    exchanges.add(new Exchange(call, "g" + call.dc(), now, now + 1000, reply));
+    if (reply.status() == 0) {
+      faults.add(new Fault("kill", Fault.Reach.MINORITY, now, now));
+    }
+    now += 2000;
+  }
+
+  private static Call write(int dc, Event... events) {
+    return Call.post(
+        dc, Stream.of(events).map(event -> event.toJson(false)).collect(Collectors.joining("\n")));
+  }
+
+  private static Reply reply(int status, String body) {
+    return ModelCluster.reply(status, body, "s");
+  }
+}

@@ -3,6 +3,7 @@ package feedshift.cli;
 import feedshift.core.ClusterFile;
 import feedshift.harness.BenchCommand;
 import feedshift.harness.DemoCommand;
+import feedshift.harness.chaos.ChaosCommand;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.NewerFormat;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
+          ChaosCommand.class,
           LocalCommand.class,
           MigrateCommand.class,
           ImportCommand.class,

@@ -50,8 +50,10 @@ final class MockCluster implements AutoCloseable {
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (String dc : Share.DC_NAMES) {
       nodes.add(
-          new ClusterFile.Node(dc + "-main", dc, List.of("gateway", "row"), url, "127.0.0.1", 1, 0, null));
-      nodes.add(new ClusterFile.Node(dc + "-list", dc, List.of("list"), null, "127.0.0.1", 1, 0, null));
+          new ClusterFile.Node(
+              dc + "-main", dc, List.of("gateway", "row"), url, "127.0.0.1", 1, 0, null));
+      nodes.add(
+          new ClusterFile.Node(dc + "-list", dc, List.of("list"), null, "127.0.0.1", 1, 0, null));
     }
     return new ClusterFile("app", "admin", nodes);
   }

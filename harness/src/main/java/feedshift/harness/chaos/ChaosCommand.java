@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -97,12 +98,13 @@ public final class ChaosCommand implements Callable<Integer> {
       System.out.println("starting a cluster in " + cluster.dir());
       cluster.up(List.of());
       ObjectNode summary = JSON.createObjectNode().put("seed", seed);
+      Consumer<String> progress = System.out::println;
       History history;
       List<String> failures;
       try (PrintWriter timeline =
               new PrintWriter(
                   Files.newBufferedWriter(cluster.dir().resolve("timeline.log")), true);
-          ChaosRun run = new ChaosRun(cluster, seed, System.out::println, timeline::println)) {
+          ChaosRun run = new ChaosRun(cluster, seed, progress, timeline::println)) {
         history =
             run.run(
                 Duration.ofMillis((long) (minutes * 60_000)),

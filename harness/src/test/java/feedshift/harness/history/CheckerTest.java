@@ -20,7 +20,6 @@ import static feedshift.harness.history.Promise.WELL_FORMED;
 import static feedshift.harness.history.Promise.WRITES_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.harness.history.Event.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -36,16 +35,19 @@ class CheckerTest {
   private static final String HOME = "/v1/users/2/feed";
   private static final String COUNTERS = "/v1/users/1/counters";
 
-  private static final Event P = new Event(1, 10, 1000, Type.CHECKIN, 7, 0, 0, "p", "");
-  private static final Event RIVAL = new Event(1, 10, 1000, Type.CHECKIN, 8, 0, 0, "rival", "");
-  private static final Event Q = new Event(1, 9, 1000, Type.CHECKIN, 7, 0, 0, "q", "");
-  private static final Event OTHERS = new Event(3, 10, 1000, Type.REVIEW, 7, 0, 5, "other", "");
-  private static final Event DELETE = new Event(1, 11, 2000, Type.DELETE, 1, 10, 0, "", "");
-  private static final Event EDIT = new Event(1, 12, 2000, Type.EDIT, 1, 10, 0, "edit", "");
-  private static final Event OLDER_EDIT = new Event(1, 13, 1500, Type.EDIT, 1, 10, 0, "older", "");
-  private static final Event FOLLOW = new Event(2, 1, 500, Type.FOLLOW, 1, 0, 0, "", "");
-  private static final Event UNFOLLOW = new Event(2, 2, 500, Type.UNFOLLOW, 1, 0, 0, "", "");
-  private static final Event LIKE = new Event(2, 3, 500, Type.LIKE, 1, 10, 0, "", "");
+  private static final Event P = new Event(1, 10, 1000, Event.Type.CHECKIN, 7, 0, 0, "p", "");
+  private static final Event RIVAL =
+      new Event(1, 10, 1000, Event.Type.CHECKIN, 8, 0, 0, "rival", "");
+  private static final Event Q = new Event(1, 9, 1000, Event.Type.CHECKIN, 7, 0, 0, "q", "");
+  private static final Event OTHERS =
+      new Event(3, 10, 1000, Event.Type.REVIEW, 7, 0, 5, "other", "");
+  private static final Event DELETE = new Event(1, 11, 2000, Event.Type.DELETE, 1, 10, 0, "", "");
+  private static final Event EDIT = new Event(1, 12, 2000, Event.Type.EDIT, 1, 10, 0, "edit", "");
+  private static final Event OLDER_EDIT =
+      new Event(1, 13, 1500, Event.Type.EDIT, 1, 10, 0, "older", "");
+  private static final Event FOLLOW = new Event(2, 1, 500, Event.Type.FOLLOW, 1, 0, 0, "", "");
+  private static final Event UNFOLLOW = new Event(2, 2, 500, Event.Type.UNFOLLOW, 1, 0, 0, "", "");
+  private static final Event LIKE = new Event(2, 3, 500, Event.Type.LIKE, 1, 10, 0, "", "");
 
   private final List<Exchange> exchanges = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -76,7 +78,7 @@ class CheckerTest {
 
   @Test
   void aRefusedEventThatCounts() {
-    add(write(EAST, P, new Event(2, 5, 1, Type.DELETE, 1, 10, 0, "", "")), reply(400, "{}"));
+    add(write(EAST, P, new Event(2, 5, 1, Event.Type.DELETE, 1, 10, 0, "", "")), reply(400, "{}"));
     read(EAST, COUNTERS, P);
     expect(EXACTLY_ONCE);
   }

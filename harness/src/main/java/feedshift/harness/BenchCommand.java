@@ -86,7 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new RunFailed(
           "--load-only, --round and --part need a running cluster: give --dir or --config");
     }
-    try (LocalCluster cluster = new LocalCluster()) {
+    try (LocalCluster cluster = new LocalCluster(null, progress)) {
       progress.say("Starting a local cluster in " + cluster.dir());
       cluster.up(memoryGb == null ? List.of() : List.of("--memory-gb", memoryGb.toString()));
       return run(cluster.clusterFile(), plan, progress);

@@ -16,13 +16,17 @@ public final class DemoCommand implements Callable<Integer> {
   private static final Scale SCALE = Scale.ofFraction(1 / 1900.0);
   private static final int PHASE_S = 5;
 
+  /** At these rates nearly every event is a request of its own, so traffic follows the cores. */
+  private static final Rates RATES =
+      Rates.of(SCALE, Math.min(Rig.CORES, 16) / 4.0, Math.min(Rig.CORES, 16) / 1.5);
+
   @Option(names = "--keep", description = "Leave the cluster running afterwards.")
   private boolean keep;
 
   @Override
   public Integer call() {
     Progress progress = new Progress(System.out);
-    try (LocalCluster local = new LocalCluster()) {
+    try (LocalCluster local = new LocalCluster(null, progress)) {
       progress.say("Starting two data centers, 60 ms apart, in " + local.dir());
       local.up(List.of());
       ClusterFile cluster = ClusterFile.read(local.clusterFile());
@@ -30,18 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
       progress.say(
           "Watch it live at " + dashboard + " (the admin token is in " + local.clusterFile() + ")");
       Plan plan =
-          new Plan(
-              1,
-              SCALE,
-              Rates.of(SCALE, 3, 6),
-              PHASE_S,
-              PHASE_S,
-              PHASE_S,
-              true,
-              false,
-              true,
-              keep,
-              false);
+          new Plan(1, SCALE, RATES, PHASE_S, PHASE_S, PHASE_S, true, false, true, keep, false);
       Report report;
       try (Rig rig = new Rig(cluster, progress)) {
         report =

@@ -19,12 +19,12 @@ public final class LocalCluster implements AutoCloseable {
   private boolean keepFiles;
   private boolean closed;
 
-  LocalCluster() {
-    this(null);
-  }
-
   /** A null folder means a temporary one. */
   public LocalCluster(@Nullable Path folder) {
+    this(folder, new Progress(System.err));
+  }
+
+  LocalCluster(@Nullable Path folder, Progress progress) {
     String path = System.getProperty(LAUNCHER_PROPERTY);
     if (path == null) {
       throw new RunFailed("run this through bin/feedshift, which sets " + LAUNCHER_PROPERTY);
@@ -38,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new RunFailed("cannot make the cluster's folder", e);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> interrupt(progress)));
   }
 
   public Path dir() {
@@ -104,6 +104,13 @@ public final class LocalCluster implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new RunFailed("cannot delete " + dir, e);
+    }
+  }
+
+  private synchronized void interrupt(Progress progress) {
+    if (!closed) {
+      progress.sayLast("Interrupted: stopping the cluster and deleting " + dir);
+      close();
     }
   }
 

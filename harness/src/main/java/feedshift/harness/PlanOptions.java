@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 /** The options that shape a run. */
 final class PlanOptions {
   private enum Size {
-    SMALL(1 / 1600.0, 4, 8, 10, 20),
+    SMALL(1 / 1600.0, 1, 3, 10, 20),
     BOX(1 / 20.0, 1, 1, 20, 120),
     FULL(1, 1, 1, 20, 120);
 

@@ -15,12 +15,16 @@ final class Progress {
   private final PrintStream out;
   private final long started = System.nanoTime();
   private long lastLine = started;
+  private boolean silent;
 
   Progress(PrintStream out) {
     this.out = out;
   }
 
   synchronized void say(String line) {
+    if (silent) {
+      return;
+    }
     lastLine = System.nanoTime();
     String clock =
         LocalTime.now(ZoneId.systemDefault()).format(DateTimeFormatter.ofPattern("HH:mm:ss"));
@@ -28,9 +32,24 @@ final class Progress {
   }
 
   /** Says the line only if nothing was said for a while. */
-  synchronized void tick(Supplier<String> line) {
-    if (System.nanoTime() - lastLine >= TICK_NANOS) {
-      say("  " + line.get());
+  void tick(Supplier<String> line) {
+    if (claimTick()) {
+      say("  " + line.get()); // outside the lock, since the supplier may take others
     }
+  }
+
+  /** Says a line, and nothing after it. */
+  synchronized void sayLast(String line) {
+    say(line);
+    silent = true;
+  }
+
+  private synchronized boolean claimTick() {
+    long now = System.nanoTime();
+    if (now - lastLine < TICK_NANOS) {
+      return false;
+    }
+    lastLine = now;
+    return true;
   }
 }

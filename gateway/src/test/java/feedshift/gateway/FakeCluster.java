@@ -98,6 +98,7 @@ final class FakeCluster {
         });
     serve(host, LogApi.OWN_WRITES, this::ownWrites);
     serve(host, LogApi.EVENTS, this::nextEvent);
+    serve(host, LogApi.SAVED, _ -> new LogApi.Saved(0));
     serve(host, StoreApi.FEED, query -> feed(node, query));
     serve(
         host,

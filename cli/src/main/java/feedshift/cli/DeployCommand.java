@@ -36,6 +36,11 @@ final class DeployCommand implements Callable<Integer> {
       description = "Replace FILE, and with it the secrets and layout of its cluster.")
   boolean force;
 
+  @Option(
+      names = "--no-tls",
+      description = "Leave traffic between nodes unencrypted, for a network that you trust.")
+  boolean noTls;
+
   @Mixin DeployPlanner planner = new DeployPlanner();
 
   @Override
@@ -45,7 +50,8 @@ final class DeployCommand implements Callable<Integer> {
     }
     List<String> lines =
         new String(Files.readAllBytes(hosts), StandardCharsets.UTF_8).lines().toList();
-    ClusterConfig config = planner.plan(Machine.parse(hosts.toString(), lines));
+    ClusterConfig config =
+        Certificates.create(planner.plan(Machine.parse(hosts.toString(), lines)), out, !noTls);
     ClusterFile.write(out, config);
     System.out.printf(
         "%s: %d partitions, %d shards, %d row copies, a cut every %d ms%n",
@@ -59,6 +65,10 @@ final class DeployCommand implements Callable<Integer> {
                 TreeMap::new,
                 Collectors.counting()))
         .forEach((kind, count) -> System.out.printf("%5d x %s%n", count, kind));
+    if (config.tls() != null || config.gatewayTls() != null) {
+      System.out.println(
+          "Keep " + Certificates.keyFile(out) + " off the nodes. It renews their certificates.");
+    }
     System.out.println("Copy it to each machine and run: feedshift node --config FILE --name NAME");
     System.out.println("Add --new-cluster to the very first start of each node, and never again.");
     return 0;

@@ -77,6 +77,11 @@ final class DeployPlanner {
       description = "Add 0.2 ms to list store reads and 2 ms to row store reads, for benchmarks.")
   boolean injectLatency;
 
+  @Option(
+      names = "--https",
+      description = "Let the gateways serve TLS, with a certificate from the cluster's authority.")
+  boolean https;
+
   ClusterConfig plan(List<Machine> unassigned) {
     if (rowCopies != null && (rowCopies < 3 || rowCopies > 30)) {
       throw Failure.usage("--row-copies must be from 3 to 30");
@@ -166,7 +171,7 @@ final class DeployPlanner {
       String address = machine.host().contains(":") ? "[" + machine.host() + "]" : machine.host();
       String url =
           machine.roles().contains(Role.GATEWAY)
-              ? "http://" + address + ":" + (httpPort + place)
+              ? (https ? "https://" : "http://") + address + ":" + (httpPort + place)
               : null;
       int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
       nodes.add(

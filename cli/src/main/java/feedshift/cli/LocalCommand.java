@@ -60,8 +60,7 @@ final class LocalCommand {
     }
 
     ClusterConfig applyTo(ClusterConfig config) {
-      if (!config.nodes().stream()
-          .allMatch(node -> node.host().equals(LocalPlan.HOST) && node.relayPort() != 0)) {
+      if (!LocalPlan.isLocal(config)) {
         throw Failure.usage(
             "this cluster file was not made by local up; start its nodes with feedshift node");
       }

@@ -72,6 +72,11 @@ final class LocalPlan {
     return resized(config, memoryGb == null ? defaultMemoryGb() : memoryGb);
   }
 
+  static boolean isLocal(ClusterConfig config) {
+    return config.nodes().stream()
+        .allMatch(node -> node.host().equals(HOST) && node.relayPort() != 0);
+  }
+
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
     double mbPerWeight =
         1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
@@ -151,17 +156,6 @@ final class LocalPlan {
   }
 
   private static ClusterConfig changed(ClusterConfig c, UnaryOperator<Node> change) {
-    return new ClusterConfig(
-        c.format(),
-        c.appToken(),
-        c.adminToken(),
-        c.secret(),
-        c.partitions(),
-        c.shards(),
-        c.rowCopies(),
-        c.cutIntervalMs(),
-        c.listLatencyMicros(),
-        c.rowLatencyMicros(),
-        c.nodes().stream().map(change).toList());
+    return c.withNodes(c.nodes().stream().map(change).toList());
   }
 }

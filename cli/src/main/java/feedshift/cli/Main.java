@@ -35,6 +35,8 @@ public final class Main {
           ImportCommand.class,
           ExportCommand.class,
           DeployCommand.class,
+          TokensCommand.class,
+          TlsCommand.class,
           NodeCommand.class,
           BenchCommand.class,
           JavaOptions.class,

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ClusterFile;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.GatewayRole;
@@ -38,7 +39,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    ClusterConfig config = flags.target.read();
+    ClusterConfig config = ClusterFile.read(flags.target.file());
     Layout layout = new Layout(config);
     int number = Target.nodeNumber(config, flags.name);
     Node node = layout.node(number);
@@ -68,7 +69,9 @@ final class NodeCommand implements Callable<Integer> {
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();
     host.serveNodeApi(isReady);
+    ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host);
     for (boolean wasReady = false; ; Thread.sleep(250)) {
+      watch.poll();
       if (isReady.getAsBoolean() != wasReady) {
         wasReady = !wasReady;
         log.info("{} is {}", node.name(), wasReady ? "ready" : "no longer ready");

@@ -3,8 +3,12 @@ package feedshift.cli;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
+import feedshift.core.Layout;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,7 +31,28 @@ final class Target {
   }
 
   ClusterConfig read() {
-    return ClusterFile.read(file());
+    ClusterConfig read = ClusterFile.read(file());
+    Certificates.trustGateways(read);
+    return read;
+  }
+
+  /** Changes the file, in turn with any other command that does. */
+  ClusterConfig edit(UnaryOperator<ClusterConfig> change) throws IOException {
+    Path file = file().toRealPath();
+    try (var _ = new LocalFolder(Objects.requireNonNull(file.getParent())).lock()) {
+      ClusterConfig before = read();
+      ClusterConfig after = change.apply(before);
+      new Layout(before).update(after); // refuses what running nodes would
+      ClusterFile.write(file, after);
+      return after;
+    }
+  }
+
+  static void printHowToSpread(ClusterConfig edited) {
+    if (!LocalPlan.isLocal(edited)) {
+      System.out.println(
+          "Copy the file to every machine. Running nodes take it over within a second.");
+    }
   }
 
   static int nodeNumber(ClusterConfig config, String name) {

@@ -75,16 +75,22 @@ public final class ClusterFile {
 
   /** Validates, and replaces the file atomically and durably. */
   public static void write(Path file, ClusterConfig config) {
+    check(config);
+    writePrivately(file, JSON.writeValueAsString(config) + "\n");
+  }
+
+  /** Throws {@link Invalid} unless the cluster can work as described. */
+  public static void check(ClusterConfig config) {
     ClusterRules.check(config);
+  }
+
+  /** Replaces a file atomically and durably, with one that only its owner can read. */
+  public static void writePrivately(Path file, String text) {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     try {
       Path draft = Files.createTempFile(folder, ".cluster", ".tmp"); // mode 0600
       try {
-        Files.writeString(
-            draft,
-            JSON.writeValueAsString(config) + "\n",
-            StandardOpenOption.WRITE,
-            StandardOpenOption.SYNC);
+        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {
         Files.deleteIfExists(draft);

@@ -87,6 +87,9 @@ final class ClusterRules {
         (before.tls() == null) == (after.tls() == null),
         "tls cannot be turned on or off while nodes run");
     require(
+        before.gatewayTls() == null || after.gatewayTls() != null,
+        "gateway_tls cannot be removed while nodes run");
+    require(
         before.partitions() == after.partitions()
             && before.shards() == after.shards()
             && before.rowCopies() == after.rowCopies(),

@@ -68,7 +68,7 @@ public final class Gateway {
     this.host = host;
     this.loop = loop;
     this.node = node;
-    access = new Access(layout.config());
+    access = new Access(layout);
     reads = new Reads(node, loop);
     addAppEndpoints();
     addOperatorEndpoints();

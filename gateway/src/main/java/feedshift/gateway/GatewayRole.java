@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -57,7 +58,9 @@ public final class GatewayRole {
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, 4096)
-        .handler(new Acceptor(servers))
+        .handler(
+            new Acceptor(
+                servers, layout.node(host.node()).servesHttps() ? host::secureHttp : _ -> {}))
         .childHandler(new ChannelInboundHandlerAdapter())
         .bind(address(layout.node(host.node())))
         .syncUninterruptibly();
@@ -72,25 +75,24 @@ public final class GatewayRole {
     URI url =
         URI.create(
             Objects.requireNonNull(node.url(), () -> "the gateway " + node.name() + " has no url"));
-    InetSocketAddress named =
-        new InetSocketAddress(url.getHost(), url.getPort() < 0 ? 80 : url.getPort());
-    return !named.isUnresolved() && named.getAddress().isLoopbackAddress()
-        ? named
-        : new InetSocketAddress(named.getPort());
+    return RealHost.listenAddress(url.getHost(), url.getPort());
   }
 
   /** Deals new connections out to the loops, which are not one Netty group. */
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
     private final List<Server> servers;
+    private final Consumer<SocketChannel> secure;
     private int next;
 
-    Acceptor(List<Server> servers) {
+    Acceptor(List<Server> servers, Consumer<SocketChannel> secure) {
+      this.secure = secure;
       this.servers = servers;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       next = (next + 1) % servers.size();
+      secure.accept((SocketChannel) accepted);
       servers.get(next).adopt((SocketChannel) accepted);
     }
   }

@@ -65,6 +65,11 @@ public final class Authority {
     }
   }
 
+  /** Whether a cluster's authority issued it, and not one that the operator uses elsewhere. */
+  public static boolean isOwn(Tls tls) {
+    return Pem.certificate(tls.certificate()).getIssuerX500Principal().equals(NAME);
+  }
+
   public String certificate() {
     return certificate;
   }

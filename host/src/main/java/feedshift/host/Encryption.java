@@ -59,14 +59,10 @@ final class Encryption {
     securePeer(channel, contexts.server());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   void secureHttp(Channel channel) {
-    SslContext http = contexts.http();
-    if (http == null) {
-      channel.unsafe().closeForcibly(); // the file lost its certificate after this gateway started
-    } else {
-      channel.pipeline().addFirst(http.newHandler(channel.alloc()));
-    }
+    channel
+        .pipeline()
+        .addFirst(Objects.requireNonNull(contexts.http()).newHandler(channel.alloc()));
   }
 
   void register(PrometheusRegistry metrics) {

@@ -9,6 +9,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Method;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -129,6 +130,15 @@ public final class RealHost implements Host, AutoCloseable {
    */
   public void follow(ClusterConfig next) {
     transport.encryption().follow(next, () -> transport.layout().update(next));
+  }
+
+  /**
+   * Where to listen in order to be reached at a host: on every interface, unless it is loopback.
+   */
+  public static InetSocketAddress listenAddress(String host, int port) {
+    return Transport.isLoopback(host)
+        ? new InetSocketAddress(host, port)
+        : new InetSocketAddress(port);
   }
 
   /** Puts TLS in front of a connection to this node's https url. */

@@ -31,10 +31,7 @@ final class Server implements AutoCloseable {
         IntStream.range(0, Math.min(cores, MAX_THREADS))
             .mapToObj(i -> transport.threads().eventLoop("network" + i))
             .toList();
-    InetSocketAddress address =
-        Transport.isLoopback(self.host())
-            ? new InetSocketAddress(self.host(), self.port())
-            : new InetSocketAddress(self.port());
+    InetSocketAddress address = RealHost.listenAddress(self.host(), self.port());
     try {
       Listener.open(
           address,

@@ -1,0 +1,107 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ClusterConfig.Tls;
+import feedshift.core.ClusterFile;
+import feedshift.host.Authority;
+import feedshift.host.Pem;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The certificates in a cluster file, and the authority's key that lies beside it. */
+final class Certificates {
+  private Certificates() {}
+
+  static Path keyFile(Path clusterFile) {
+    return Path.of(clusterFile + ".authority-key");
+  }
+
+  /** Makes an authority, saves its key, and adds whichever certificates the cluster needs. */
+  static ClusterConfig create(ClusterConfig config, Path clusterFile, boolean forMembers) {
+    boolean forGateways = !httpsHosts(config).isEmpty();
+    if (!forMembers && !forGateways) {
+      return config;
+    }
+    Authority authority = Authority.create();
+    ClusterConfig secured =
+        config.withTls(
+            forMembers ? authority.issueForMembers() : null,
+            forGateways ? authority.issueForGateways(httpsHosts(config)) : null);
+    ClusterFile.check(secured); // before the key of an earlier cluster is replaced
+    ClusterFile.writePrivately(keyFile(clusterFile), authority.key());
+    return secured;
+  }
+
+  /** New certificates and keys from the same authority, so that old and new ones work together. */
+  static ClusterConfig renew(ClusterConfig config, Path clusterFile) {
+    Tls members = config.tls();
+    return renewGateways(
+        members == null
+            ? config
+            : config.withTls(
+                authority(members, clusterFile).issueForMembers(), config.gatewayTls()),
+        clusterFile);
+  }
+
+  /**
+   * Issues the gateways' certificate for their present urls, unless the operator has brought one.
+   */
+  static ClusterConfig renewGateways(ClusterConfig config, Path clusterFile) {
+    Tls gateways = config.gatewayTls();
+    return gateways == null || !Authority.isOwn(gateways) || httpsHosts(config).isEmpty()
+        ? config
+        : config.withTls(
+            config.tls(), authority(gateways, clusterFile).issueForGateways(httpsHosts(config)));
+  }
+
+  /** Makes this process accept the gateways' authority, and no other. */
+  static void trustGateways(ClusterConfig config) {
+    Tls tls = config.gatewayTls();
+    if (tls == null) {
+      return;
+    }
+    try {
+      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+      anchors.load(null, null);
+      anchors.setCertificateEntry("cluster", Pem.certificate(tls.authority()));
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(anchors);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      HttpsURLConnection.setDefaultSSLSocketFactory(context.getSocketFactory());
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Authority authority(Tls issued, Path clusterFile) {
+    try {
+      return new Authority(issued.authority(), Files.readString(keyFile(clusterFile)));
+    } catch (IOException e) {
+      throw Failure.usage(
+          "issuing a certificate needs " + keyFile(clusterFile) + ", which deploy wrote");
+    }
+  }
+
+  private static List<String> httpsHosts(ClusterConfig config) {
+    return config.nodes().stream()
+        .filter(Node::servesHttps)
+        .map(node ->
+            Objects.requireNonNullElse(
+                    URI.create(Objects.requireNonNull(node.url())).getHost(), node.host())
+                .replaceAll("[\\[\\]]", ""))
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,65 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterFile;
+import feedshift.host.RealHost;
+import feedshift.runtime.NewerFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hands a running node each new version of its cluster file. A bad version changes nothing. */
+final class ClusterWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterWatch.class);
+
+  private final Path file;
+  private final RealHost host;
+  private ClusterConfig followed;
+  private byte[] seen = new byte[0];
+  private String lastTrouble = "";
+
+  ClusterWatch(Path file, ClusterConfig followed, RealHost host) {
+    this.file = file;
+    this.followed = followed;
+    this.host = host;
+  }
+
+  void poll() {
+    try {
+      // Content, since a copy may keep the size and the time of the file that it replaces.
+      byte[] content = Files.readAllBytes(file);
+      if (!Arrays.equals(content, seen)) {
+        seen = content;
+        warnUnlessPrivate();
+        follow(ClusterFile.read(file));
+      }
+    } catch (ClusterFile.Invalid | NewerFormat | IOException | UncheckedIOException e) {
+      String trouble =
+          e instanceof IOException ? "cannot read " + file : String.valueOf(e.getMessage());
+      if (!trouble.equals(lastTrouble)) {
+        LOG.warn("Keeping the earlier cluster file: {}", trouble);
+      }
+      lastTrouble = trouble;
+    }
+  }
+
+  private void follow(ClusterConfig next) {
+    if (!next.equals(followed)) {
+      host.follow(next);
+      followed = next;
+      LOG.info("Following a new version of {}", file);
+    }
+    lastTrouble = "";
+  }
+
+  private void warnUnlessPrivate() throws IOException {
+    if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+      LOG.warn("{} holds secrets, and other users have access to it; chmod 600 it", file);
+    }
+  }
+}

@@ -138,7 +138,7 @@ final class DeployPlanner {
   private static int choosePartitions(List<Machine> machines) {
     int nodes = Math.max(1, counts(machines, Role.LOG).max().orElseThrow());
     return nodes <= 32
-        ? nodes * Math.ceilDiv(6, nodes)
+        ? nodes * Math.ceilDiv(8, nodes)
         : Math.min(256, Math.ceilDiv(nodes, Layout.RAFT_REPLICAS));
   }
 

@@ -59,7 +59,7 @@ public final class Main {
               .getErr()
               .printf(
                   "feedshift: %s (see %s --help)%n",
-                  e.getMessage().replaceFirst("^Error: ", ""),
+                  String.valueOf(e.getMessage()).replaceFirst("^Error: ", ""),
                   command.getCommandSpec().qualifiedName());
           return Failure.USAGE;
         })

@@ -104,7 +104,13 @@ final class MigrateCommand {
 
   @Command(description = "Compares the digests of all copies at one cut.")
   void verify(@Mixin Wish wish) throws InterruptedException {
-    run(wish, "verify", Map.of(), shard -> !shard.isWorking());
+    var statuses =
+        run(
+            wish,
+            "verify",
+            Map.of(),
+            shard -> !shard.isWorking() && (shard.detail().isEmpty() || shard.hasMismatch()));
+    failIfAny(wish, statuses, Shard::hasMismatch);
   }
 
   @Command(description = "Hands ready shards to the row store.")
@@ -144,13 +150,18 @@ final class MigrateCommand {
     Map<Dc, MigrationStatus> statuses = wish.wait ? migration.await(arrived) : migration.status();
     migration.print(statuses);
     migration.throwIfIncomplete();
+    failIfAny(wish, statuses, shard -> shard.isIn("failed"));
+    return statuses;
+  }
+
+  private static void failIfAny(
+      Wish wish, Map<Dc, MigrationStatus> statuses, Predicate<Shard> hasFailed) {
     statuses.forEach((dc, status) -> {
-      BitSet failed = status.numbersOf(shard -> shard.isIn("failed"));
+      BitSet failed = status.numbersOf(hasFailed);
       if (wish.wait && !failed.isEmpty()) {
         throw new Failure(
             Failure.SHARD_FAILED, dc + ": shards " + ShardList.format(failed) + " failed");
       }
     });
-    return statuses;
   }
 }

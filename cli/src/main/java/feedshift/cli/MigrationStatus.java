@@ -26,6 +26,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       return List.of(states).contains(state);
     }
 
+    /** A shard on the row store keeps its state while it is verified, so only its detail tells. */
+    boolean hasMismatch() {
+      return detail.contains(" differs from ");
+    }
+
     boolean isWorking() {
       return isIn("backfilling", "verifying", "rolling_back");
     }
@@ -59,7 +64,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
   String summary() {
     var counts =
         shards.stream()
-            .collect(Collectors.groupingBy(Shard::state, TreeMap::new, Collectors.counting()));
+            .collect(
+                Collectors.groupingBy(
+                    shard -> shard.state() + (shard.paused() ? " but paused" : ""),
+                    TreeMap::new,
+                    Collectors.counting()));
     String states =
         counts.entrySet().stream()
             .map(state -> state.getValue() + " " + state.getKey())

@@ -11,6 +11,7 @@ final class ProgressLine implements AutoCloseable {
   private Deadline next = Deadline.after(period);
   private boolean drawn;
 
+  @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal
   static boolean isTerminal() {
     var console = System.console();
     return console != null && console.isTerminal();

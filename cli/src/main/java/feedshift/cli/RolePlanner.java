@@ -89,7 +89,7 @@ final class RolePlanner {
                     i -> role == Role.CONTROL && !roles.get(i).contains(Role.LOG))
                 .thenComparing(
                     i -> roles.get(i).contains(Role.LIST)) // a list node is stopped after the move
-                .thenComparing(i -> roles.get(i).size()));
+                .thenComparingInt(i -> roles.get(i).size()));
   }
 
   private void shareOutTheRest(int rowCopies) {

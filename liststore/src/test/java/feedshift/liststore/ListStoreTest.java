@@ -6,7 +6,7 @@ import feedshift.engine.CellSink;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Store;
-import feedshift.liststore.Model.Key;
+import feedshift.liststore.Model.CellKey;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class ListStoreTest {
   private static final byte[] MARK = {1};
 
-  private record Pinned(Snapshot snapshot, TreeMap<Key, String> expected) {}
+  private record Pinned(Snapshot snapshot, Map<CellKey, String> expected) {}
 
   /** A small allowance makes folds stop part of the way through a run. */
   @Property(tries = 25)
@@ -38,7 +38,7 @@ class ListStoreTest {
     Random random = new Random(seed);
     Model model = new Model(random);
     ListStore store = new ListStore(Model.TABLES, 2, random.nextBoolean() ? 50 : 100_000);
-    TreeMap<Long, TreeMap<Key, String>> readable = new TreeMap<>();
+    TreeMap<Long, Map<CellKey, String>> readable = new TreeMap<>();
     List<Pinned> pins = new ArrayList<>();
     int kept = random.nextInt(30);
     for (long version = 1; version <= 160; version++) {
@@ -167,14 +167,14 @@ class ListStoreTest {
 
   private static void compare(Pinned pinned, boolean pointReads) {
     Snapshot snapshot = pinned.snapshot();
-    Map<Key, String> scanned = new LinkedHashMap<>();
+    Map<CellKey, String> scanned = new LinkedHashMap<>();
     Model.USED.forEach(table -> snapshot.scan(table, Model.collect(table, scanned), Pacer.NONE));
     assertThat(List.copyOf(scanned.entrySet()))
         .isEqualTo(List.copyOf(pinned.expected().entrySet()));
     if (!pointReads) {
       return;
     }
-    Map<Key, String> read = new TreeMap<>();
+    Map<CellKey, String> read = new TreeMap<>();
     for (long row : Model.ROWS) {
       snapshot.scanRow(Model.FEEDS, row, Model.collect(Model.FEEDS, read));
       snapshot.scanRow(Model.FOLLOWS, row, Model.collect(Model.FOLLOWS, read));

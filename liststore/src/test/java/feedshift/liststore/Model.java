@@ -34,21 +34,21 @@ final class Model {
   static final List<Table> USED = List.of(FEEDS, FOLLOWS, COUNTERS);
   static final long[] ROWS = {0, 1, 2, 77, 1000, 1L << 40, Long.MAX_VALUE - 1, Long.MAX_VALUE};
 
-  record Key(int table, long row, long column) implements Comparable<Key> {
-    private static final Comparator<Key> ORDER =
-        Comparator.comparingInt(Key::table)
-            .thenComparingLong(Key::row)
-            .thenComparingLong(Key::column);
+  record CellKey(int table, long row, long column) implements Comparable<CellKey> {
+    private static final Comparator<CellKey> ORDER =
+        Comparator.comparingInt(CellKey::table)
+            .thenComparingLong(CellKey::row)
+            .thenComparingLong(CellKey::column);
 
     @Override
-    public int compareTo(Key other) {
+    public int compareTo(CellKey other) {
       return ORDER.compare(this, other);
     }
   }
 
   private final Random random;
   private final Map<Long, TreeSet<Integer>> feeds = new TreeMap<>();
-  private final TreeMap<Key, Long> numbers = new TreeMap<>();
+  private final TreeMap<CellKey, Long> numbers = new TreeMap<>();
   private int newestOrdinal;
 
   Model(Random random) {
@@ -59,14 +59,15 @@ final class Model {
     return HexFormat.of().formatHex(bytes, offset, offset + length);
   }
 
-  static CellSink collect(Table table, Map<Key, String> into) {
+  static CellSink collect(Table table, Map<CellKey, String> into) {
     return (row, column, value, offset, length) ->
-        assertThat(into.put(new Key(table.id(), row, column), hex(value, offset, length))).isNull();
+        assertThat(into.put(new CellKey(table.id(), row, column), hex(value, offset, length)))
+            .isNull();
   }
 
   /** Every cell that the store should now hold. */
-  TreeMap<Key, String> cells() {
-    TreeMap<Key, String> cells = new TreeMap<>();
+  Map<CellKey, String> cells() {
+    TreeMap<CellKey, String> cells = new TreeMap<>();
     feeds.forEach((row, feed) ->
         FeedCells.write(
             row, new IntArrayList(feed.descendingSet()), new ByteWriter(), collect(FEEDS, cells)));
@@ -126,8 +127,8 @@ final class Model {
               .sorted()
               .distinct()
               .toArray()) {
-        Key key = new Key(table.id(), row, column);
-        long number = 1 + random.nextInt(200);
+        CellKey key = new CellKey(table.id(), row, column);
+        long number = random.nextLong(1, 200);
         numbers.merge(key, number, table.equals(COUNTERS) ? Long::sum : Math::max);
         byte[] value = encode(key, number);
         out.add(row, column, value, 0, value.length);
@@ -135,7 +136,7 @@ final class Model {
     }
   }
 
-  private static byte[] encode(Key key, long number) {
+  private static byte[] encode(CellKey key, long number) {
     ByteWriter out = new ByteWriter();
     return (key.table() == COUNTERS.id()
             ? out.putVarLong(1).putVarLong(number)

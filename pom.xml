@@ -22,6 +22,7 @@
     <module>gateway</module>
     <module>harness</module>
     <module>cli</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>

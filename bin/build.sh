@@ -33,7 +33,7 @@ build() (
     exit 1
   fi
   echo "feedshift: building..." >&2
-  if ! mvn -B -q -T 1C -DskipTests package </dev/null >.build/build.log 2>&1; then
+  if ! mvn -B -q -T 1C -DskipTests -pl cli -am package </dev/null >.build/build.log 2>&1; then
     tail -n 30 .build/build.log >&2
     echo "feedshift: the build failed; its whole output is in $1/.build/build.log" >&2
     exit 1

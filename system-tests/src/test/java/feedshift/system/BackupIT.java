@@ -1,0 +1,65 @@
+package feedshift.system;
+
+import static feedshift.system.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class BackupIT {
+  @TempDir Path temp;
+
+  @Test
+  void anExportRestoresIntoAnEmptyClusterOfTheUnpackedArchive(Cluster source) throws IOException {
+    Town town = new Town();
+    source.east().save(town.next(200));
+    source.west().save(town.next(200));
+    town.awaitIn(source);
+    String exported = source.command("export").succeeded().out();
+    Path backup = Files.write(temp.resolve("backup.ndjson.gz"), Events.gzip(exported));
+
+    source.down(); // a small machine has room for one cluster
+    try (Cluster restored = new Cluster(unpackArchive(), temp.resolve("new cluster"))) {
+      restored.up().command("import", backup).succeeded();
+      assertThat(restored.command("import", backup).succeeded().out()).contains("0 saved");
+      town.awaitIn(restored);
+      eventually(() ->
+          assertThat(
+                  restored
+                      .command("export", "--dc", "west")
+                      .succeeded()
+                      .out()
+                      .lines()
+                      .sorted()
+                      .toList())
+              .isEqualTo(exported.lines().sorted().toList()));
+      restored.moveToRowStore();
+      town.check(restored.west());
+    } finally {
+      source.up();
+    }
+  }
+
+  @Test
+  void anImportNamesTheLineOfABadEvent(Cluster cluster) throws IOException {
+    long user = Events.newId();
+    String lines =
+        Events.checkin(user) + "\r\n\r\n" + Events.review(user, "too good").put("rating", 6);
+    cluster
+        .command("import", Files.writeString(temp.resolve("bad.ndjson"), lines))
+        .failed(1, "line 3", "rating");
+  }
+
+  private Path unpackArchive() throws IOException {
+    String name = "feedshift-" + System.getProperty("feedshift.version");
+    Path folder = Files.createDirectory(temp.resolve("some folder"));
+    Shell.run("tar", "-xzf", Shell.ROOT.resolve("cli/target/" + name + ".tar.gz"), "-C", folder)
+        .succeeded();
+    return folder.resolve(name + "/bin/feedshift");
+  }
+}

@@ -1,0 +1,95 @@
+package feedshift.system;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+@ExtendWith(SharedCluster.class)
+class MistakesIT {
+  @TempDir Path temp;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          migrat | migrat
+          local up | --dir
+          local up --dir CLUSTER --shards 0 | --shards
+          local up --dir CLUSTER --shards 99 | 8 shards
+          local start nobody --dir CLUSTER | nobody
+          local down --dir EMPTY | no local cluster
+          migrate start --dir CLUSTER --bogus | --bogus
+          migrate start --dir CLUSTER --shards 8 | --shards
+          migrate start --dir CLUSTER --dc north | north
+          migrate status --dir EMPTY | cluster.json
+          import absent.ndjson --dir CLUSTER | absent.ndjson
+          node --name east-row-1 | --config
+          bench --scale huge | --scale
+          """)
+  void aWrongFlagIsNamed(String arguments, String cause, Cluster cluster) {
+    Map<String, Object> places = Map.of("CLUSTER", cluster.dir(), "EMPTY", temp);
+    Shell.feedshift(
+            Stream.of(arguments.split(" ", -1))
+                .map(word -> places.getOrDefault(word, word))
+                .toArray())
+        .failed(2, cause);
+  }
+
+  @Test
+  void aWrongClusterFileIsExplained(Cluster cluster) throws IOException {
+    assertExplained("", "cluster.json");
+    assertExplained("{\"nodes\": [", "line 1");
+    assertExplained(changed(cluster, file -> file.put("shardz", 3)), "shardz");
+    assertExplained(changed(cluster, file -> file.put("shards", "many")), "shards");
+    assertExplained(changed(cluster, file -> file.remove("admin_token")), "admin_token");
+    assertExplained(changed(cluster, file -> file.withObject("/nodes/0").put("dc", "north")), "dc");
+    assertExplained(
+        changed(cluster, file -> file.withObject("/nodes/1").put("name", "east-gateway-1")),
+        "east-gateway-1");
+  }
+
+  @Test
+  void aNewerClusterFileIsRefused(Cluster cluster) throws IOException {
+    Path file =
+        Files.writeString(
+            temp.resolve("cluster.json"), changed(cluster, json -> json.put("format", 99)));
+    Shell.feedshift("migrate", "status", "--config", file).failed(1, "run a newer Feedshift");
+  }
+
+  @Test
+  void aWrongTokenIsReported(Cluster cluster) throws IOException {
+    Path file =
+        Files.writeString(
+            temp.resolve("cluster.json"),
+            changed(cluster, json -> json.put("admin_token", "x".repeat(43))));
+    Shell.feedshift("migrate", "status", "--config", file).failed(1, "token");
+  }
+
+  @Test
+  void aNodeDoesNotRunTwice(Cluster cluster) {
+    Shell.feedshift(
+            "node", "--config", cluster.dir().resolve("cluster.json"), "--name", "east-row-1")
+        .failed(1, "east-row-1");
+  }
+
+  private void assertExplained(String content, String cause) throws IOException {
+    Path file = Files.writeString(temp.resolve("cluster.json"), content);
+    Shell.feedshift("migrate", "status", "--config", file).failed(2, cause);
+  }
+
+  private static String changed(Cluster cluster, Consumer<ObjectNode> change) {
+    ObjectNode file = (ObjectNode) cluster.file();
+    change.accept(file);
+    return file.toString();
+  }
+}

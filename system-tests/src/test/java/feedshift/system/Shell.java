@@ -1,0 +1,60 @@
+package feedshift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Runs programs to their end. */
+final class Shell {
+  static final Path ROOT = Path.of(System.getProperty("feedshift.root")).normalize();
+  static final Path PACKAGED = ROOT.resolve("cli/target/feedshift");
+  static final Path LAUNCHER = PACKAGED.resolve("bin/feedshift");
+
+  record Result(int exit, String out, String err) {
+    Result succeeded() {
+      assertThat(exit).as("the exit code after%n%s%s", out, err).isZero();
+      return this;
+    }
+
+    /** Checks for a message that names the cause, with no stack trace. */
+    void failed(int expectedExit, String... cause) {
+      assertThat(out + err).doesNotContain("\tat ", "Exception");
+      assertThat(err).contains(cause);
+      assertThat(exit).as("the exit code after%n%s", err).isEqualTo(expectedExit);
+    }
+  }
+
+  private Shell() {}
+
+  static Result feedshift(Object... arguments) {
+    return run(Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments)).toArray());
+  }
+
+  static Result run(Object... command) {
+    return run(new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList()));
+  }
+
+  static Result run(ProcessBuilder builder) {
+    try {
+      Path out = Files.createTempFile("feedshift", ".out");
+      Path err = Files.createTempFile("feedshift", ".err");
+      Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+      try {
+        process.getOutputStream().close();
+        assertThat(process.waitFor(6, TimeUnit.MINUTES)).as("%s ends", builder.command()).isTrue();
+        return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+      } finally {
+        process.destroy();
+        Files.delete(out);
+        Files.delete(err);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError("cannot run " + builder.command(), e);
+    }
+  }
+}

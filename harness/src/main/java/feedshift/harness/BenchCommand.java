@@ -19,6 +19,11 @@ import picocli.CommandLine.Spec;
     description =
         "Loads a history, moves it under live traffic, checks the answers, and prints the figures as JSON.")
 public final class BenchCommand implements Callable<Integer> {
+  /** All of a local cluster's heaps together; its list nodes decide this. */
+  private static final int HEAP_GB_AT_FULL_SCALE = 1000;
+
+  private static final int LEAST_DEFAULT_HEAP_GB = 4;
+
   @Mixin private PlanOptions planOptions = new PlanOptions();
 
   @Option(
@@ -36,7 +41,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--memory-gb",
       paramLabel = "N",
-      description = "Memory for the local cluster that bench starts when given none.")
+      description =
+          "Memory for the local cluster that bench starts when given none. Default: enough for the scale.")
   private @Nullable Integer memoryGb;
 
   @Option(
@@ -88,7 +94,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
     try (LocalCluster cluster = new LocalCluster(null, progress)) {
       progress.say("Starting a local cluster in " + cluster.dir());
-      cluster.up(memoryGb == null ? List.of() : List.of("--memory-gb", memoryGb.toString()));
+      long neededGb = Math.round(plan.scale().fraction() * HEAP_GB_AT_FULL_SCALE);
+      long gb =
+          memoryGb != null
+              ? memoryGb
+              : neededGb > LEAST_DEFAULT_HEAP_GB ? Math.max(neededGb, 16) : 0;
+      cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
       return run(cluster.clusterFile(), plan, progress);
     }
   }

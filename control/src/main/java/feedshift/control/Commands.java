@@ -20,6 +20,7 @@ final class Commands {
       case CUTOVER -> wish.goal() == Goal.READY ? aim(shard, Goal.ROW) : shard;
       case ROLLBACK -> shard.with(new Wish(Goal.LIST, false, true));
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? aim(shard, Goal.FINISHED) : shard;
+      case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };
   }
 

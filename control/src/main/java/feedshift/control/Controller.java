@@ -28,6 +28,7 @@ final class Controller {
   private final CutPlanner planner;
   private final VisibleTarget target;
   private final Move move;
+  private final Relocation relocation;
   private final Throttle throttle = new Throttle();
   private final String[] waitsFor;
   private long lagMillis;
@@ -40,6 +41,7 @@ final class Controller {
     planner = new CutPlanner(layout, dc, ledger.newest(), now);
     target = new VisibleTarget(ledger, fleet, times);
     move = new Move(fleet, times, inspector);
+    relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
   }
@@ -57,7 +59,7 @@ final class Controller {
   }
 
   void heard(int node, ControlApi.StoreReport report, long now) {
-    fleet.setTime(now);
+    refresh(now);
     fleet.heard(node, report);
   }
 
@@ -66,13 +68,13 @@ final class Controller {
   }
 
   long cutToShow(long now) {
-    fleet.setTime(now);
+    refresh(now);
     return target.pick();
   }
 
   /** Throws the reason, if a command cannot be taken. */
   void vet(Command command, long now) {
-    fleet.setTime(now);
+    refresh(now);
     for (int number : command.shards()) {
       if (number < 0 || number >= waitsFor.length) {
         throw new Refused(Refused.Reason.FAILED, "there is no shard " + number);
@@ -97,13 +99,20 @@ final class Controller {
    * @param visibleCut a cut that a majority holds as visible, or -1 if none is known yet
    */
   Decision decide(List<Command> commands, long visibleCut, long now, long wallMillis) {
-    fleet.setTime(now);
+    refresh(now);
     lagMillis = fleet.servingLag(ledger);
     long version = ledger.version() + 1;
     Shard[] next = ledger.shards().toArray(Shard[]::new);
+    Arrays.setAll(
+        next,
+        number ->
+            stamp(next[number], next[number].with(fleet.seats(number, next[number])), version));
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       audit.add(new AuditEntry(wallMillis, command.action(), command.shards(), command.origin()));
+      if (command.action() == ControlApi.Action.REBALANCE) {
+        rebalance(next, version);
+      }
       for (int number : command.shards()) {
         next[number] =
             stamp(next[number], Commands.apply(command, next[number], fleet.all()), version);
@@ -112,7 +121,7 @@ final class Controller {
     if (visibleCut >= 0) {
       move.beginRound(ledger, visibleCut, throttle.pageP99Micros());
       for (int number = 0; number < next.length; number++) {
-        Step step = move.step(number, next[number]);
+        Step step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
       }
@@ -123,6 +132,36 @@ final class Controller {
             .mapToObj(number -> new Decision.Change(number, next[number]))
             .toList();
     return new Decision(version, advance(next, now), changes, audit);
+  }
+
+  private void refresh(long now) {
+    fleet.setTime(now);
+    fleet.follow(ledger);
+  }
+
+  private void rebalance(Shard[] shards, long version) {
+    List<List<Integer>> targets =
+        Balancer.spread(
+            Arrays.stream(shards).map(shard -> shard.seats().target()).toList(), fleet.rowNodes());
+    Arrays.setAll(
+        shards,
+        number ->
+            stamp(
+                shards[number],
+                shards[number].with(new Seats(shards[number].seats().nodes(), targets.get(number))),
+                version));
+  }
+
+  /**
+   * A rebalance takes the rounds that the move leaves, since each judges by the recorded copies.
+   */
+  private Step step(int number, Shard shard) {
+    Step step = move.step(number, shard);
+    if (!step.next().equals(shard)) {
+      return step;
+    }
+    Step relocated = relocation.step(number, shard);
+    return relocated.waitsFor().isEmpty() ? new Step(relocated.next(), step.waitsFor()) : relocated;
   }
 
   private static Shard stamp(Shard before, Shard after, long version) {
@@ -144,7 +183,7 @@ final class Controller {
   }
 
   void endThrottlePeriod(long now) {
-    fleet.setTime(now);
+    refresh(now);
     Throttle.Work work = Throttle.Work.NONE;
     for (int number = 0; number < waitsFor.length; number++) {
       work = Collections.max(List.of(work, work(number)));
@@ -168,6 +207,7 @@ final class Controller {
   }
 
   Plan plan() {
+    fleet.follow(ledger);
     if (plan == null || plan.version() != ledger.planVersion()) {
       plan =
           new Plan(
@@ -185,7 +225,7 @@ final class Controller {
   }
 
   Status status(Cut visible, long now) {
-    fleet.setTime(now);
+    refresh(now);
     return new Status(
         ledger.version(),
         visible,
@@ -215,6 +255,8 @@ final class Controller {
         progress(number, shard),
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.holders() & fleet.live(number)),
+        fleet.nodes(number, fleet.all() & Shard.ROWS),
+        !shard.seats().isSettled(),
         shard.check().entries(),
         detail);
   }
@@ -224,7 +266,10 @@ final class Controller {
       case IDLE, CLEARING -> 0;
       case BACKFILLING -> replayed(number, Shard.ROWS & fleet.reachable(number));
       case ROLLING_BACK -> replayed(number, Shard.LIST);
-      default -> 1;
+      default -> {
+        int newcomers = shard.holders() & ~fleet.all();
+        yield newcomers == 0 ? 1 : replayed(number, newcomers);
+      }
     };
   }
 

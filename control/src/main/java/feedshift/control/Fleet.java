@@ -5,6 +5,7 @@ import feedshift.core.ControlApi.NodeStatus;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,29 +56,61 @@ final class Fleet {
   }
 
   private final Layout layout;
+  private final Dc dc;
   private final CutTimes times;
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
+  private long followedPlan = -1;
   private long now;
 
   Fleet(Layout layout, Dc dc, CutTimes times, long now) {
     this.layout = layout;
     this.times = times;
     this.now = now;
-    copies = new Copy[layout.shards()][];
+    this.dc = dc;
+    copies = new Copy[layout.shards()][0];
+  }
+
+  /**
+   * Looks for each shard's copies where the ledger has them. What is known of those that stay is
+   * kept.
+   */
+  void follow(Ledger ledger) {
+    if (followedPlan == ledger.planVersion()) {
+      return;
+    }
+    followedPlan = ledger.planVersion();
+    members.values().forEach(member -> member.copies.clear());
     for (int shard = 0; shard < copies.length; shard++) {
+      Copy[] before = copies[shard];
       copies[shard] =
           IntStream.concat(
                   IntStream.of(layout.listNode(dc, shard)),
-                  Arrays.stream(layout.rowNodes(dc, shard)))
-              .mapToObj(this::addCopy)
+                  seats(shard, ledger.shard(shard)).nodes().stream().mapToInt(node -> node))
+              .mapToObj(node -> addCopy(node, before))
               .toArray(Copy[]::new);
     }
   }
 
-  private Copy addCopy(int node) {
+  /** A shard's seats as recorded, or else those that the cluster starts with. */
+  Seats seats(int number, Shard shard) {
+    return shard.seats().equals(Seats.NONE)
+        ? Seats.at(IntStream.of(layout.rowNodes(dc, number)).boxed().toList())
+        : shard.seats();
+  }
+
+  /** The row nodes that should hold copies, by this node's cluster file. */
+  int[] rowNodes() {
+    return layout.nodes(dc, Role.ROW);
+  }
+
+  private Copy addCopy(int node, Copy[] before) {
     Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
-    Copy copy = new Copy(member);
+    Copy copy =
+        Arrays.stream(before)
+            .filter(known -> known.member.node == node)
+            .findFirst()
+            .orElseGet(() -> new Copy(member));
     member.copies.add(copy);
     return copy;
   }
@@ -115,7 +148,7 @@ final class Fleet {
     }
   }
 
-  /** Every copy that a shard can have. */
+  /** The list copy and the seated row copies. */
   int all() {
     return (2 << layout.config().rowCopies()) - 1;
   }
@@ -130,7 +163,7 @@ final class Fleet {
 
   String names(int shard, int set) {
     return String.join(
-        ", ", Shard.each(set).mapToObj(copy -> layout.node(node(shard, copy)).name()).toList());
+        ", ", Shard.each(set).mapToObj(copy -> layout.nameOf(node(shard, copy))).toList());
   }
 
   @Nullable CopyReport report(int shard, int copy) {

@@ -28,9 +28,9 @@ import feedshift.control.Shard.Phase;
  * any other     -> IDLE          rollback; the row copies are freed
  * </pre>
  *
- * <p>MOVED and FINISHED shards verify without leaving their phase. An epoch changes only once the
- * last change is visible, and only on reports made since the shard's last change, so an old sign of
- * life is never trusted.
+ * <p>{@link Relocation} moves row copies between nodes. MOVED and FINISHED shards verify without
+ * leaving their phase. An epoch changes only once the last change is visible, and only on reports
+ * made since the shard's last change, so an old sign of life is never trusted.
  */
 final class Move {
   /** Lets reads that began in the old epoch end before its copies are freed. */
@@ -123,7 +123,8 @@ final class Move {
         return Step.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
       }
     }
-    int toRefill = Shard.ROWS & ~shard.holders() & fleet.freed(number, shard.version());
+    int toRefill =
+        Shard.ROWS & fleet.all() & ~shard.holders() & fleet.freed(number, shard.version());
     if (toRefill != 0) {
       return Step.to(shard.heldBy(shard.holders() | toRefill));
     }

@@ -2,23 +2,33 @@ package feedshift.control;
 
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.Role;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * One shard's place in the move, as the control log records it.
  *
- * <p>A set of copies is a bit mask: bit 0 is the list copy, and bit k + 1 is row copy k.
+ * <p>A set of copies is a bit mask: bit 0 is the list copy, and bit k + 1 is the row copy on node k
+ * of its {@link Seats}.
  *
  * @param version the record that last changed it, which is also the first plan that shows this
  * @param holders the copies that should exist
  * @param epochCut the first cut with this epoch
  */
 public record Shard(
-    long version, Phase phase, Wish wish, int holders, Check check, int epoch, long epochCut) {
+    long version,
+    Phase phase,
+    Wish wish,
+    int holders,
+    Check check,
+    int epoch,
+    long epochCut,
+    Seats seats) {
   static final int LIST = 1;
   static final int ROWS = ~LIST;
   static final Shard FIRST =
-      new Shard(0, Phase.IDLE, new Wish(Goal.LIST, false, true), LIST, Check.NONE, 1, 0);
+      new Shard(
+          0, Phase.IDLE, new Wish(Goal.LIST, false, true), LIST, Check.NONE, 1, 0, Seats.NONE);
 
   /** See {@link Move} for the transitions. The log stores ordinals, so add only at the end. */
   public enum Phase {
@@ -63,6 +73,10 @@ public record Shard(
       return new Check(true, newCut, verified, entries, fault);
     }
 
+    Check withVerified(int copies) {
+      return new Check(wanted, cut, copies, entries, fault);
+    }
+
     Check calledOff() {
       return new Check(false, 0, verified, entries, fault);
     }
@@ -98,26 +112,41 @@ public record Shard(
   }
 
   Shard in(Phase next) {
-    return new Shard(version, next, wish, holders, check, epoch, epochCut);
+    return new Shard(version, next, wish, holders, check, epoch, epochCut, seats);
   }
 
   Shard with(Wish next) {
-    return new Shard(version, phase, next, holders, check, epoch, epochCut);
+    return new Shard(version, phase, next, holders, check, epoch, epochCut, seats);
   }
 
   Shard with(Check next) {
-    return new Shard(version, phase, wish, holders, next, epoch, epochCut);
+    return new Shard(version, phase, wish, holders, next, epoch, epochCut, seats);
   }
 
   Shard heldBy(int copies) {
-    return new Shard(version, phase, wish, copies, check, epoch, epochCut);
+    return new Shard(version, phase, wish, copies, check, epoch, epochCut, seats);
+  }
+
+  Shard with(Seats next) {
+    return new Shard(version, phase, wish, holders, check, epoch, epochCut, next);
+  }
+
+  /**
+   * With its row copies on these nodes. Those that stay keep their standing, and the rest are
+   * freed.
+   */
+  Shard on(List<Integer> nodes) {
+    Seats next = new Seats(nodes, seats.target());
+    int held = (holders & LIST) | next.copiesOn(seats.nodesOf(holders));
+    int verified = (check.verified() & LIST) | next.copiesOn(seats.nodesOf(check.verified()));
+    return with(next).heldBy(held).with(check.withVerified(verified));
   }
 
   Shard onOtherStoreFrom(long cut) {
-    return new Shard(version, phase, wish, holders, check, epoch + 1, cut);
+    return new Shard(version, phase, wish, holders, check, epoch + 1, cut, seats);
   }
 
   Shard changedIn(long record) {
-    return new Shard(record, phase, wish, holders, check, epoch, epochCut);
+    return new Shard(record, phase, wish, holders, check, epoch, epochCut, seats);
   }
 }

@@ -2,6 +2,7 @@ package feedshift.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.GatewayReport;
@@ -11,7 +12,10 @@ import feedshift.core.ControlApi.ShardStatus;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.ControlApi.StoreOrders;
 import feedshift.core.Dc;
+import feedshift.core.Layout;
 import feedshift.core.LogApi;
+import feedshift.core.Role;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,11 +30,12 @@ import java.util.stream.LongStream;
 final class Bench {
   private static final long STEP_MILLIS = 50;
 
-  final Ledger ledger = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.first(Layouts.SMALL));
+  final Layout layout = new Layout(Layouts.SMALL.config());
+  final Ledger ledger = new Ledger(layout, Dc.EAST, Checkpoint.first(layout));
   final TreeMap<Integer, FakeStore> stores = new TreeMap<>();
   final Set<Integer> frozen = new HashSet<>();
   final Controller controller =
-      new Controller(Layouts.SMALL, Dc.EAST, ledger, (_, _, _) -> "table home, keys 42", 0);
+      new Controller(layout, Dc.EAST, ledger, (_, _, _) -> "table home, keys 42", 0);
   long now;
   long visible;
   int pageMicros = 5000;
@@ -44,6 +49,23 @@ final class Bench {
 
   void restart(int node) {
     stores.put(node, new FakeStore(node));
+  }
+
+  int addRowNode() {
+    List<ClusterConfig.Node> nodes = new ArrayList<>(layout.config().nodes());
+    int number = nodes.size();
+    nodes.add(
+        new ClusterConfig.Node(
+            "row-" + number, Dc.EAST, List.of(Role.ROW), "", 0, 0, null, "", 1, 1, 0));
+    layout.update(layout.config().withNodes(nodes));
+    restart(number);
+    return number;
+  }
+
+  void drain(int node) {
+    List<String> drained = new ArrayList<>(layout.config().drained());
+    drained.add(layout.nameOf(node));
+    layout.update(layout.config().withDrained(drained));
   }
 
   FakeStore store(int node) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutIntervalMs the least time between two cuts
  * @param listLatencyMicros injected per connect and per read of the list store; 0 in production
  * @param rowLatencyMicros the same for the row store
+ * @param drained row nodes that should hold no copies, by name
  * @param previous the tokens before the last rotation, which work until they are retired
  * @param tls secures traffic between nodes; without it that traffic is plain
  * @param gatewayTls what gateways with an https url present
@@ -29,10 +30,15 @@ public record ClusterConfig(
     int listLatencyMicros,
     int rowLatencyMicros,
     List<Node> nodes,
+    List<String> drained,
     @Nullable Tokens previous,
     @Nullable Tls tls,
     @Nullable Tls gatewayTls) {
   public static final int FORMAT = 1;
+
+  public ClusterConfig {
+    drained = drained == null ? List.of() : drained; // a file may leave it out
+  }
 
   /** A cluster without TLS. */
   public ClusterConfig(
@@ -59,6 +65,7 @@ public record ClusterConfig(
         listLatencyMicros,
         rowLatencyMicros,
         nodes,
+        List.of(),
         null,
         null,
         null);
@@ -122,6 +129,7 @@ public record ClusterConfig(
         listLatencyMicros,
         rowLatencyMicros,
         nodes,
+        drained,
         previous,
         tls,
         gatewayTls);
@@ -140,9 +148,36 @@ public record ClusterConfig(
         listLatencyMicros,
         rowLatencyMicros,
         nodes,
+        drained,
         previous,
         tls,
         gatewayTls);
+  }
+
+  public ClusterConfig withDrained(List<String> drained) {
+    return new ClusterConfig(
+        format,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        List.copyOf(drained),
+        previous,
+        tls,
+        gatewayTls);
+  }
+
+  /** The roles that a node should have work in. */
+  public List<Role> activeRoles(Node node) {
+    return node.roles().stream()
+        .filter(role -> role != Role.ROW || !drained.contains(node.name()))
+        .toList();
   }
 
   public ClusterConfig withNodes(List<Node> nodes) {
@@ -158,6 +193,7 @@ public record ClusterConfig(
         listLatencyMicros,
         rowLatencyMicros,
         List.copyOf(nodes),
+        drained,
         previous,
         tls,
         gatewayTls);

@@ -44,6 +44,12 @@ final class ClusterRules {
     require(
         config.gatewayTls() != null || config.nodes().stream().noneMatch(Node::servesHttps),
         "a gateway has an https url, but gateway_tls is missing");
+    for (String name : config.drained()) {
+      require(
+          config.nodes().stream()
+              .anyMatch(node -> node.name().equals(name) && node.roles().contains(Role.ROW)),
+          "only row nodes can be drained, and " + name + " is not one");
+    }
     Layout layout = new Layout(config);
     for (Dc dc : Dc.values()) {
       for (Role role : Role.values()) {

@@ -134,6 +134,8 @@ public final class ControlApi {
    * @param epoch the epoch at the visible cut; the state never runs ahead of it
    * @param holders the nodes that should hold a copy, in the plan's order
    * @param live the holders, of either store, that keep up with the cuts
+   * @param rows the row nodes to read from, copy by copy, whether or not they hold the shard yet
+   * @param relocating whether a rebalance has yet to bring its row copies to their nodes
    * @param entries home-feed entries at the last verification
    * @param detail why it failed or what it waits for, or empty
    */
@@ -144,6 +146,8 @@ public final class ControlApi {
       double progress,
       int[] holders,
       int[] live,
+      int[] rows,
+      boolean relocating,
       long entries,
       String detail) {}
 
@@ -185,7 +189,11 @@ public final class ControlApi {
     VERIFY,
     CUTOVER,
     ROLLBACK,
-    FINISH
+    FINISH,
+    /**
+     * Spreads all shards over the row nodes in the leader's cluster file, less the drained ones.
+     */
+    REBALANCE
   }
 
   /**

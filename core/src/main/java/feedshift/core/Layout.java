@@ -17,7 +17,7 @@ public final class Layout {
     partitions = config.partitions();
     shards = config.shards();
     this.config = config;
-    nodesByDcAndRole = index(config.nodes());
+    nodesByDcAndRole = index(config);
   }
 
   /**
@@ -28,16 +28,18 @@ public final class Layout {
   public void update(ClusterConfig next) {
     ClusterRules.checkChange(config, next);
     config = next; // first, so that whoever sees a new number can look it up
-    nodesByDcAndRole = index(next.nodes());
+    nodesByDcAndRole = index(next);
   }
 
-  private static int[][][] index(List<ClusterConfig.Node> nodes) {
+  private static int[][][] index(ClusterConfig config) {
+    List<ClusterConfig.Node> nodes = config.nodes();
     int[][][] index = new int[Dc.values().length][Role.values().length][];
     for (Dc dc : Dc.values()) {
       for (Role role : Role.values()) {
         index[dc.ordinal()][role.ordinal()] =
             IntStream.range(0, nodes.size())
-                .filter(n -> nodes.get(n).dc() == dc && nodes.get(n).roles().contains(role))
+                .filter(
+                    n -> nodes.get(n).dc() == dc && config.activeRoles(nodes.get(n)).contains(role))
                 .toArray();
       }
     }
@@ -47,6 +49,11 @@ public final class Layout {
   /** Whether this node's file has the node, which another may have learned of first. */
   public boolean knows(int node) {
     return node < config.nodes().size();
+  }
+
+  /** Also for a node that this node's file does not have yet. */
+  public String nameOf(int node) {
+    return knows(node) ? node(node).name() : "node " + node;
   }
 
   /** Places a user or restaurant in one of {@code count} partitions or shards. */
@@ -87,7 +94,10 @@ public final class Layout {
     return 2 * partitions();
   }
 
-  /** The nodes with a role, in the file's order. Callers do not change the array. */
+  /**
+   * The nodes with a role, in the file's order, less drained row nodes. Callers do not change the
+   * array.
+   */
   public int[] nodes(Dc dc, Role role) {
     return nodesByDcAndRole[dc.ordinal()][role.ordinal()];
   }
@@ -107,8 +117,9 @@ public final class Layout {
   }
 
   /**
-   * A shard's row replicas. The row nodes form whole copies of the data, and element k belongs to
-   * copy k, so a page that keeps to one copy touches few nodes.
+   * Where a shard's row replicas start out; from then on control's records say where they are. The
+   * row nodes form whole copies of the data, and element k belongs to copy k, so a page that keeps
+   * to one copy touches few nodes.
    */
   public int[] rowNodes(Dc dc, int shard) {
     int[] nodes = nodes(dc, Role.ROW);

@@ -8,6 +8,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What the {@link Gateway}s of one node share. Thread-safe. */
 public final class GatewayNode {
   private static final Duration CUT_REFRESH = Duration.ofMillis(50);
+  private static final Duration NEW_NODES_CHECK = Duration.ofSeconds(1);
   private static final Duration STALE = Duration.ofSeconds(3);
 
   private final Host host;
@@ -83,10 +85,18 @@ public final class GatewayNode {
   }
 
   void keepWarm(Loop loop, Role... roles) {
-    Arrays.stream(roles)
-        .flatMapToInt(role -> Arrays.stream(layout.nodes(dc, role)))
-        .distinct()
-        .forEach(loop::keepWarm);
+    BitSet warm = new BitSet();
+    Runnable connectToNewNodes =
+        () ->
+            Arrays.stream(roles)
+                .flatMapToInt(role -> Arrays.stream(layout.nodes(dc, role)))
+                .filter(node -> !warm.get(node))
+                .forEach(node -> {
+                  warm.set(node);
+                  loop.keepWarm(node);
+                });
+    connectToNewNodes.run();
+    loop.every(NEW_NODES_CHECK, connectToNewNodes);
   }
 
   /** The highest cut that a majority of control is known to hold. */

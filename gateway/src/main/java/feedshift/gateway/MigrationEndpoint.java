@@ -62,7 +62,7 @@ final class MigrationEndpoint {
     boolean throttle = true;
     for (Map.Entry<String, JsonNode> member : members(request.body())) {
       String name = member.getKey();
-      if (name.equals("shards")) {
+      if (action != Action.REBALANCE && name.equals("shards")) {
         shards = shards(member.getValue());
       } else if (action == Action.START && name.equals("cutover")) {
         cutover = flag(name, member.getValue());
@@ -148,12 +148,14 @@ final class MigrationEndpoint {
     json.name("paused").bool(status.paused()).name("detail").string(status.detail());
     writeNames(json.name("holders"), status.holders());
     writeNames(json.name("live"), status.live());
+    writeNames(json.name("rows"), status.rows());
+    json.name("relocating").bool(status.relocating());
     json.endObject();
   }
 
   private void writeNames(JsonOut json, int[] nodes) {
     json.beginArray();
-    Arrays.stream(nodes).forEach(number -> json.string(node.layout().node(number).name()));
+    Arrays.stream(nodes).forEach(number -> json.string(node.layout().nameOf(number)));
     json.endArray();
   }
 

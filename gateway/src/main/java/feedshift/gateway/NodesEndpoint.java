@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.NodeApi;
 import feedshift.runtime.Loop;
@@ -21,18 +22,22 @@ final class NodesEndpoint {
 
   private final Loop loop;
   private final Layout layout;
-  private final int[] members;
+  private final Dc dc;
 
   NodesEndpoint(GatewayNode node, Loop loop) {
     this.loop = loop;
     layout = node.layout();
-    members =
-        IntStream.range(0, layout.config().nodes().size())
-            .filter(number -> layout.node(number).dc() == node.dc())
-            .toArray();
+    dc = node.dc();
+  }
+
+  private int[] members() {
+    return IntStream.range(0, layout.config().nodes().size())
+        .filter(number -> layout.node(number).dc() == dc)
+        .toArray();
   }
 
   void list(Exchange exchange) {
+    int[] members = members();
     Map<Integer, NodeApi.Info> infos = new HashMap<>();
     Runnable settled =
         new Countdown(
@@ -84,7 +89,7 @@ final class NodesEndpoint {
       Method<Method.None, R> method,
       Function<R, Response> toResponse) {
     int member =
-        Arrays.stream(members)
+        Arrays.stream(members())
             .filter(number -> layout.node(number).name().equals(name))
             .findFirst()
             .orElseThrow(() -> new Problem(404, "this data center has no such node"));

@@ -5,6 +5,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import java.util.Arrays;
 
 /** What one loop has learned from one kind of call: whom to ask, and when to ask another too. */
 final class Replicas<Q, R> {
@@ -27,6 +28,11 @@ final class Replicas<Q, R> {
 
     /** It has refused or fallen silent, and has not answered since. */
     boolean suspect;
+
+    Peer(long now) {
+      askedNanos = now;
+      answeredNanos = now;
+    }
   }
 
   final Host host;
@@ -34,7 +40,7 @@ final class Replicas<Q, R> {
   final HedgeTimer timer;
   final Method<Q, R> method;
 
-  private final Peer[] peers;
+  private Peer[] peers = {};
   private final CounterDataPoint hedges;
   private double quantileNanos = 5 * MILLI;
   private double savedHedges = MAX_SAVED_HEDGES;
@@ -45,13 +51,17 @@ final class Replicas<Q, R> {
     this.timer = timer;
     this.method = method;
     hedges = node.metrics().hedges.labelValues(method.name());
-    peers = new Peer[node.layout().config().nodes().size()];
-    long now = host.nanoTime();
-    for (int i = 0; i < peers.length; i++) {
-      peers[i] = new Peer();
-      peers[i].askedNanos = now;
-      peers[i].answeredNanos = now;
+  }
+
+  /** Row nodes may join the cluster at any time. */
+  private Peer peer(int node) {
+    if (node >= peers.length) {
+      Peer[] known = peers;
+      long now = host.nanoTime();
+      peers = new Peer[node + 1];
+      Arrays.setAll(peers, i -> i < known.length ? known[i] : new Peer(now));
     }
+    return peers[node];
   }
 
   /**
@@ -61,15 +71,15 @@ final class Replicas<Q, R> {
   int choose(int[] nodes, int live, int asked, int turn) {
     double fastest = MAX_DELAY;
     for (int node : nodes) {
-      if (!peers[node].suspect && peers[node].meanNanos > 0) {
-        fastest = Math.min(fastest, peers[node].meanNanos);
+      if (!peer(node).suspect && peer(node).meanNanos > 0) {
+        fastest = Math.min(fastest, peer(node).meanNanos);
       }
     }
     int best = -1;
     int bestFlaws = Integer.MAX_VALUE;
     for (int step = 0; step < nodes.length; step++) {
       int index = (turn + step) % nodes.length;
-      Peer peer = peers[nodes[index]];
+      Peer peer = peer(nodes[index]);
       int flaws =
           (peer.suspect ? 4 : 0)
               + ((live >> index & 1) == 0 ? 2 : 0)
@@ -86,17 +96,17 @@ final class Replicas<Q, R> {
    * Whether a replica that was passed over should get a spare copy of the call, to clear its name.
    */
   boolean isDueAProbe(int node, long now) {
-    return (peers[node].suspect || peers[node].meanNanos > MILLI)
-        && now - peers[node].askedNanos > PROBE_INTERVAL;
+    return (peer(node).suspect || peer(node).meanNanos > MILLI)
+        && now - peer(node).askedNanos > PROBE_INTERVAL;
   }
 
   void asked(int node, long now) {
-    peers[node].askedNanos = now;
+    peer(node).askedNanos = now;
   }
 
   void answered(int node, long askedNanos, boolean hedgeable) {
     long now = host.nanoTime();
-    Peer peer = peers[node];
+    Peer peer = peer(node);
     long took = Math.min(now - askedNanos, MAX_DELAY);
     boolean stale = now - peer.answeredNanos > PROBE_INTERVAL / 2;
     peer.meanNanos += (took - peer.meanNanos) * (stale ? 0.75 : 0.1);
@@ -110,15 +120,15 @@ final class Replicas<Q, R> {
   }
 
   void late(int node, long askedNanos) {
-    if (peers[node].answeredNanos - askedNanos <= 0) {
-      peers[node].suspect = true;
+    if (peer(node).answeredNanos - askedNanos <= 0) {
+      peer(node).suspect = true;
     }
   }
 
   void refused(int node, Refused refusal) {
     if (refusal.reason() != Refused.Reason.CUT_TOO_OLD
         && refusal.reason() != Refused.Reason.STALE_EPOCH) {
-      peers[node].suspect = true;
+      peer(node).suspect = true;
     }
   }
 

@@ -88,7 +88,7 @@ final class StatusBoard {
       ControlApi.ShardStatus state = status.shards().get(shard);
       Role serving = Role.servingIn(state.epoch());
       if (Arrays.stream(state.live())
-          .noneMatch(node -> layout.node(node).roles().contains(serving))) {
+          .noneMatch(node -> layout.knows(node) && layout.node(node).roles().contains(serving))) {
         return shard;
       }
     }
@@ -140,11 +140,15 @@ final class StatusBoard {
     }
     if (held == null
         || anyShard(shard ->
-            !Arrays.equals(
-                status.shards().get(shard).live(), held.status().shards().get(shard).live()))) {
+            isRoutedOtherwise(status.shards().get(shard), held.status().shards().get(shard)))) {
       routes = new StoreRoutes(layout, dc, status);
     }
     latest = new Seen(status, host.nanoTime());
+  }
+
+  private static boolean isRoutedOtherwise(
+      ControlApi.ShardStatus one, ControlApi.ShardStatus other) {
+    return !Arrays.equals(one.live(), other.live()) || !Arrays.equals(one.rows(), other.rows());
   }
 
   /** A deposed leader may still answer, and a new one may not know the visible cut yet. */

@@ -19,12 +19,12 @@ final class StoreRoutes {
   private final int[] onList;
   private final int[] onRow;
 
-  /** Takes every replica to be live if there is no status yet. */
+  /** Until there is a status, it takes every replica to be live, and where it started out. */
   StoreRoutes(Layout layout, Dc dc, ControlApi.@Nullable Status status) {
     onList = new int[layout.shards()];
     onRow = new int[layout.shards()];
     for (int shard = 0; shard < layout.shards(); shard++) {
-      int[] rows = layout.rowNodes(dc, shard);
+      int[] rows = status == null ? layout.rowNodes(dc, shard) : status.shards().get(shard).rows();
       onList[shard] = intern(new Route(new int[] {layout.listNode(dc, shard)}));
       onRow[shard] =
           intern(

@@ -139,7 +139,16 @@ final class FakeCluster {
         Arrays.stream(visible.epochs())
             .mapToObj(epoch ->
                 new ControlApi.ShardStatus(
-                    ControlApi.ShardState.ROLLING_BACK, epoch, false, 0.5, stores, stores, 9, ""))
+                    ControlApi.ShardState.ROLLING_BACK,
+                    epoch,
+                    false,
+                    0.5,
+                    stores,
+                    stores,
+                    new int[] {5, 6, 7},
+                    false,
+                    9,
+                    ""))
             .toList();
     return new ControlApi.Status(
         visible.number(),

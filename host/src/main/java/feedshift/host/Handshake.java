@@ -27,8 +27,11 @@ final class Handshake {
 
   record Challenge(byte[] nonce) {}
 
-  /** Who calls whom. {@code loop} is the same for all connections that one loop ever makes. */
-  record Caller(int from, int to, long loop, byte[] nonce) {}
+  /**
+   * Who calls whom. {@code loop} is the same for all connections that one loop ever makes. {@code
+   * place} is the caller's {@link Transport#placeOf}, by its own cluster file.
+   */
+  record Caller(int from, long place, int to, long loop, byte[] nonce) {}
 
   private record Hello(Caller caller, byte[] proof) {}
 

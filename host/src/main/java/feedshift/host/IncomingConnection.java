@@ -60,6 +60,9 @@ final class IncomingConnection extends Connection {
       throw new DamagedData("a request came before the welcome");
     }
     Handshake.Caller proven = transport.handshake().checkHello(challenge, transport.self(), frame);
+    if (transport.isDisplaced(proven)) {
+      throw new DamagedData("its cluster file puts the caller at another address");
+    }
     caller = proven;
     Runnable welcome =
         () -> {
@@ -67,6 +70,15 @@ final class IncomingConnection extends Connection {
           establish();
         };
     server.supersede(proven.loop(), channel, () -> server.latency().after(() -> onThread(welcome)));
+  }
+
+  /** Safe on any thread. */
+  void closeIfDisplaced() {
+    onThread(() -> {
+      if (caller != null && transport.isDisplaced(caller)) {
+        close();
+      }
+    });
   }
 
   @Override

@@ -22,6 +22,7 @@ final class Peer {
   private @Nullable OutgoingConnection connection;
   private @Nullable Refused backingOff;
   private String lastTrouble = "";
+  private long place;
   private int failures;
   private boolean warm;
 
@@ -58,7 +59,9 @@ final class Peer {
   }
 
   void tick() {
-    if (connection != null) {
+    if (connection != null && place != transport.placeOf(node)) {
+      lost(connection, "it has a new address");
+    } else if (connection != null) {
       connection.tick(waitingCalls > 0);
     }
   }
@@ -77,7 +80,7 @@ final class Peer {
   }
 
   String name() {
-    return transport.layout().knows(node) ? transport.layout().node(node).name() : "node " + node;
+    return transport.layout().nameOf(node);
   }
 
   private void connectIfIdle() {
@@ -88,8 +91,14 @@ final class Peer {
       backOff("this node's cluster file does not list it yet");
       return;
     }
+    place = transport.placeOf(node);
     var caller =
-        new Handshake.Caller(transport.self(), node, loop.id(), transport.handshake().newNonce());
+        new Handshake.Caller(
+            transport.self(),
+            transport.ownPlace(),
+            node,
+            loop.id(),
+            transport.handshake().newNonce());
     try {
       connection = new OutgoingConnection(transport, this, calls, caller);
       connection.connect(loop.eventLoop());

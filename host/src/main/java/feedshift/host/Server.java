@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,14 @@ final class Server implements AutoCloseable {
     } else {
       earlier.close().addListener(_ -> then.run());
     }
+  }
+
+  /** Ends the connections from machines that have been replaced. */
+  void closeDisplaced() {
+    newestByLoop.values().stream()
+        .map(channel -> channel.pipeline().get(IncomingConnection.class))
+        .filter(Objects::nonNull)
+        .forEach(IncomingConnection::closeIfDisplaced);
   }
 
   @Override

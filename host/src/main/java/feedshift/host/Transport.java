@@ -16,6 +16,7 @@ final class Transport implements AutoCloseable {
 
   private final Layout layout;
   private final int self;
+  private final long ownPlace;
   private final Threads threads;
   private final Handshake handshake;
   private final Encryption encryption;
@@ -26,6 +27,7 @@ final class Transport implements AutoCloseable {
     this.layout = layout;
     this.self = self;
     this.threads = threads;
+    ownPlace = self == TOOL ? 0 : placeOf(self);
     handshake = new Handshake(layout.config().secret());
     encryption = new Encryption(layout.config());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
@@ -58,6 +60,27 @@ final class Transport implements AutoCloseable {
   /** Threads for rare work that blocks, such as looking up a name. */
   Executor chores() {
     return chores;
+  }
+
+  /** Tells apart the machines that a node has been on, by their addresses. */
+  long placeOf(int node) {
+    ClusterConfig.Node placed = layout.node(node);
+    return ((long) placed.host().hashCode() << Integer.SIZE) | placed.port();
+  }
+
+  /** Where this process started, whatever its file has said since. */
+  long ownPlace() {
+    return ownPlace;
+  }
+
+  /**
+   * Whether a caller has the number of a node that is now elsewhere. Two processes must never speak
+   * as one replica.
+   */
+  boolean isDisplaced(Handshake.Caller caller) {
+    return caller.from() != TOOL
+        && layout.knows(caller.from())
+        && caller.place() != placeOf(caller.from());
   }
 
   /** Finds where this process reaches a node, and passes that on, from any thread. */

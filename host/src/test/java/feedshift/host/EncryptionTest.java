@@ -15,6 +15,7 @@ import feedshift.core.ClusterConfig.Tls;
 import feedshift.core.ClusterFile;
 import feedshift.host.TestCluster.Blob;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,12 +104,13 @@ class EncryptionTest {
   }
 
   @Test
-  void followsRenewedCertificatesAndANewAddress() {
+  void turnsToAReplacementWithANewCertificateAndShutsTheOldMachineOut() {
     RealHost old = cluster.start(ROW);
     RealHost caller = cluster.start(GATEWAY);
     Loop loop = caller.newLoop("test");
     TestCluster.awaitEcho(loop, ROW);
-    old.close();
+    Loop oldLoop = old.newLoop("test");
+    TestCluster.awaitEcho(oldLoop, GATEWAY);
 
     Node row = cluster.nodes.get(ROW);
     int sparePort = cluster.nodes.get(WEST).relayPort();
@@ -122,14 +124,18 @@ class EncryptionTest {
             sparePort,
             0,
             null,
-            row.dataDir(),
+            row.dataDir() + "-new",
             1,
             64,
             0));
     cluster.tls = authority.issueForMembers();
-    cluster.start(ROW);
+    cluster
+        .start(ROW)
+        .serve(TestCluster.OTHER, (_, blob) -> CompletableFuture.completedFuture(blob));
     caller.follow(cluster.layout().config());
-    TestCluster.awaitEcho(loop, ROW);
+
+    TestCluster.await(() -> outcome(loop, ROW, TestCluster.OTHER).equals("answered"));
+    TestCluster.await(() -> outcome(oldLoop, GATEWAY, ECHO).contains("another address"));
   }
 
   @Test
@@ -154,5 +160,11 @@ class EncryptionTest {
             call(cluster.start(GATEWAY).newLoop("test"), ROW, ECHO, new Blob(1), PATIENCE));
     assertThat(refusal.reason()).isEqualTo(Refused.Reason.UNREACHABLE);
     return refusal;
+  }
+
+  private static String outcome(Loop loop, int node, Method<Blob, Blob> method) {
+    return call(loop, node, method, new Blob(1), PATIENCE)
+        .handle((_, refusal) -> refusal == null ? "answered" : refusal.toString())
+        .join();
   }
 }

@@ -1,0 +1,93 @@
+package feedshift.control;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads shards over a changed set of row nodes, moving few of them. The nodes stay divided into
+ * teams, each of which holds one whole copy of the data. Teams that change alike keep dividing the
+ * shards alike, so a page's keys stay in few batches.
+ */
+final class Balancer {
+  private Balancer() {}
+
+  /** For each shard its nodes, copy by copy, given the same from before the change. */
+  static List<List<Integer>> spread(List<List<Integer>> before, int[] rowNodes) {
+    List<List<Integer>> teams = teams(before, IntStream.of(rowNodes).boxed().toList());
+    List<int[]> copies =
+        IntStream.range(0, teams.size())
+            .mapToObj(copy ->
+                divide(
+                    before.stream().mapToInt(nodes -> nodes.get(copy)).toArray(), teams.get(copy)))
+            .toList();
+    return IntStream.range(0, before.size())
+        .mapToObj(shard -> copies.stream().map(owners -> owners[shard]).toList())
+        .toList();
+  }
+
+  /**
+   * Nodes stay in their team as far as equal sizes allow. Each team is in the order of its members'
+   * first shards.
+   */
+  private static List<List<Integer>> teams(List<List<Integer>> before, List<Integer> rowNodes) {
+    List<List<Integer>> teams = new ArrayList<>();
+    for (int copy : IntStream.range(0, before.getFirst().size()).toArray()) {
+      teams.add(
+          new ArrayList<>(
+              before.stream()
+                  .map(nodes -> nodes.get(copy))
+                  .distinct()
+                  .filter(rowNodes::contains)
+                  .toList()));
+    }
+    Comparator<List<Integer>> bySize = Comparator.comparingInt(List::size);
+    for (Integer node : rowNodes) {
+      if (teams.stream().noneMatch(team -> team.contains(node))) {
+        Collections.min(teams, bySize).add(node);
+      }
+    }
+    while (Collections.max(teams, bySize).size() > Collections.min(teams, bySize).size() + 1) {
+      Collections.min(teams, bySize).add(Collections.max(teams, bySize).removeLast());
+    }
+    return teams;
+  }
+
+  /** Each member keeps its first shards, up to its share. The rest go to those with room. */
+  private static int[] divide(int[] before, List<Integer> team) {
+    Map<Integer, Long> held =
+        IntStream.of(before)
+            .boxed()
+            .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+    List<Integer> fullestFirst =
+        team.stream()
+            .sorted(Comparator.comparingLong(node -> -held.getOrDefault(node, 0L)))
+            .toList();
+    int[] room = new int[team.size()];
+    Arrays.setAll(room, member -> (before.length + team.size() - 1 - member) / team.size());
+    int[] after = before.clone();
+    List<Integer> homeless = new ArrayList<>();
+    for (int shard = 0; shard < before.length; shard++) {
+      int member = fullestFirst.indexOf(before[shard]);
+      if (member >= 0 && room[member] > 0) {
+        room[member]--;
+      } else {
+        homeless.add(shard);
+      }
+    }
+    int member = 0;
+    for (int shard : homeless) {
+      while (room[member] == 0) {
+        member++;
+      }
+      room[member]--;
+      after[shard] = fullestFirst.get(member);
+    }
+    return after;
+  }
+}

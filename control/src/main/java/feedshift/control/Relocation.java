@@ -1,0 +1,103 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Phase;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Brings a shard's row copies to their target nodes, with the move's own means. The epoch stays,
+ * since every copy gives the same answer at a cut.
+ *
+ * <pre>
+ * join   the target nodes become holders too, and replay the log
+ * check  {@link Move} finds copies that are live and unverified, and has all copies compared
+ * seat   once the newcomers agree with the others, gateways read from the target nodes
+ * leave  after a wait for gateways to hear of that, the old copies are freed
+ * </pre>
+ *
+ * <p>A shard without row copies is seated at once. One that is on its way between the stores waits
+ * until it is at rest.
+ */
+final class Relocation {
+  private static final long LINGER_MILLIS = 2000;
+
+  /** A set of copies is an int, whose first bit is the list copy's. */
+  private static final int MOST_ROW_COPIES = Integer.SIZE - 1;
+
+  private final Fleet fleet;
+  private final Map<Integer, Long> seatedAt = new HashMap<>();
+
+  Relocation(Fleet fleet) {
+    this.fleet = fleet;
+  }
+
+  Step step(int number, Shard shard) {
+    Seats seats = shard.seats();
+    if (!seats.seated().equals(seats.target()) || seats.isSettled()) {
+      seatedAt.remove(number);
+    }
+    if (seats.isSettled()) {
+      return Step.to(shard);
+    }
+    if (shard.phase() == Phase.IDLE) {
+      return Step.to(shard.on(seats.target()));
+    }
+    if (shard.wish().paused()
+        || !List.of(Phase.READY, Phase.MOVED, Phase.FINISHED).contains(shard.phase())) {
+      return new Step(shard, shard.wish().paused() ? "the rebalance is paused" : "");
+    }
+    return seats.seated().equals(seats.target()) ? leave(number, shard) : join(number, shard);
+  }
+
+  private Step join(int number, Shard shard) {
+    Seats seats = shard.seats();
+    List<Integer> together =
+        union(seats.seated(), seats.target()).stream().limit(MOST_ROW_COPIES).toList();
+    if (!seats.nodes().equals(together)) {
+      return Step.to(shard.on(together));
+    }
+    int newcomers = seats.copiesOn(together.subList(seats.target().size(), together.size()));
+    int empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
+    if (empty != 0) {
+      return Step.to(
+          shard
+              .heldBy(shard.holders() | empty)
+              .with(shard.check().withVerified(shard.check().verified() & ~empty)));
+    }
+    int unfit = newcomers & ~(shard.holders() & shard.check().verified() & fleet.live(number));
+    if (unfit != 0) {
+      String why =
+          (unfit & ~fleet.reachable(number)) != 0
+              ? ", but not all of them report"
+              : (unfit & fleet.shortOfDisk(number)) != 0 ? ", but disk is short" : "";
+      return new Step(shard, "copying to " + fleet.names(number, unfit) + why);
+    }
+    if (shard.check().wanted() || !shard.check().fault().isEmpty()) {
+      return Step.to(shard);
+    }
+    // With more target nodes than fit at once, old ones keep some seats until the next round.
+    List<Integer> arrived = seats.target().stream().filter(together::contains).toList();
+    return Step.to(shard.on(union(arrived, together)));
+  }
+
+  private Step leave(int number, Shard shard) {
+    Seats seats = shard.seats();
+    int seated = seats.copiesOn(seats.target());
+    int live = shard.holders() & fleet.live(number);
+    int leaving = shard.holders() & Shard.ROWS & ~seated;
+    if (Integer.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
+      return new Step(
+          shard,
+          "keeping the copy on " + fleet.names(number, leaving) + " until two others are live");
+    }
+    return fleet.now() - seatedAt.computeIfAbsent(number, _ -> fleet.now()) < LINGER_MILLIS
+        ? new Step(shard, "leaving " + fleet.names(number, leaving))
+        : Step.to(shard.on(seats.target()));
+  }
+
+  private static List<Integer> union(List<Integer> first, List<Integer> then) {
+    return Stream.concat(first.stream(), then.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,62 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class BalancerTest {
+  private static final int SHARDS = 48;
+  private static final List<List<Integer>> ON_THREE = Collections.nCopies(SHARDS, List.of(0, 1, 2));
+
+  @Test
+  void growingByWholeTeamsMovesOnlyToNewNodesAndKeepsOneRouteForEachMember() {
+    List<List<Integer>> before = ON_THREE;
+    for (int nodes = 6; nodes <= 24; nodes += 3) {
+      List<List<Integer>> after = Balancer.spread(before, IntStream.range(0, nodes).toArray());
+      assertThat(Set.copyOf(after)).hasSize(nodes / 3);
+      for (int shard = 0; shard < SHARDS; shard++) {
+        assertThat(after.get(shard))
+            .isIn(before.get(shard), List.of(nodes - 3, nodes - 2, nodes - 1));
+      }
+      before = after;
+    }
+  }
+
+  @Property(tries = 200)
+  void anyChangesLeaveEachShardOnDistinctNodesAndEachTeamEven(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<List<Integer>> placement = ON_THREE;
+    for (int change = 0; change < 5; change++) {
+      int[] nodes = random.ints(0, 16).distinct().limit(3 + random.nextInt(10)).sorted().toArray();
+      placement = Balancer.spread(placement, nodes);
+
+      assertThat(placement)
+          .allSatisfy(copies -> assertThat(copies).hasSize(3).doesNotHaveDuplicates());
+      assertThat(
+              placement.stream()
+                  .flatMap(List::stream)
+                  .distinct()
+                  .sorted()
+                  .mapToInt(node -> node)
+                  .toArray())
+          .isEqualTo(nodes);
+      for (int copy : new int[] {0, 1, 2}) {
+        Collection<Long> shares =
+            placement.stream()
+                .collect(Collectors.groupingBy(copies -> copies.get(copy), Collectors.counting()))
+                .values();
+        assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
+      }
+      assertThat(Balancer.spread(placement, nodes)).isEqualTo(placement);
+    }
+  }
+}

@@ -23,6 +23,7 @@
     <module>harness</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>peers</module>
   </modules>
 
   <properties>

@@ -4,10 +4,10 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 
 /** A subject's counters: a mask of the slots that are not zero, then their values. */
-final class CounterCell {
+public final class CounterCell {
   private CounterCell() {}
 
-  static void write(int[] counts, int from, int slots, ByteWriter out) {
+  public static void write(int[] counts, int from, int slots, ByteWriter out) {
     long mask = 0;
     for (int slot = 0; slot < slots; slot++) {
       mask |= counts[from + slot] == 0 ? 0 : 1L << slot;

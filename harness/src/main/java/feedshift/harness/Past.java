@@ -9,10 +9,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Past {
   /** A kind of event. */
-  public enum Part { POSTS, LIKES, FOLLOWS }
+  public enum Part {
+    POSTS,
+    LIKES,
+    FOLLOWS
+  }
 
   /** A post's content. Its rating is 0 unless it is a review. */
-  public record Post(long id, int author, int restaurant, long time, String type, int rating, String text, @Nullable String url) {}
+  public record Post(
+      long id,
+      int author,
+      int restaurant,
+      long time,
+      String type,
+      int rating,
+      String text,
+      @Nullable String url) {}
 
   private final Workload workload;
 
@@ -21,33 +33,56 @@ public final class Past {
     workload = new Workload(seed, Scale.ofFraction(fraction), List.of());
   }
 
-  public int users() { return workload.scale().users(); }
+  public int users() {
+    return workload.scale().users();
+  }
 
   /** Only the users below this number post and read. */
-  public int actives() { return workload.scale().actives(); }
+  public int actives() {
+    return workload.scale().actives();
+  }
 
-  public int restaurants() { return workload.scale().restaurants(); }
+  public int restaurants() {
+    return workload.scale().restaurants();
+  }
 
-  public int count(Part part) { return (int) workload.inHistory(kindOf(part)); }
+  public int count(Part part) {
+    return (int) workload.inHistory(kindOf(part));
+  }
 
-  public long userId(int user) { return workload.userId(user); }
+  public long userId(int user) {
+    return workload.userId(user);
+  }
 
-  public long restaurantId(int restaurant) { return workload.restaurantId(restaurant); }
+  public long restaurantId(int restaurant) {
+    return workload.restaurantId(restaurant);
+  }
 
   public Post post(int post) {
     long id = workload.eventId(Kind.POST, post);
     Counter type = workload.counter(Kind.POST, post);
-    return new Post(id, workload.actor(Kind.POST, post), workload.subject(Kind.POST, post), workload.time(Kind.POST, post),
-        type.eventType(), type == Counter.REVIEWS ? workload.rating(post) : 0,
+    return new Post(
+        id,
+        workload.actor(Kind.POST, post),
+        workload.subject(Kind.POST, post),
+        workload.time(Kind.POST, post),
+        type.eventType(),
+        type == Counter.REVIEWS ? workload.rating(post) : 0,
         Words.text(workload.textRoll(Kind.POST, post), workload.textLength(Kind.POST, post)),
         type == Counter.PHOTOS ? EventWriter.PHOTO_URL + id : null);
   }
 
-  public int likedPost(int like) { return workload.subject(Kind.LIKE, like); }
+  public int likedPost(int like) {
+    return workload.subject(Kind.LIKE, like);
+  }
 
-  public int follower(int follow) { return workload.actor(Kind.FOLLOW, follow); }
+  public int follower(int follow) {
+    return workload.actor(Kind.FOLLOW, follow);
+  }
 
-  public int followed(int follow) { return workload.subject(Kind.FOLLOW, follow); }
+  public int followed(int follow) {
+    return workload.subject(Kind.FOLLOW, follow);
+  }
 
   /** The events in a range of a part that are at home in one data center, as lines of JSON. */
   public byte[] lines(Part part, int dc, int from, int to) {

@@ -2,13 +2,12 @@ package feedshift.peers;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 /** A server that this run started, and that ends with it. */
 final class Child implements AutoCloseable {
@@ -19,7 +18,8 @@ final class Child implements AutoCloseable {
 
   Child(List<String> command, Path log, Scratch scratch) throws IOException {
     this.log = log;
-    process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
     scratch.onClose(this::close);
   }
 
@@ -31,14 +31,16 @@ final class Child implements AutoCloseable {
 
   /** Waits until the server has printed a text. */
   void awaitOutput(String text) {
-    Tasks.await(text, () -> {
-      boolean isAlive = process.isAlive();
-      String output = output();
-      if (!isAlive) {
-        throw new IllegalStateException("a server stopped:\n" + output);
-      }
-      return output.contains(text);
-    });
+    Tasks.await(
+        text,
+        () -> {
+          boolean isAlive = process.isAlive();
+          String output = output();
+          if (!isAlive) {
+            throw new IllegalStateException("a server stopped:\n" + output);
+          }
+          return output.contains(text);
+        });
   }
 
   private String output() {
@@ -49,7 +51,9 @@ final class Child implements AutoCloseable {
     }
   }
 
-  ProcessHandle process() { return process.toHandle(); }
+  ProcessHandle process() {
+    return process.toHandle();
+  }
 
   @Override
   public void close() {

@@ -7,6 +7,10 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,7 +30,8 @@ final class Cluster implements AutoCloseable {
   private final Path launcher;
   private final Path folder;
   private final Path file;
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Layout layout;
   private boolean isUp;
 
@@ -43,51 +43,95 @@ final class Cluster implements AutoCloseable {
     local("up", "--memory-gb", Integer.toString(memoryGb));
     local("down");
     ClusterConfig c = ClusterFile.read(file);
-    ClusterFile.write(file, new ClusterConfig(c.format(), c.appToken(), c.adminToken(), c.secret(), c.partitions(), c.shards(), c.rowCopies(), c.cutIntervalMs(), 0, 0, c.nodes()));
+    ClusterFile.write(
+        file,
+        new ClusterConfig(
+            c.format(),
+            c.appToken(),
+            c.adminToken(),
+            c.secret(),
+            c.partitions(),
+            c.shards(),
+            c.rowCopies(),
+            c.cutIntervalMs(),
+            0,
+            0,
+            c.nodes()));
     local("up");
     layout = new Layout(ClusterFile.read(file));
   }
 
   private synchronized void local(String verb, String... options) throws IOException {
     isUp = verb.equals("up");
-    List<String> command = new ArrayList<>(List.of(launcher.toString(), "local", verb, "--dir", folder.toString()));
+    List<String> command =
+        new ArrayList<>(List.of(launcher.toString(), "local", verb, "--dir", folder.toString()));
     command.addAll(List.of(options));
     Path log = folder.resolveSibling("local-" + verb + ".log");
-    if (new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start().onExit().join().exitValue() != 0) {
+    if (new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start()
+            .onExit()
+            .join()
+            .exitValue()
+        != 0) {
       throw new IllegalStateException("`local " + verb + "` failed:\n" + Files.readString(log));
     }
   }
 
-  Layout layout() { return layout; }
+  Layout layout() {
+    return layout;
+  }
 
-  ProcessHandle process(int node) { return ProcessHandle.of(layout.node(node).pid()).orElseThrow(); }
+  ProcessHandle process(int node) {
+    return ProcessHandle.of(layout.node(node).pid()).orElseThrow();
+  }
 
   /** The processes of the east data center that have one of the roles. */
   List<ProcessHandle> processes(Role... roles) {
-    return Arrays.stream(roles).flatMapToInt(role -> Arrays.stream(layout.nodes(Dc.EAST, role))).distinct().mapToObj(this::process).toList();
+    return Arrays.stream(roles)
+        .flatMapToInt(role -> Arrays.stream(layout.nodes(Dc.EAST, role)))
+        .distinct()
+        .mapToObj(this::process)
+        .toList();
   }
 
-  JsonNode get(Dc dc, String path) { return send(request(dc, path).build()); }
+  JsonNode get(Dc dc, String path) {
+    return send(request(dc, path).build());
+  }
 
   JsonNode post(Dc dc, String path, String type, byte[] body) {
-    return send(request(dc, path).header("Content-Type", type).POST(HttpRequest.BodyPublishers.ofByteArray(body)).build());
+    return send(
+        request(dc, path)
+            .header("Content-Type", type)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build());
   }
 
   private HttpRequest.Builder request(Dc dc, String path) {
-    String token = path.startsWith("/v1/admin") ? layout.config().adminToken() : layout.config().appToken();
-    return HttpRequest.newBuilder(URI.create(layout.node(layout.nodes(dc, Role.GATEWAY)[0]).url() + path))
-        .header("Authorization", "Bearer " + token).timeout(TIMEOUT);
+    String token =
+        path.startsWith("/v1/admin") ? layout.config().adminToken() : layout.config().appToken();
+    return HttpRequest.newBuilder(
+            URI.create(layout.node(layout.nodes(dc, Role.GATEWAY)[0]).url() + path))
+        .header("Authorization", "Bearer " + token)
+        .timeout(TIMEOUT);
   }
 
   private JsonNode send(HttpRequest request) {
     for (int tries = 1; ; tries++) {
-      HttpResponse<byte[]> answer = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+      HttpResponse<byte[]> answer =
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
       int status = answer.statusCode();
       if (status / 100 == 2) {
         return JSON.readTree(answer.body());
       }
       if ((status != 429 && status != 503) || tries == MOST_TRIES) {
-        throw new IllegalStateException(request.uri() + " got " + status + ": " + new String(answer.body(), StandardCharsets.UTF_8));
+        throw new IllegalStateException(
+            request.uri()
+                + " got "
+                + status
+                + ": "
+                + new String(answer.body(), StandardCharsets.UTF_8));
       }
       Tasks.sleep(Duration.ofMillis(200));
     }

@@ -9,9 +9,13 @@ final class Counts {
 
   private Counts() {}
 
-  static long one(EventType type) { return 1L << (BITS * type.ordinal()); }
+  static long one(EventType type) {
+    return 1L << (BITS * type.ordinal());
+  }
 
-  static long slot(long counts, int slot) { return (counts >>> (BITS * slot)) & ((1L << BITS) - 1); }
+  static long slot(long counts, int slot) {
+    return (counts >>> (BITS * slot)) & ((1L << BITS) - 1);
+  }
 
   static long pack(long[] slots, int from) {
     return slots[from] + (slots[from + 1] << BITS) + (slots[from + 2] << (2 * BITS));

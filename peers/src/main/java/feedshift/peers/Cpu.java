@@ -13,14 +13,28 @@ final class Cpu {
     start = total(processes);
   }
 
-  static Cpu of(ProcessHandle process) { return new Cpu(List.of(process)); }
+  static Cpu of(ProcessHandle process) {
+    return new Cpu(List.of(process));
+  }
 
-  static Cpu ofThisProcess() { return of(ProcessHandle.current()); }
+  static Cpu ofThisProcess() {
+    return of(ProcessHandle.current());
+  }
 
-  double seconds() { return total(processes) - start; }
+  double seconds() {
+    return total(processes) - start;
+  }
 
   private static double total(List<ProcessHandle> processes) {
-    return processes.stream().mapToDouble(process -> process.info().totalCpuDuration()
-        .orElseThrow(() -> new IllegalStateException("process " + process.pid() + " has ended")).toMillis() / 1000.0).sum();
+    return processes.stream()
+        .mapToDouble(process ->
+            process
+                    .info()
+                    .totalCpuDuration()
+                    .orElseThrow(
+                        () -> new IllegalStateException("process " + process.pid() + " has ended"))
+                    .toMillis()
+                / 1000.0)
+        .sum();
   }
 }

@@ -3,16 +3,15 @@ package feedshift.peers;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.FeedKey;
+import feedshift.harness.Past;
+import feedshift.harness.Past.Part;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.stream.IntStream;
-
-import feedshift.harness.Past;
-import feedshift.harness.Past.Part;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** The data that every side stores, and the page that each reader must get from it. */
 final class Dataset {
@@ -53,14 +52,28 @@ final class Dataset {
       likes[history.likedPost(like)]++;
     }
     sources = group(history.users(), 0, history.count(Part.FOLLOWS), history::follower);
-    Arrays.parallelSetAll(sources, user ->
-        IntStream.concat(IntStream.of(user), Arrays.stream(sources[user]).map(history::followed)).distinct().toArray());
+    Arrays.parallelSetAll(
+        sources,
+        user ->
+            IntStream.concat(
+                    IntStream.of(user), Arrays.stream(sources[user]).map(history::followed))
+                .distinct()
+                .toArray());
   }
 
   private void add(int number, Past.Post post) {
     EventType type = EventType.valueOf(post.type().toUpperCase(Locale.ROOT));
-    Event event = new Event(history.userId(post.author()), post.id(), post.time(), type, history.restaurantId(post.restaurant()), 0,
-        post.rating(), utf8(post.text()), post.url() == null ? null : utf8(post.url()));
+    Event event =
+        new Event(
+            history.userId(post.author()),
+            post.id(),
+            post.time(),
+            type,
+            history.restaurantId(post.restaurant()),
+            0,
+            post.rating(),
+            utf8(post.text()),
+            post.url() == null ? null : utf8(post.url()));
     posts[number] = event;
     bodies[number] = body(event);
     authors[number] = post.author();
@@ -69,7 +82,9 @@ final class Dataset {
     restaurantCounts[post.restaurant()] += Counts.one(type);
   }
 
-  static byte[] utf8(String text) { return text.getBytes(StandardCharsets.UTF_8); }
+  static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
 
   static byte[] body(Event post) {
     ByteWriter out = new ByteWriter();
@@ -95,27 +110,49 @@ final class Dataset {
   /** How many home feed entries a range of posts makes. */
   long entries(int from, int to) {
     int[][] byAuthor = group(history.users(), from, to, post -> authors[post]);
-    return Arrays.stream(sources).flatMapToInt(Arrays::stream).mapToLong(source -> byAuthor[source].length).sum();
+    return Arrays.stream(sources)
+        .flatMapToInt(Arrays::stream)
+        .mapToLong(source -> byAuthor[source].length)
+        .sum();
   }
 
   void sortNewestFirst(int[] numbers) {
-    IntArrays.quickSort(numbers, (a, b) ->
-        FeedKey.compare(posts[a].time(), posts[a].id(), posts[a].actor(), posts[b].time(), posts[b].id(), posts[b].actor()));
+    IntArrays.quickSort(
+        numbers,
+        (a, b) ->
+            FeedKey.compare(
+                posts[a].time(),
+                posts[a].id(),
+                posts[a].actor(),
+                posts[b].time(),
+                posts[b].id(),
+                posts[b].actor()));
   }
 
   /** The first pages of the first users, once all posts are stored. */
   Page[] firstPages(int readers) {
     int[][] byAuthor = group(history.users(), 0, posts.length, post -> authors[post]);
-    return IntStream.range(0, readers).parallel().mapToObj(user -> {
-      int[] feed = Arrays.stream(sources[user]).flatMap(source -> Arrays.stream(byAuthor[source])).toArray();
-      sortNewestFirst(feed);
-      Page page = new Page();
-      for (int post : Arrays.copyOf(feed, Math.min(feed.length, Page.LIMIT))) {
-        int at = page.add(posts[post].time(), posts[post].id(), posts[post].actor(), posts[post].subject());
-        page.setPost(at, likes[post], bodies[post], 0);
-        page.setCounts(at, userCounts[authors[post]], restaurantCounts[restaurants[post]]);
-      }
-      return page;
-    }).toArray(Page[]::new);
+    return IntStream.range(0, readers)
+        .parallel()
+        .mapToObj(user -> {
+          int[] feed =
+              Arrays.stream(sources[user])
+                  .flatMap(source -> Arrays.stream(byAuthor[source]))
+                  .toArray();
+          sortNewestFirst(feed);
+          Page page = new Page();
+          for (int post : Arrays.copyOf(feed, Math.min(feed.length, Page.LIMIT))) {
+            int at =
+                page.add(
+                    posts[post].time(),
+                    posts[post].id(),
+                    posts[post].actor(),
+                    posts[post].subject());
+            page.setPost(at, likes[post], bodies[post], 0);
+            page.setCounts(at, userCounts[authors[post]], restaurantCounts[restaurants[post]]);
+          }
+          return page;
+        })
+        .toArray(Page[]::new);
   }
 }

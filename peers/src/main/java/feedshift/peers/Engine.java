@@ -1,7 +1,9 @@
 package feedshift.peers;
 
-
-/** A storage engine inside this process, which any thread may read. Writes come encoded, so that only the engine is timed. */
+/**
+ * A storage engine inside this process, which any thread may read. Writes come encoded, so that
+ * only the engine is timed.
+ */
 interface Engine extends PageReader {
   /** Encodes the load of an empty engine. */
   Runnable bulkLoad(Batch batch);

@@ -45,23 +45,34 @@ final class EngineContest {
       String name = "_" + measure + "_per_cpu_s";
       ratios.put(measure, figures.median(OURS + name) / Collections.max(theirs(name)));
     }
-    ratios.put("bytes", Collections.min(theirs("_bytes_per_entry")) / figures.median(OURS + "_bytes_per_entry"));
+    ratios.put(
+        "bytes",
+        Collections.min(theirs("_bytes_per_entry")) / figures.median(OURS + "_bytes_per_entry"));
     return ratios;
   }
 
   private List<Double> theirs(String name) {
-    return Arrays.stream(RocksTuning.values()).map(tuning -> figures.median(tuning.label() + name)).toList();
+    return Arrays.stream(RocksTuning.values())
+        .map(tuning -> figures.median(tuning.label() + name))
+        .toList();
   }
 
   private void measure(String side, Path folder, Supplier<Engine> opener) {
     try (Engine engine = opener.get()) {
-      figures.add(side + "_bulk_per_cpu_s", bulk.entries() / cpuSeconds(engine, List.of(engine.bulkLoad(bulk))));
-      figures.add(side + "_fanout_per_cpu_s",
-          Batch.entries(live) / cpuSeconds(engine, live.parallelStream().map(engine::write).toList()));
-      figures.add(side + "_bytes_per_entry", (double) Folders.bytes(folder) / (bulk.entries() + Batch.entries(live)));
+      figures.add(
+          side + "_bulk_per_cpu_s",
+          bulk.entries() / cpuSeconds(engine, List.of(engine.bulkLoad(bulk))));
+      figures.add(
+          side + "_fanout_per_cpu_s",
+          Batch.entries(live)
+              / cpuSeconds(engine, live.parallelStream().map(engine::write).toList()));
+      figures.add(
+          side + "_bytes_per_entry",
+          (double) Folders.bytes(folder) / (bulk.entries() + Batch.entries(live)));
       readers.readAllOnce(engine);
       Cpu cpu = Cpu.ofThisProcess();
-      figures.add(side + "_pages_per_cpu_s", readers.read(List.of(engine), READ_FOR) / cpu.seconds());
+      figures.add(
+          side + "_pages_per_cpu_s", readers.read(List.of(engine), READ_FOR) / cpu.seconds());
     }
     Folders.delete(folder);
   }

@@ -2,11 +2,10 @@ package feedshift.peers;
 
 import feedshift.core.Dc;
 import feedshift.core.Role;
+import feedshift.harness.Past.Part;
 import feedshift.runtime.ByteWriter;
 import java.time.Duration;
 import java.util.List;
-
-import feedshift.harness.Past.Part;
 import tools.jackson.databind.JsonNode;
 
 /** Feedshift's way: load the log, move the east data center, and go on live on its row store. */
@@ -39,35 +38,55 @@ final class FeedshiftRun {
     move(data.entries(0, firstLive));
     fanOut(data.entries(firstLive, data.posts.length));
     int node = cluster.layout().nodes(Dc.EAST, Role.ROW)[0];
-    pages.measure("feedshift", Duration.ofSeconds(15), List.of(cluster.process(node)), () -> new RowNodeClient(cluster.layout(), node));
-    pages.measure("feedshift_with_gateway", Duration.ofSeconds(25), cluster.processes(Role.GATEWAY, Role.LOG, Role.CONTROL, Role.ROW), () -> new GatewayClient(cluster));
+    pages.measure(
+        "feedshift",
+        Duration.ofSeconds(15),
+        List.of(cluster.process(node)),
+        () -> new RowNodeClient(cluster.layout(), node));
+    pages.measure(
+        "feedshift_with_gateway",
+        Duration.ofSeconds(25),
+        cluster.processes(Role.GATEWAY, Role.LOG, Role.CONTROL, Role.ROW),
+        () -> new GatewayClient(cluster));
   }
 
   /** Sends the kinds of event evenly mixed, as they would lie in a real log. */
   private void load() {
     int slices = Math.ceilDiv(data.history.count(Part.FOLLOWS), FOLLOWS_PER_REQUEST);
-    Tasks.run(SENDERS, slices, slice -> {
-      for (Dc dc : Dc.values()) {
-        ByteWriter lines = new ByteWriter();
-        for (Part part : Part.values()) {
-          long count = part == Part.POSTS ? firstLive : data.history.count(part);
-          byte[] some = data.history.lines(part, dc.ordinal(), (int) (count * slice / slices), (int) (count * (slice + 1) / slices));
-          lines.put(some, 0, some.length);
-        }
-        send(dc, lines.toArray());
-      }
-    });
+    Tasks.run(
+        SENDERS,
+        slices,
+        slice -> {
+          for (Dc dc : Dc.values()) {
+            ByteWriter lines = new ByteWriter();
+            for (Part part : Part.values()) {
+              long count = part == Part.POSTS ? firstLive : data.history.count(part);
+              byte[] some =
+                  data.history.lines(
+                      part,
+                      dc.ordinal(),
+                      (int) (count * slice / slices),
+                      (int) (count * (slice + 1) / slices));
+              lines.put(some, 0, some.length);
+            }
+            send(dc, lines.toArray());
+          }
+        });
     awaitVisible(firstLive);
   }
 
-  private void send(Dc dc, byte[] lines) { cluster.post(dc, "/v1/events", "application/x-ndjson", lines); }
+  private void send(Dc dc, byte[] lines) {
+    cluster.post(dc, "/v1/events", "application/x-ndjson", lines);
+  }
 
   private void awaitVisible(int posts) {
     long events = (long) posts + data.history.count(Part.LIKES) + data.history.count(Part.FOLLOWS);
     Tasks.await("the events to show", () -> status().path("visible_events").asLong() >= events);
   }
 
-  private JsonNode status() { return cluster.get(Dc.EAST, "/v1/admin/migration"); }
+  private JsonNode status() {
+    return cluster.get(Dc.EAST, "/v1/admin/migration");
+  }
 
   private void move(long entries) {
     long start = System.nanoTime();
@@ -80,8 +99,15 @@ final class FeedshiftRun {
     figures.add("move_log_cpu_s", logs.seconds());
     figures.add("move_row_cpu_s", rows.seconds());
     figures.add("move_list_cpu_s", lists.seconds());
-    figures.add("feedshift_backfill_per_cpu_s", entries * replicas / (logs.seconds() + rows.seconds() + lists.seconds()));
-    long moved = status().path("shards").valueStream().mapToLong(shard -> shard.path("entries").asLong()).sum();
+    figures.add(
+        "feedshift_backfill_per_cpu_s",
+        entries * replicas / (logs.seconds() + rows.seconds() + lists.seconds()));
+    long moved =
+        status()
+            .path("shards")
+            .valueStream()
+            .mapToLong(shard -> shard.path("entries").asLong())
+            .sum();
     if (moved != entries) {
       throw new IllegalStateException("the move reports " + moved + " entries of " + entries);
     }
@@ -90,13 +116,20 @@ final class FeedshiftRun {
 
   private void command(String verb, String state) {
     cluster.post(Dc.EAST, "/v1/admin/migration/" + verb, "application/json", Dataset.utf8("{}"));
-    Tasks.await("every shard to be " + state, () -> {
-      List<String> states = status().path("shards").valueStream().map(shard -> shard.path("state").asString()).toList();
-      if (states.contains("failed")) {
-        throw new IllegalStateException("the move failed: " + status());
-      }
-      return states.stream().allMatch(state::equals);
-    });
+    Tasks.await(
+        "every shard to be " + state,
+        () -> {
+          List<String> states =
+              status()
+                  .path("shards")
+                  .valueStream()
+                  .map(shard -> shard.path("state").asString())
+                  .toList();
+          if (states.contains("failed")) {
+            throw new IllegalStateException("the move failed: " + status());
+          }
+          return states.stream().allMatch(state::equals);
+        });
   }
 
   /** Sends posts at full scale's rate. The row nodes are counted until they have flushed them. */
@@ -104,13 +137,22 @@ final class FeedshiftRun {
     Cpu logs = new Cpu(cluster.processes(Role.LOG, Role.CONTROL));
     Cpu rows = new Cpu(cluster.processes(Role.ROW));
     long start = System.nanoTime();
-    Tasks.run(2 * SENDERS, Math.ceilDiv(data.posts.length - firstLive, PeerRun.POSTS_PER_BATCH), batch -> {
-      Tasks.sleep(BATCH_EVERY.multipliedBy(batch).minusNanos(System.nanoTime() - start));
-      int from = firstLive + batch * PeerRun.POSTS_PER_BATCH;
-      for (Dc dc : Dc.values()) {
-        send(dc, data.history.lines(Part.POSTS, dc.ordinal(), from, Math.min(data.posts.length, from + PeerRun.POSTS_PER_BATCH)));
-      }
-    });
+    Tasks.run(
+        2 * SENDERS,
+        Math.ceilDiv(data.posts.length - firstLive, PeerRun.POSTS_PER_BATCH),
+        batch -> {
+          Tasks.sleep(BATCH_EVERY.multipliedBy(batch).minusNanos(System.nanoTime() - start));
+          int from = firstLive + batch * PeerRun.POSTS_PER_BATCH;
+          for (Dc dc : Dc.values()) {
+            send(
+                dc,
+                data.history.lines(
+                    Part.POSTS,
+                    dc.ordinal(),
+                    from,
+                    Math.min(data.posts.length, from + PeerRun.POSTS_PER_BATCH)));
+          }
+        });
     awaitVisible(data.posts.length);
     double logSeconds = logs.seconds();
     figures.add("fanout_s", (System.nanoTime() - start) / 1e9);

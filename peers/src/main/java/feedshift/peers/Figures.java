@@ -1,13 +1,12 @@
 package feedshift.peers;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-
-import java.math.BigDecimal;
-import java.math.MathContext;
 
 /** Every run of every measure. */
 final class Figures {

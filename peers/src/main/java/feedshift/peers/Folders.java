@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-
 import java.util.stream.Stream;
 
 /** Sizes and deletes folders. */
@@ -13,7 +12,10 @@ final class Folders {
   private Folders() {}
 
   static long bytes(Path folder) {
-    return contents(folder).stream().filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum();
+    return contents(folder).stream()
+        .filter(Files::isRegularFile)
+        .mapToLong(file -> file.toFile().length())
+        .sum();
   }
 
   static void delete(Path folder) {

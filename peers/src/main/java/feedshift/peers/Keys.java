@@ -17,9 +17,13 @@ final class Keys {
 
   private Keys() {}
 
-  static byte[] feed(FeedKind kind, long subject) { return of((byte) kind.ordinal(), subject); }
+  static byte[] feed(FeedKind kind, long subject) {
+    return of((byte) kind.ordinal(), subject);
+  }
 
-  static boolean isFeed(byte[] key) { return key[0] < FeedKind.values().length; }
+  static boolean isFeed(byte[] key) {
+    return key[0] < FeedKind.values().length;
+  }
 
   static byte[] of(byte kind, long subject) {
     return ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(subject).array();
@@ -30,10 +34,15 @@ final class Keys {
   }
 
   static ByteBuffer putEntry(Event post, ByteBuffer out) {
-    return out.putLong(post.time()).putLong(post.id()).putLong(post.actor()).putLong(post.subject());
+    return out.putLong(post.time())
+        .putLong(post.id())
+        .putLong(post.actor())
+        .putLong(post.subject());
   }
 
-  static byte[] entry(Event post) { return putEntry(post, ByteBuffer.allocate(ENTRY_BYTES)).array(); }
+  static byte[] entry(Event post) {
+    return putEntry(post, ByteBuffer.allocate(ENTRY_BYTES)).array();
+  }
 
   /** A little-endian number, as RocksDB's adding operator wants it. */
   static byte[] number(long value) {
@@ -48,7 +57,9 @@ final class Keys {
   }
 
   static List<byte[]> posts(Page page) {
-    return IntStream.range(0, page.size()).mapToObj(at -> post(page.author(at), page.id(at))).toList();
+    return IntStream.range(0, page.size())
+        .mapToObj(at -> post(page.author(at), page.id(at)))
+        .toList();
   }
 
   static List<byte[]> all(byte kind, LongArrayList subjects) {

@@ -20,7 +20,6 @@ final class Packed {
     return parts.getLast();
   }
 
-
   /** The consumer reads one record each time. */
   void forEach(Consumer<ByteReader> record) {
     for (ByteWriter part : parts) {

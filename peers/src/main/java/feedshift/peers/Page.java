@@ -1,12 +1,11 @@
 package feedshift.peers;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import feedshift.core.StoreApi;
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /** What a first page of a home feed says, in a form that is cheap to fill and to compare. */
 final class Page {
@@ -41,7 +40,8 @@ final class Page {
 
   /** The body runs from {@code offset} to the array's end. */
   void setPost(int at, long likes, byte[] body, int offset) {
-    posts[at] = Bytes.mix(likes, Hashing.xxh3_64().hashBytesToLong(body, offset, body.length - offset));
+    posts[at] =
+        Bytes.mix(likes, Hashing.xxh3_64().hashBytesToLong(body, offset, body.length - offset));
   }
 
   void setCounts(int at, long author, long restaurant) {
@@ -49,18 +49,30 @@ final class Page {
     counts[2 * at + 1] = restaurant;
   }
 
-  int size() { return size; }
+  int size() {
+    return size;
+  }
 
-  long id(int at) { return entries[at * StoreApi.FeedRow.WIDTH + 1]; }
+  long id(int at) {
+    return entries[at * StoreApi.FeedRow.WIDTH + 1];
+  }
 
-  long author(int at) { return entries[at * StoreApi.FeedRow.WIDTH + 2]; }
+  long author(int at) {
+    return entries[at * StoreApi.FeedRow.WIDTH + 2];
+  }
 
-  long restaurant(int at) { return entries[at * StoreApi.FeedRow.WIDTH + 3]; }
+  long restaurant(int at) {
+    return entries[at * StoreApi.FeedRow.WIDTH + 3];
+  }
 
   /** Each of the page's authors, once. */
-  LongArrayList authors() { return distinct(2); }
+  LongArrayList authors() {
+    return distinct(2);
+  }
 
-  LongArrayList restaurants() { return distinct(3); }
+  LongArrayList restaurants() {
+    return distinct(3);
+  }
 
   private LongArrayList distinct(int field) {
     LongArrayList ids = new LongArrayList(size);
@@ -75,8 +87,12 @@ final class Page {
 
   /** Whether the entries, bodies and likes are the same. */
   boolean hasPostsOf(Page other) {
-    return size == other.size && Arrays.equals(entries, other.entries) && Arrays.equals(posts, other.posts);
+    return size == other.size
+        && Arrays.equals(entries, other.entries)
+        && Arrays.equals(posts, other.posts);
   }
 
-  boolean isSameAs(Page other) { return hasPostsOf(other) && Arrays.equals(counts, other.counts); }
+  boolean isSameAs(Page other) {
+    return hasPostsOf(other) && Arrays.equals(counts, other.counts);
+  }
 }

@@ -31,23 +31,31 @@ interface PeerClient extends PageReader {
       List<Batch.Row> rows = batch.rows(kind);
       for (int i = part; i < rows.size(); i += parts) {
         Batch.Row row = rows.get(i);
-        addEntries(Keys.feed(kind, row.subject()), Arrays.stream(row.posts()).mapToObj(post -> Keys.entry(data.posts[post])).toList());
+        addEntries(
+            Keys.feed(kind, row.subject()),
+            Arrays.stream(row.posts()).mapToObj(post -> Keys.entry(data.posts[post])).toList());
         if (kind == FeedKind.POSTS) {
           put(Keys.of(Keys.USER, row.subject()), Keys.number(data.userCounts[row.number()]));
         } else if (kind == FeedKind.RESTAURANT) {
-          put(Keys.of(Keys.RESTAURANT, row.subject()), Keys.number(data.restaurantCounts[row.number()]));
+          put(
+              Keys.of(Keys.RESTAURANT, row.subject()),
+              Keys.number(data.restaurantCounts[row.number()]));
         }
       }
     }
     for (int i = part; i < batch.posts().length; i += parts) {
       int post = batch.posts()[i];
-      put(Keys.post(data.posts[post].actor(), data.posts[post].id()), Keys.likesAndBody(data.likes[post], data.bodies[post]));
+      put(
+          Keys.post(data.posts[post].actor(), data.posts[post].id()),
+          Keys.likesAndBody(data.likes[post], data.bodies[post]));
     }
     sync();
   }
 
   @Override
-  default Page firstPage(long user) { return firstPage(user, true); }
+  default Page firstPage(long user) {
+    return firstPage(user, true);
+  }
 
   /** Two round trips: the feed, then all its keys, each once. */
   default Page firstPage(long user, boolean withCounts) {
@@ -63,8 +71,12 @@ interface PeerClient extends PageReader {
     for (int at = 0; at < page.size(); at++) {
       page.setPost(at, Bytes.getLong(values.get(at), 0), values.get(at), Long.BYTES);
       if (withCounts) {
-        page.setCounts(at, Bytes.getLong(values.get(page.size() + authors.indexOf(page.author(at))), 0),
-            Bytes.getLong(values.get(page.size() + authors.size() + restaurants.indexOf(page.restaurant(at))), 0));
+        page.setCounts(
+            at,
+            Bytes.getLong(values.get(page.size() + authors.indexOf(page.author(at))), 0),
+            Bytes.getLong(
+                values.get(page.size() + authors.size() + restaurants.indexOf(page.restaurant(at))),
+                0));
       }
     }
     return page;

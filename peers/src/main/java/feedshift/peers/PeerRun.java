@@ -19,7 +19,13 @@ final class PeerRun {
   private final CassandraServer server;
   private final Cassandra cassandra;
 
-  PeerRun(Dataset data, PageLoad pages, int firstLive, Redis redis, CassandraServer server, Cassandra cassandra) {
+  PeerRun(
+      Dataset data,
+      PageLoad pages,
+      int firstLive,
+      Redis redis,
+      CassandraServer server,
+      Cassandra cassandra) {
     this.data = data;
     this.pages = pages;
     this.firstLive = firstLive;
@@ -37,17 +43,25 @@ final class PeerRun {
     fanOut("cassandra", live, server.process(), cassandra::newClient, server::settle);
     pages.measure("redis", Duration.ofSeconds(2), List.of(redis.process()), redis::newClient);
     server.compactFully();
-    pages.measure("cassandra", Duration.ofSeconds(25), List.of(server.process()), cassandra::newClient);
-    pages.measure("cassandra_posts_only", Duration.ofSeconds(2), List.of(server.process()), () -> new PostsOnly(cassandra.newClient()));
+    pages.measure(
+        "cassandra", Duration.ofSeconds(25), List.of(server.process()), cassandra::newClient);
+    pages.measure(
+        "cassandra_posts_only",
+        Duration.ofSeconds(2),
+        List.of(server.process()),
+        () -> new PostsOnly(cassandra.newClient()));
   }
 
   private long loadRedis() {
     Batch history = Batch.split(data, 0, firstLive, firstLive).getFirst();
-    Tasks.run(WRITERS, WRITERS, part -> {
-      try (PeerClient client = redis.newClient()) {
-        client.write(data, history, part, WRITERS);
-      }
-    });
+    Tasks.run(
+        WRITERS,
+        WRITERS,
+        part -> {
+          try (PeerClient client = redis.newClient()) {
+            client.write(data, history, part, WRITERS);
+          }
+        });
     return history.entries();
   }
 
@@ -57,30 +71,44 @@ final class PeerRun {
     Cpu copier = Cpu.ofThisProcess();
     Cpu target = Cpu.of(server.process());
     List<List<byte[]>> keys = redis.scan();
-    Tasks.run(WRITERS, WRITERS, part -> {
-      try (Redis.Client from = redis.newClient(); PeerClient to = cassandra.newClient()) {
-        for (int group = part; group < keys.size(); group += WRITERS) {
-          from.copy(keys.get(group), to);
-        }
-        to.sync();
-      }
-    });
+    Tasks.run(
+        WRITERS,
+        WRITERS,
+        part -> {
+          try (Redis.Client from = redis.newClient();
+              PeerClient to = cassandra.newClient()) {
+            for (int group = part; group < keys.size(); group += WRITERS) {
+              from.copy(keys.get(group), to);
+            }
+            to.sync();
+          }
+        });
     server.settle();
     figures.add("copy_redis_cpu_s", source.seconds());
     figures.add("copy_copier_cpu_s", copier.seconds());
     figures.add("copy_cassandra_cpu_s", target.seconds());
-    figures.add("cassandra_backfill_per_cpu_s", entries / (source.seconds() + copier.seconds() + target.seconds()));
+    figures.add(
+        "cassandra_backfill_per_cpu_s",
+        entries / (source.seconds() + copier.seconds() + target.seconds()));
   }
 
-  private void fanOut(String side, List<Batch> live, ProcessHandle process, Supplier<PeerClient> newClient, Runnable settle) {
+  private void fanOut(
+      String side,
+      List<Batch> live,
+      ProcessHandle process,
+      Supplier<PeerClient> newClient,
+      Runnable settle) {
     Cpu cpu = Cpu.of(process);
-    Tasks.run(WRITERS, WRITERS, part -> {
-      try (PeerClient client = newClient.get()) {
-        for (int batch = part; batch < live.size(); batch += WRITERS) {
-          client.write(data, live.get(batch), 0, 1);
-        }
-      }
-    });
+    Tasks.run(
+        WRITERS,
+        WRITERS,
+        part -> {
+          try (PeerClient client = newClient.get()) {
+            for (int batch = part; batch < live.size(); batch += WRITERS) {
+              client.write(data, live.get(batch), 0, 1);
+            }
+          }
+        });
     settle.run();
     figures.add(side + "_fanout_per_cpu_s", Batch.entries(live) / cpu.seconds());
   }
@@ -88,9 +116,13 @@ final class PeerRun {
   /** What a page would cost if the authors' and restaurants' counters came for nothing. */
   private record PostsOnly(PeerClient client) implements PageReader {
     @Override
-    public Page firstPage(long user) { return client.firstPage(user, false); }
+    public Page firstPage(long user) {
+      return client.firstPage(user, false);
+    }
 
     @Override
-    public boolean isRight(long user, Page expected) { return firstPage(user).hasPostsOf(expected); }
+    public boolean isRight(long user, Page expected) {
+      return firstPage(user).hasPostsOf(expected);
+    }
   }
 }

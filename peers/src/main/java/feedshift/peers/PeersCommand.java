@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,27 +15,51 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The comparison. Exits with 1 if any side gave a wrong page, and with 2 if it could not end. */
-@Command(name = "feedshift bench peers", mixinStandardHelpOptions = true, sortOptions = false, showDefaultValues = true, exitCodeOnExecutionException = 2,
-    description = "Runs Feedshift, Redis, Cassandra and RocksDB on the same data, and prints the ratios as JSON.")
+@Command(
+    name = "feedshift bench peers",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true,
+    exitCodeOnExecutionException = 2,
+    description =
+        "Runs Feedshift, Redis, Cassandra and RocksDB on the same data, and prints the ratios as JSON.")
 @SuppressWarnings("FieldCanBeFinal") // picocli sets the options
 public final class PeersCommand implements Callable<Integer> {
   /** The sides that run on their own. */
-  enum Side { ENGINES, SERVERS, FEEDSHIFT }
+  enum Side {
+    ENGINES,
+    SERVERS,
+    FEEDSHIFT
+  }
 
   private static final double LEAST_FRACTION = 0.0005;
   private static final double MOST_FRACTION = 0.05;
   private static final int LIVE_PERCENT = 20;
 
-  @Option(names = "--fraction", paramLabel = "F", description = "The share of full scale; box is 0.05.")
+  @Option(
+      names = "--fraction",
+      paramLabel = "F",
+      description = "The share of full scale; box is 0.05.")
   private double fraction = 0.01;
 
-  @Option(names = "--seed", paramLabel = "N", showDefaultValue = CommandLine.Help.Visibility.NEVER, description = "Default: a fresh one.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Default: a fresh one.")
   private long seed = new SplittableRandom().nextInt(1_000_000);
 
-  @Option(names = "--repeats", paramLabel = "N", description = "Runs of the engines, and rounds of page reads.")
+  @Option(
+      names = "--repeats",
+      paramLabel = "N",
+      description = "Runs of the engines, and rounds of page reads.")
   private int repeats = 3;
 
-  @Option(names = "--only", paramLabel = "SIDE", split = ",", description = "Some of: engines, servers (Redis and Cassandra), feedshift.")
+  @Option(
+      names = "--only",
+      paramLabel = "SIDE",
+      split = ",",
+      description = "Some of: engines, servers (Redis and Cassandra), feedshift.")
   private List<Side> sides = List.of(Side.values());
 
   @Option(names = "--launcher", hidden = true, required = true)
@@ -55,13 +78,17 @@ public final class PeersCommand implements Callable<Integer> {
   private final Map<String, Object> result = new LinkedHashMap<>();
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new PeersCommand()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+    System.exit(
+        new CommandLine(new PeersCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(args));
   }
 
   @Override
   public Integer call() throws IOException {
     if (!(fraction >= LEAST_FRACTION && fraction <= MOST_FRACTION) || repeats < 1) {
-      System.err.println("feedshift: --fraction must be from 0.0005 to 0.05, and --repeats at least 1");
+      System.err.println(
+          "feedshift: --fraction must be from 0.0005 to 0.05, and --repeats at least 1");
       return 2;
     }
     Dataset data = new Dataset(seed, fraction);
@@ -90,13 +117,16 @@ public final class PeersCommand implements Callable<Integer> {
     PageLoad pages = new PageLoad(readers, figures, repeats);
     int firstLive = data.posts.length - data.posts.length / 100 * LIVE_PERCENT;
     if (sides.contains(Side.ENGINES)) {
-      Map<String, Double> ratios = new EngineContest(data, readers, figures).run(scratch.resolve("engine"), repeats);
+      Map<String, Double> ratios =
+          new EngineContest(data, readers, figures).run(scratch.resolve("engine"), repeats);
       result.put("engine_vs_rocksdb", Figures.rounded(Collections.min(ratios.values())));
-      ratios.forEach((measure, ratio) -> result.put("engine_" + measure + "_vs_rocksdb", Figures.rounded(ratio)));
+      ratios.forEach((measure, ratio) ->
+          result.put("engine_" + measure + "_vs_rocksdb", Figures.rounded(ratio)));
     }
     if (sides.contains(Side.SERVERS)) {
       try (Redis redis = new Redis(redisProgram, scratch);
-          CassandraServer server = new CassandraServer(java17, Files.readString(cassandraClasspath).strip(), scratch);
+          CassandraServer server =
+              new CassandraServer(java17, Files.readString(cassandraClasspath).strip(), scratch);
           Cassandra cassandra = new Cassandra(server.port())) {
         new PeerRun(data, pages, firstLive, redis, server, cassandra).run();
       }
@@ -110,6 +140,8 @@ public final class PeersCommand implements Callable<Integer> {
 
   private void compare(String measure, String peer) {
     String name = "_" + measure + "_per_cpu_s";
-    result.put(measure + "_vs_" + peer, Figures.rounded(figures.median("feedshift" + name) / figures.median(peer + name)));
+    result.put(
+        measure + "_vs_" + peer,
+        Figures.rounded(figures.median("feedshift" + name) / figures.median(peer + name)));
   }
 }

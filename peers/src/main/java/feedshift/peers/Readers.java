@@ -3,9 +3,8 @@ package feedshift.peers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** Reads active users' first pages, and compares every one with the right answer. */
 final class Readers {
@@ -26,11 +25,14 @@ final class Readers {
   long read(List<? extends PageReader> clients, Duration time) {
     long before = checked.sum();
     long end = System.nanoTime() + time.toNanos();
-    Tasks.run(clients.size(), clients.size(), client -> {
-      do {
-check(clients.get(client), (int) (turn.getAndIncrement() % users.length));
-      } while (System.nanoTime() - end < 0);
-    });
+    Tasks.run(
+        clients.size(),
+        clients.size(),
+        client -> {
+          do {
+            check(clients.get(client), (int) (turn.getAndIncrement() % users.length));
+          } while (System.nanoTime() - end < 0);
+        });
     return checked.sum() - before;
   }
 
@@ -44,7 +46,11 @@ check(clients.get(client), (int) (turn.getAndIncrement() % users.length));
     checked.increment();
   }
 
-  long checked() { return checked.sum(); }
+  long checked() {
+    return checked.sum();
+  }
 
-  long wrong() { return wrong.sum(); }
+  long wrong() {
+    return wrong.sum();
+  }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
@@ -26,15 +25,43 @@ final class Redis implements AutoCloseable {
 
   Redis(Path program, Scratch scratch) throws IOException {
     Path folder = Files.createDirectories(scratch.resolve("redis"));
-    server = new Child(List.of(program.toString(), "--bind", Child.HOST, "--port", Integer.toString(port), "--dir", folder.toString(),
-        "--save", "", "--appendonly", "no", "--latency-tracking", "no",
-        "--zset-max-listpack-entries", System.getProperty("lp", "512")), folder.resolve("log"), scratch);
+    server =
+        new Child(
+            List.of(
+                program.toString(),
+                "--bind",
+                Child.HOST,
+                "--port",
+                Integer.toString(port),
+                "--dir",
+                folder.toString(),
+                "--save",
+                "",
+                "--appendonly",
+                "no",
+                "--latency-tracking",
+                "no",
+                "--zset-max-listpack-entries",
+                System.getProperty("lp", "512")),
+            folder.resolve("log"),
+            scratch);
     server.awaitOutput("Ready to accept connections");
   }
 
-  ProcessHandle process() { return server.process(); }
+  ProcessHandle process() {
+    return server.process();
+  }
 
-  Client newClient() { return new Client(new Jedis(Child.HOST, port, DefaultJedisClientConfig.builder().timeoutMillis(TIMEOUT_MS).autoNegotiateProtocol(false).build())); }
+  Client newClient() {
+    return new Client(
+        new Jedis(
+            Child.HOST,
+            port,
+            DefaultJedisClientConfig.builder()
+                .timeoutMillis(TIMEOUT_MS)
+                .autoNegotiateProtocol(false)
+                .build()));
+  }
 
   /** All keys, in the groups that a scan gives them. */
   List<List<byte[]>> scan() {
@@ -42,7 +69,10 @@ final class Redis implements AutoCloseable {
     try (Client client = newClient()) {
       ScanResult<byte[]> result = null;
       do {
-        result = client.jedis.scan(result == null ? ScanParams.SCAN_POINTER_START_BINARY : result.getCursorAsBytes(), new ScanParams().count(PIPELINE_DEPTH));
+        result =
+            client.jedis.scan(
+                result == null ? ScanParams.SCAN_POINTER_START_BINARY : result.getCursorAsBytes(),
+                new ScanParams().count(PIPELINE_DEPTH));
         groups.add(result.getResult());
       } while (!result.isCompleteIteration());
     }
@@ -50,7 +80,9 @@ final class Redis implements AutoCloseable {
   }
 
   @Override
-  public void close() { server.close(); }
+  public void close() {
+    server.close();
+  }
 
   /** One connection. Writes are pipelined. */
   static final class Client implements PeerClient {
@@ -71,7 +103,9 @@ final class Redis implements AutoCloseable {
     }
 
     @Override
-    public void put(byte[] key, byte[] value) { sent(pipeline.set(key, value)); }
+    public void put(byte[] key, byte[] value) {
+      sent(pipeline.set(key, value));
+    }
 
     private void sent(Response<?> response) {
       unanswered.add(response);
@@ -90,17 +124,22 @@ final class Redis implements AutoCloseable {
     @Override
     public Page newestEntries(byte[] feed) {
       Page page = new Page();
-      jedis.zrevrange(feed, 0, Page.LIMIT - 1).forEach(entry -> page.add(ByteBuffer.wrap(entry), 0));
+      jedis
+          .zrevrange(feed, 0, Page.LIMIT - 1)
+          .forEach(entry -> page.add(ByteBuffer.wrap(entry), 0));
       return page;
     }
 
     @Override
-    public List<byte[]> values(List<byte[]> keys) { return jedis.mget(keys.toArray(byte[][]::new)); }
+    public List<byte[]> values(List<byte[]> keys) {
+      return jedis.mget(keys.toArray(byte[][]::new));
+    }
 
     /** Copies keys to another store, reading them in two round trips. */
     void copy(List<byte[]> keys, PeerClient to) {
       List<byte[]> feeds = keys.stream().filter(Keys::isFeed).toList();
-      List<Response<List<byte[]>>> entries = feeds.stream().map(feed -> pipeline.zrevrange(feed, 0, -1)).toList();
+      List<Response<List<byte[]>>> entries =
+          feeds.stream().map(feed -> pipeline.zrevrange(feed, 0, -1)).toList();
       pipeline.sync();
       for (int i = 0; i < feeds.size(); i++) {
         to.addEntries(feeds.get(i), entries.get(i).get());
@@ -113,6 +152,8 @@ final class Redis implements AutoCloseable {
     }
 
     @Override
-    public void close() { jedis.close(); }
+    public void close() {
+      jedis.close();
+    }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -35,23 +34,39 @@ import org.rocksdb.WriteOptions;
  * native merge operator appends; the bulk load moves all but a page's worth to a second key.
  */
 final class RocksEngine implements Engine {
-  private enum Family { FEEDS, POSTS, LIKES, COUNTS }
+  private enum Family {
+    FEEDS,
+    POSTS,
+    LIKES,
+    COUNTS
+  }
 
   @FunctionalInterface
-  private interface Call<T> { T get() throws RocksDBException; }
+  private interface Call<T> {
+    T get() throws RocksDBException;
+  }
 
   @FunctionalInterface
-  private interface Action { void run() throws RocksDBException; }
+  private interface Action {
+    void run() throws RocksDBException;
+  }
 
   private static final long CACHE_BYTES = 8L << 30;
 
-  static { RocksDB.loadLibrary(); }
+  static {
+    RocksDB.loadLibrary();
+  }
 
   private final Dataset data;
   private final Path folder;
   private final Cache cache = new HyperClockCache(CACHE_BYTES, 0, -1, false);
-  private final DBOptions options = new DBOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true)
-      .setMaxBackgroundJobs(4).setAllowConcurrentMemtableWrite(false).setStatsDumpPeriodSec(0);
+  private final DBOptions options =
+      new DBOptions()
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setMaxBackgroundJobs(4)
+          .setAllowConcurrentMemtableWrite(false)
+          .setStatsDumpPeriodSec(0);
   private final WriteOptions noLog = new WriteOptions().setDisableWAL(true);
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -62,8 +77,11 @@ final class RocksEngine implements Engine {
     this.folder = folder;
     for (Family family : Family.values()) {
       boolean feeds = family == Family.FEEDS;
-      descriptors.add(new ColumnFamilyDescriptor(feeds ? RocksDB.DEFAULT_COLUMN_FAMILY : Dataset.utf8(family.name()),
-          tuning.family(cache, feeds ? new StringAppendOperator("") : new UInt64AddOperator())));
+      descriptors.add(
+          new ColumnFamilyDescriptor(
+              feeds ? RocksDB.DEFAULT_COLUMN_FAMILY : Dataset.utf8(family.name()),
+              tuning.family(
+                  cache, feeds ? new StringAppendOperator("") : new UInt64AddOperator())));
     }
     db = call(() -> RocksDB.open(options, folder.toString(), descriptors, handles));
   }
@@ -71,7 +89,9 @@ final class RocksEngine implements Engine {
   @Override
   public Runnable bulkLoad(Batch batch) {
     List<Packed> cells = cells(batch, true);
-    return () -> Arrays.stream(Family.values()).forEach(family -> run(() -> ingest(family, cells.get(family.ordinal()))));
+    return () ->
+        Arrays.stream(Family.values())
+            .forEach(family -> run(() -> ingest(family, cells.get(family.ordinal()))));
   }
 
   private void ingest(Family family, Packed cells) throws RocksDBException {
@@ -93,13 +113,16 @@ final class RocksEngine implements Engine {
     WriteBatch encoded = new WriteBatch();
     for (Family family : Family.values()) {
       boolean merges = family == Family.FEEDS || family == Family.COUNTS;
-      cells.get(family.ordinal()).forEach(in -> run(() -> {
-        if (merges) {
-          encoded.merge(handle(family), in.getSized(), in.getSized());
-        } else {
-          encoded.put(handle(family), in.getSized(), in.getSized());
-        }
-      }));
+      cells
+          .get(family.ordinal())
+          .forEach(in ->
+              run(() -> {
+                if (merges) {
+                  encoded.merge(handle(family), in.getSized(), in.getSized());
+                } else {
+                  encoded.put(handle(family), in.getSized(), in.getSized());
+                }
+              }));
     }
     return () -> {
       try (encoded) {
@@ -119,7 +142,9 @@ final class RocksEngine implements Engine {
         int head = bulk ? Math.min(count, Page.LIMIT) : count;
         next.apply(Family.FEEDS).putSized(key).putSized(entries(row, 0, head));
         if (head < count) {
-          next.apply(Family.FEEDS).putSized(Arrays.copyOf(key, key.length + 1)).putSized(entries(row, head, count));
+          next.apply(Family.FEEDS)
+              .putSized(Arrays.copyOf(key, key.length + 1))
+              .putSized(entries(row, head, count));
         }
       }
     }
@@ -132,7 +157,8 @@ final class RocksEngine implements Engine {
     }
     for (FeedKind kind : List.of(FeedKind.RESTAURANT, FeedKind.POSTS)) {
       for (Batch.Row row : batch.rows(kind)) {
-        next.apply(Family.COUNTS).putSized(Keys.of(kind == FeedKind.POSTS ? Keys.USER : Keys.RESTAURANT, row.subject()))
+        next.apply(Family.COUNTS)
+            .putSized(Keys.of(kind == FeedKind.POSTS ? Keys.USER : Keys.RESTAURANT, row.subject()))
             .putSized(Keys.number(Batch.counts(data, row)));
       }
     }
@@ -152,11 +178,14 @@ final class RocksEngine implements Engine {
     try (FlushOptions wait = new FlushOptions().setWaitForFlush(true)) {
       run(() -> db.flush(wait, handles));
     }
-    Tasks.await("RocksDB's compactions", () -> {
-      Cpu cpu = Cpu.ofThisProcess();
-      Tasks.sleep(Duration.ofMillis(300));
-      return call(() -> db.getLongProperty("rocksdb.num-running-compactions")) == 0 && cpu.seconds() < 0.05;
-    });
+    Tasks.await(
+        "RocksDB's compactions",
+        () -> {
+          Cpu cpu = Cpu.ofThisProcess();
+          Tasks.sleep(Duration.ofMillis(300));
+          return call(() -> db.getLongProperty("rocksdb.num-running-compactions")) == 0
+              && cpu.seconds() < 0.05;
+        });
   }
 
   @Override
@@ -175,8 +204,11 @@ final class RocksEngine implements Engine {
     List<byte[]> authorCounts = multiGet(Family.COUNTS, Keys.all(Keys.USER, authors));
     List<byte[]> restaurantCounts = multiGet(Family.COUNTS, Keys.all(Keys.RESTAURANT, restaurants));
     for (int at = 0; at < page.size(); at++) {
-      page.setPost(at, likes.get(at) == null ? 0 : Bytes.getLong(likes.get(at), 0), bodies.get(at), 0);
-      page.setCounts(at, Bytes.getLong(authorCounts.get(authors.indexOf(page.author(at))), 0),
+      page.setPost(
+          at, likes.get(at) == null ? 0 : Bytes.getLong(likes.get(at), 0), bodies.get(at), 0);
+      page.setCounts(
+          at,
+          Bytes.getLong(authorCounts.get(authors.indexOf(page.author(at))), 0),
           Bytes.getLong(restaurantCounts.get(restaurants.indexOf(page.restaurant(at))), 0));
     }
     return page;
@@ -188,7 +220,17 @@ final class RocksEngine implements Engine {
     for (int i = 0; i < starts.length; i++) {
       int start = feed.length - (i + 1) * Keys.ENTRY_BYTES;
       int at = i;
-      for (; at > 0 && Arrays.compareUnsigned(feed, starts[at - 1], starts[at - 1] + Keys.ENTRY_BYTES, feed, start, start + Keys.ENTRY_BYTES) < 0; at--) {
+      for (;
+          at > 0
+              && Arrays.compareUnsigned(
+                      feed,
+                      starts[at - 1],
+                      starts[at - 1] + Keys.ENTRY_BYTES,
+                      feed,
+                      start,
+                      start + Keys.ENTRY_BYTES)
+                  < 0;
+          at--) {
         starts[at] = starts[at - 1];
       }
       starts[at] = start;
@@ -203,7 +245,9 @@ final class RocksEngine implements Engine {
     return call(() -> db.multiGetAsList(Collections.nCopies(keys.size(), handle(family)), keys));
   }
 
-  private ColumnFamilyHandle handle(Family family) { return handles.get(family.ordinal()); }
+  private ColumnFamilyHandle handle(Family family) {
+    return handles.get(family.ordinal());
+  }
 
   private static <T> T call(Call<T> call) {
     try {
@@ -214,7 +258,10 @@ final class RocksEngine implements Engine {
   }
 
   private static void run(Action action) {
-    call(() -> { action.run(); return true; });
+    call(() -> {
+      action.run();
+      return true;
+    });
   }
 
   @Override

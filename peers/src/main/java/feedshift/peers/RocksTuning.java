@@ -1,7 +1,6 @@
 package feedshift.peers;
 
 import java.util.Locale;
-
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -36,13 +35,16 @@ enum RocksTuning {
         .setWriteBufferSize(64 << 20)
         .setMaxWriteBufferNumber(3)
         .setMergeOperator(operator)
-        .setTableFormatConfig(new BlockBasedTableConfig()
-            .setBlockCache(cache)
-            .setBlockSize(this == ZSTD ? 16 << 10 : 4 << 10)
-            .setChecksumType(ChecksumType.kXXH3)
-            .setFilterPolicy(new BloomFilter(14))
-            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(this == ZSTD ? 16 << 10 : 4 << 10)
+                .setChecksumType(ChecksumType.kXXH3)
+                .setFilterPolicy(new BloomFilter(14))
+                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
   }
 
-  String label() { return "rocksdb_" + name().toLowerCase(Locale.ROOT); }
+  String label() {
+    return "rocksdb_" + name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -1,6 +1,7 @@
 package feedshift.peers;
 
 import feedshift.core.ClusterConfig;
+import feedshift.core.Counters.Subject;
 import feedshift.core.Dc;
 import feedshift.core.Event;
 import feedshift.core.EventView;
@@ -33,8 +34,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-import feedshift.core.Counters.Subject;
-
 /** Feedshift's row store together with the post directory that its feed entries point into. */
 final class RowEngine implements Engine {
   private static final long MEMORY_BYTES = 64 << 20;
@@ -55,9 +54,26 @@ final class RowEngine implements Engine {
   RowEngine(Dataset data, Path folder) {
     this.data = data;
     int cores = Runtime.getRuntime().availableProcessors();
-    ClusterConfig.Node node = new ClusterConfig.Node("engine", Dc.EAST, List.of(Role.ROW), "127.0.0.1", 0, 0, null, folder.toString(), cores, 0, 0);
+    ClusterConfig.Node node =
+        new ClusterConfig.Node(
+            "engine",
+            Dc.EAST,
+            List.of(Role.ROW),
+            "127.0.0.1",
+            0,
+            0,
+            null,
+            folder.toString(),
+            cores,
+            0,
+            0);
     String secret = java.util.UUID.randomUUID().toString();
-    host = new RealHost(new Layout(new ClusterConfig(ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node))), 0);
+    host =
+        new RealHost(
+            new Layout(
+                new ClusterConfig(
+                    ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node))),
+            0);
     directoryFile = host.disk().open("posts.directory");
     reader = new ShardReader(new PostDirectory(1, directoryFile));
     tables = reader.tables();
@@ -65,15 +81,22 @@ final class RowEngine implements Engine {
   }
 
   private RowStore open() {
-    return RowStore.open(host, host.disk().folder("rows"), tables.all(),
+    return RowStore.open(
+        host,
+        host.disk().folder("rows"),
+        tables.all(),
         new RowStore.Options(MEMORY_BYTES, FLUSH_EVERY, () -> Pacer.NONE, host::crash));
   }
 
   @Override
-  public Runnable bulkLoad(Batch batch) { return encode(batch, Long.MAX_VALUE); }
+  public Runnable bulkLoad(Batch batch) {
+    return encode(batch, Long.MAX_VALUE);
+  }
 
   @Override
-  public Runnable write(Batch batch) { return encode(batch, 0); }
+  public Runnable write(Batch batch) {
+    return encode(batch, 0);
+  }
 
   private Runnable encode(Batch batch, long expectedBytes) {
     byte[] headers = headers(batch);
@@ -86,12 +109,14 @@ final class RowEngine implements Engine {
       try (RunBuilder run = store.newRun(expectedBytes, Pacer.NONE)) {
         for (Table table : tables.all()) {
           CellSink out = run.table(table);
-          cells.get(table.id()).forEach(in -> {
-            long row = in.getLong();
-            long column = in.getLong();
-            int length = in.getSize();
-            out.add(row, column, in.array(), in.skip(length), length);
-          });
+          cells
+              .get(table.id())
+              .forEach(in -> {
+                long row = in.getLong();
+                long column = in.getLong();
+                int length = in.getSize();
+                out.add(row, column, in.array(), in.skip(length), length);
+              });
         }
         position = Keys.number(batch.to());
         store.append(run.finish(), position);
@@ -111,32 +136,52 @@ final class RowEngine implements Engine {
 
   private List<Packed> cells(Batch batch) {
     List<Packed> cells = tables.all().stream().map(_ -> new Packed()).toList();
-    Function<Table, CellSink> sinks = table -> (row, column, value, offset, length) ->
-        cells.get(table.id()).next().putLong(row).putLong(column).putSized(value, offset, length);
+    Function<Table, CellSink> sinks =
+        table ->
+            (row, column, value, offset, length) ->
+                cells
+                    .get(table.id())
+                    .next()
+                    .putLong(row)
+                    .putLong(column)
+                    .putSized(value, offset, length);
     ByteWriter scratch = new ByteWriter();
     for (FeedKind kind : FeedKind.values()) {
       for (Batch.Row row : batch.rows(kind)) {
-        FeedCells.write(row.subject(), IntArrayList.wrap(row.posts()), scratch, sinks.apply(tables.feed(kind)));
+        FeedCells.write(
+            row.subject(), IntArrayList.wrap(row.posts()), scratch, sinks.apply(tables.feed(kind)));
       }
     }
     for (int post : batch.posts()) {
       Event event = data.posts[post];
-      sinks.apply(tables.posts()).add(event.actor(), event.id(), data.bodies[post], 0, data.bodies[post].length);
+      sinks
+          .apply(tables.posts())
+          .add(event.actor(), event.id(), data.bodies[post], 0, data.bodies[post].length);
       if (data.likes[post] > 0) {
-        addCounters(event.actor(), event.id(), data.likes[post], sinks.apply(tables.counters(Subject.POST)));
+        addCounters(
+            event.actor(),
+            event.id(),
+            data.likes[post],
+            sinks.apply(tables.counters(Subject.POST)));
       }
     }
     for (Batch.Row row : batch.rows(FeedKind.POSTS)) {
-      addCounters(row.subject(), 0, Batch.counts(data, row), sinks.apply(tables.counters(Subject.USER)));
+      addCounters(
+          row.subject(), 0, Batch.counts(data, row), sinks.apply(tables.counters(Subject.USER)));
     }
     for (Batch.Row row : batch.rows(FeedKind.RESTAURANT)) {
-      addCounters(row.subject(), 0, Batch.counts(data, row), sinks.apply(tables.counters(Subject.RESTAURANT)));
+      addCounters(
+          row.subject(),
+          0,
+          Batch.counts(data, row),
+          sinks.apply(tables.counters(Subject.RESTAURANT)));
     }
     return cells;
   }
 
   private static void addCounters(long row, long column, long counts, CellSink out) {
-    int[] slots = IntStream.range(0, Counts.SLOTS).map(slot -> (int) Counts.slot(counts, slot)).toArray();
+    int[] slots =
+        IntStream.range(0, Counts.SLOTS).map(slot -> (int) Counts.slot(counts, slot)).toArray();
     ByteWriter cell = new ByteWriter();
     CounterCell.write(slots, 0, slots.length, cell);
     out.add(row, column, cell.array(), 0, cell.size());
@@ -171,9 +216,17 @@ final class RowEngine implements Engine {
       long[] restaurantCounts = counters(snapshot, Subject.RESTAURANT, restaurants);
       for (int at = 0; at < page.size(); at++) {
         reader.counters(snapshot, Subject.POST, page.author(at), page.id(at), likes, at);
-        page.setPost(at, likes[at * Subject.POST.slots()], reader.post(snapshot, page.author(at), page.id(at)), 0);
-        page.setCounts(at, Counts.pack(authorCounts, authors.indexOf(page.author(at)) * Subject.USER.slots()),
-            Counts.pack(restaurantCounts, restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
+        page.setPost(
+            at,
+            likes[at * Subject.POST.slots()],
+            reader.post(snapshot, page.author(at), page.id(at)),
+            0);
+        page.setCounts(
+            at,
+            Counts.pack(authorCounts, authors.indexOf(page.author(at)) * Subject.USER.slots()),
+            Counts.pack(
+                restaurantCounts,
+                restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
       }
       return page;
     }

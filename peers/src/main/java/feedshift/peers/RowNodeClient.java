@@ -1,6 +1,7 @@
 package feedshift.peers;
 
 import feedshift.core.ControlApi;
+import feedshift.core.Counters.Subject;
 import feedshift.core.Cut;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
@@ -11,8 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
-
-import feedshift.core.Counters.Subject;
 
 /** Reads pages from one row node over its socket, with the two calls that a gateway makes. */
 final class RowNodeClient implements PageReader {
@@ -36,7 +35,10 @@ final class RowNodeClient implements PageReader {
 
   private Cut visibleCut() {
     int control = layout.nodes(layout.node(node).dc(), Role.CONTROL)[0];
-    return Objects.requireNonNull(client.call(control, ControlApi.VISIBLE, new ControlApi.VisibleQuery(-1, null), TIMEOUT).cut());
+    return Objects.requireNonNull(
+        client
+            .call(control, ControlApi.VISIBLE, new ControlApi.VisibleQuery(-1, null), TIMEOUT)
+            .cut());
   }
 
   @Override
@@ -46,22 +48,52 @@ final class RowNodeClient implements PageReader {
       cut = visibleCut();
     }
     Page page = new Page();
-    page.addAll(client.call(node, StoreApi.FEED,
-        new StoreApi.FeedQuery(cut.number(), cut.epochs()[layout.shardOf(user)], FeedKind.HOME, user, null, Page.LIMIT), TIMEOUT).entries());
+    page.addAll(
+        client
+            .call(
+                node,
+                StoreApi.FEED,
+                new StoreApi.FeedQuery(
+                    cut.number(),
+                    cut.epochs()[layout.shardOf(user)],
+                    FeedKind.HOME,
+                    user,
+                    null,
+                    Page.LIMIT),
+                TIMEOUT)
+            .entries());
     long[] posts = new long[2 * page.size()];
     Arrays.setAll(posts, i -> i % 2 == 0 ? page.author(i / 2) : page.id(i / 2));
     LongArrayList authors = page.authors();
     LongArrayList restaurants = page.restaurants();
-    StoreApi.Gathered gathered = client.call(node, StoreApi.GATHER,
-        new StoreApi.GatherQuery(cut.number(), cut.epochs(), posts, true, authors.toLongArray(), restaurants.toLongArray()), TIMEOUT);
+    StoreApi.Gathered gathered =
+        client.call(
+            node,
+            StoreApi.GATHER,
+            new StoreApi.GatherQuery(
+                cut.number(),
+                cut.epochs(),
+                posts,
+                true,
+                authors.toLongArray(),
+                restaurants.toLongArray()),
+            TIMEOUT);
     for (int at = 0; at < page.size(); at++) {
-      page.setPost(at, gathered.postCounters()[at * Subject.POST.slots()], gathered.bodies().get(at), 0);
-      page.setCounts(at, Counts.pack(gathered.userCounters(), authors.indexOf(page.author(at)) * Subject.USER.slots()),
-          Counts.pack(gathered.restaurantCounters(), restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
+      page.setPost(
+          at, gathered.postCounters()[at * Subject.POST.slots()], gathered.bodies().get(at), 0);
+      page.setCounts(
+          at,
+          Counts.pack(
+              gathered.userCounters(), authors.indexOf(page.author(at)) * Subject.USER.slots()),
+          Counts.pack(
+              gathered.restaurantCounters(),
+              restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
     }
     return page;
   }
 
   @Override
-  public void close() { client.close(); }
+  public void close() {
+    client.close();
+  }
 }

@@ -16,9 +16,13 @@ final class Scratch implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  Path resolve(String name) { return folder.resolve(name); }
+  Path resolve(String name) {
+    return folder.resolve(name);
+  }
 
-  synchronized void onClose(Runnable stop) { stops.add(stop); }
+  synchronized void onClose(Runnable stop) {
+    stops.add(stop);
+  }
 
   @Override
   public synchronized void close() {

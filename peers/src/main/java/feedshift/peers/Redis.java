@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,7 +98,8 @@ final class Redis implements AutoCloseable {
 
     @Override
     public void addEntries(byte[] feed, List<byte[]> entries) {
-      Map<byte[], Double> members = new java.util.IdentityHashMap<>();
+      @SuppressWarnings("ArrayAsKeyOfSetOrMap") // the client wants one, and only iterates it
+ Map<byte[], Double> members = new LinkedHashMap<>();
       entries.forEach(entry -> members.put(entry, 0.0));
       sent(pipeline.zadd(feed, members));
     }

@@ -99,7 +99,7 @@ final class Redis implements AutoCloseable {
     @Override
     public void addEntries(byte[] feed, List<byte[]> entries) {
       @SuppressWarnings("ArrayAsKeyOfSetOrMap") // the client wants one, and only iterates it
- Map<byte[], Double> members = new LinkedHashMap<>();
+      Map<byte[], Double> members = new LinkedHashMap<>();
       entries.forEach(entry -> members.put(entry, 0.0));
       sent(pipeline.zadd(feed, members));
     }

@@ -56,8 +56,8 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       converter = KindConverter.class,
-      description = "The kinds of fault, all by default: ${COMPLETION-CANDIDATES}.")
-  private List<Saboteur.Kind> kinds = new ArrayList<>();
+      description = "The kinds of fault.")
+  private List<Saboteur.Kind> kinds = new ArrayList<>(List.of(Saboteur.Kind.values()));
 
   @Option(
       names = "--dir",
@@ -105,11 +105,7 @@ public final class ChaosCommand implements Callable<Integer> {
               new PrintWriter(
                   Files.newBufferedWriter(cluster.dir().resolve("timeline.log")), true);
           ChaosRun run = new ChaosRun(cluster, seed, progress, timeline::println)) {
-        history =
-            run.run(
-                Duration.ofMillis((long) (minutes * 60_000)),
-                rate,
-                kinds.isEmpty() ? List.of(Saboteur.Kind.values()) : kinds);
+        history = run.run(Duration.ofMillis((long) (minutes * 60_000)), rate, kinds);
         failures = run.failures();
         summary.put("commands", run.commands()).put("store_switches", run.switches());
       }

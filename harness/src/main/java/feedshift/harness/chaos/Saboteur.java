@@ -65,7 +65,7 @@ final class Saboteur {
   /** Goes through the kinds in shuffled rounds, with calm spells in which only shards move. */
   void run(List<Kind> kinds, BooleanSupplier going) {
     List<Kind> round = new ArrayList<>();
-    for (pause(4000, 6000); going.getAsBoolean(); pause(2000, 7000)) {
+    for (pause(7000, 9000); going.getAsBoolean(); pause(2000, 7000)) {
       reviveCrashed();
       if (round.isEmpty()) {
         round.addAll(kinds);

@@ -2,6 +2,7 @@ package feedshift.harness.history;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The events that a read has to include, by some of the promises, and those it cannot include.
@@ -9,23 +10,25 @@ import java.util.Set;
  * @param session what the read's session has written or seen
  */
 record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements Presence.Known {
-  /** The promises that make a read include an event, in the order in which they are blamed. */
-  static final List<Promise> ALL =
+  /** The promises that make a read include an event and need no clock, in the order of blame. */
+  static final List<Promise> UNTIMED =
       List.of(
           Promise.NEVER_LOST,
           Promise.OWN_WRITES,
           Promise.NEVER_BACKWARD,
           Promise.SESSION,
-          Promise.FRESH_AT_HOME,
-          Promise.FRESH_ABROAD,
           Promise.NEVER_REORDERED);
+
+  Bounds and(Promise promise) {
+    return new Bounds(read, session, Stream.concat(promises.stream(), Stream.of(promise)).toList());
+  }
 
   @Override
   public Presence of(Fate fate) {
     if (fate.firstOffered() > read.exchange.end()) {
       return Presence.OUT;
     }
-    // From the back, since freshness settles nearly every event.
+    // From the back, since the last promises settle nearly every event.
     for (int i = promises.size() - 1; i >= 0; i--) {
       if (requires(promises.get(i), fate)) {
         return Presence.IN;
@@ -46,7 +49,7 @@ record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements P
       case FRESH_AT_HOME ->
           fate.due[dc] < start && fate.acknowledged[dc] <= fate.acknowledged[1 - dc];
       case FRESH_ABROAD -> fate.due[dc] < start;
-      case NEVER_REORDERED -> fate.implied[dc] < start;
+      case NEVER_REORDERED -> fate.visible(dc) < start;
       default -> false;
     };
   }

@@ -16,7 +16,7 @@ public record Exchange(Call call, String gateway, long start, long end, Reply re
             seconds(start),
             seconds(end),
             gateway,
-            call.path(),
+            call.path().replaceFirst("(?<=.{100}).+", "..."),
             call.session() == null ? "" : " (in a session)");
   }
 

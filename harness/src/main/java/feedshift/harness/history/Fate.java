@@ -41,6 +41,11 @@ final class Fate {
     return acknowledged[0] != NEVER || acknowledged[1] != NEVER;
   }
 
+  /** By when everyone is known to have seen it. */
+  long visible(int dc) {
+    return Math.min(shown[dc], implied[dc]);
+  }
+
   /** Its home, or -1 if both data centers may have saved it. */
   int onlyHome() {
     return offered[1] == NEVER ? 0 : offered[0] == NEVER ? 1 : -1;
@@ -56,8 +61,8 @@ final class Fate {
       return true;
     }
     return home != dc
-        && (shown[home] < later.offered[home]
-            || (onlyHome() == home && shown[home] < later.hidden[home]));
+        && (visible(home) < later.offered[home]
+            || (onlyHome() == home && visible(home) < later.hidden[home]));
   }
 
   @Override

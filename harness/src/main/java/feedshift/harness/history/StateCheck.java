@@ -21,7 +21,7 @@ final class StateCheck {
   private final Map<Long, Set<Fate>> sessions = new HashMap<>();
   private final ArrayDeque<Fate> unsent;
 
-  /** For each data center, the events sent so far that no promise yet makes it show. */
+  /** For each data center, the events sent so far that it is not yet known to show. */
   private final List<List<Fate>> spreading = List.of(new ArrayList<>(), new ArrayList<>());
 
   StateCheck(Ledger ledger, Scoreboard score) {
@@ -38,17 +38,38 @@ final class StateCheck {
 
   void check(Read read, Place top) {
     tally(read);
-    Bounds bounds = new Bounds(read, sessionOf(read.exchange), Bounds.ALL);
+    Bounds bounds = new Bounds(read, sessionOf(read.exchange), Bounds.UNTIMED);
     List<Claim> claims = Claims.of(ledger, read, top, bounds);
-    Solver solver =
-        new Solver(bounds, (first, second) -> first.precedes(second, read.exchange.dc()));
+    Solver solver = ordered(bounds);
     Optional<String> contradiction = solver.solve(claims);
     boolean rising = checkCounters(read);
     if (contradiction.isPresent()) {
       blame(read, top, contradiction.get());
     } else if (rising) {
+      checkFreshness(bounds, top);
       learn(read, claims, solver);
     }
+  }
+
+  /** Nothing is learnt from deadlines, or one late event would make later answers look wrong. */
+  private void checkFreshness(Bounds untimed, Place top) {
+    contradiction(untimed.and(Promise.FRESH_ABROAD), top)
+        .ifPresent(stale -> {
+          Optional<String> atHome = contradiction(untimed.and(Promise.FRESH_AT_HOME), top);
+          score.broken(
+              atHome.isPresent() ? Promise.FRESH_AT_HOME : Promise.FRESH_ABROAD,
+              untimed.read().exchange,
+              atHome.orElse(stale));
+        });
+  }
+
+  private Optional<String> contradiction(Bounds bounds, Place top) {
+    return ordered(bounds).solve(Claims.of(ledger, bounds.read(), top, bounds));
+  }
+
+  private static Solver ordered(Bounds bounds) {
+    return new Solver(
+        bounds, (first, second) -> first.precedes(second, bounds.read().exchange.dc()));
   }
 
   private void tally(Read read) {
@@ -104,13 +125,13 @@ final class StateCheck {
   /** Adds one promise at a time, to find the first that the answer cannot keep. */
   private void blame(Read read, Place top, String contradiction) {
     Exchange exchange = read.exchange;
-    for (int count = 0; count <= Bounds.ALL.size(); count++) {
-      Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.ALL.subList(0, count));
+    for (int count = 0; count <= Bounds.UNTIMED.size(); count++) {
+      Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED.subList(0, count));
       Solver solver = new Solver(bounds, (_, _) -> false);
       for (Claim claim : Claims.of(ledger, read, top, bounds)) {
         if (!claim.canHold().test(bounds)) {
           boolean ownFault = count == 0 || claim.about() == Promise.FULL_PAGES;
-          Promise promise = ownFault ? claim.about() : Bounds.ALL.get(count - 1);
+          Promise promise = ownFault ? claim.about() : Bounds.UNTIMED.get(count - 1);
           score.broken(promise, exchange, solver.explain(claim));
           // A lost, blinking or resurrected entry is also a wrong feed.
           if (claim.about() == Promise.RIGHT_ENTRIES
@@ -121,7 +142,7 @@ final class StateCheck {
         }
       }
     }
-    Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.ALL);
+    Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED);
     Optional<String> torn =
         new Solver(bounds, (_, _) -> false).solve(Claims.of(ledger, read, top, bounds));
     score.broken(
@@ -166,7 +187,7 @@ final class StateCheck {
         : ledger.countedIn(key).stream()
             .filter(fate ->
                 fate.event.actor() == read.viewer
-                    && fate.shown[dc] >= read.exchange.start()
+                    && fate.visible(dc) >= read.exchange.start()
                     && state.maybeIn(fate))
             .count();
   }
@@ -191,9 +212,6 @@ final class StateCheck {
       Fate fate = unsent.removeFirst();
       spreading.forEach(list -> list.add(fate));
     }
-    spreading
-        .get(dc)
-        .removeIf(
-            fate -> Math.min(fate.due[dc], Math.min(fate.shown[dc], fate.implied[dc])) <= now);
+    spreading.get(dc).removeIf(fate -> fate.visible(dc) <= now);
   }
 }

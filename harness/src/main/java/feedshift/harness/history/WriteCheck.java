@@ -99,7 +99,7 @@ final class WriteCheck {
       Fate fate = ledger.fate(event);
       int dc = write.dc();
       boolean certain =
-          !seen.add(event) || Math.min(fate.acknowledged[dc], fate.due[dc]) < write.start();
+          !seen.add(event) || Math.min(fate.acknowledged[dc], fate.visible(dc)) < write.start();
       fewest += certain ? 1 : 0;
       most +=
           certain

@@ -278,6 +278,16 @@ class CheckerTest {
   }
 
   @Test
+  void aLateEventBreaksOnlyFreshness() {
+    save(EAST, P);
+    pass(4);
+    save(WEST, Q);
+    read(WEST, COUNTERS, Q);
+    read(WEST, POSTS, Q);
+    expect(FRESH_ABROAD);
+  }
+
+  @Test
   void aSessionThatLosesItsWrite() {
     add(write(EAST, P).inSession(1, ""), reply(200, "{\"saved\":1,\"duplicates\":0}"));
     add(

@@ -96,7 +96,7 @@ public final class ChaosCommand implements Callable<Integer> {
     try (LocalCluster cluster = new LocalCluster(dir)) {
       cluster.keepFiles(true);
       System.out.println("starting a cluster in " + cluster.dir());
-      cluster.up(List.of());
+      cluster.up(ChaosRun.UP_OPTIONS);
       ObjectNode summary = JSON.createObjectNode().put("seed", seed);
       Consumer<String> progress = System.out::println;
       History history;

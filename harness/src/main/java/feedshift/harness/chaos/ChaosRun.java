@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** One fault run on a cluster that is up and empty. */
 final class ChaosRun implements AutoCloseable {
+  /** The data is small, so a large machine need not lend more memory. */
+  static final List<String> UP_OPTIONS = List.of("--memory-gb", "4.5");
+
   private static final Duration CATCH_UP = Duration.ofSeconds(10);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
 

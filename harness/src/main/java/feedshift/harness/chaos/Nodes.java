@@ -83,7 +83,7 @@ final class Nodes {
 
   void startAll() {
     try {
-      cluster.up(List.of());
+      cluster.up(ChaosRun.UP_OPTIONS);
     } finally {
       adopt(all);
     }

@@ -112,7 +112,8 @@ final class Solver implements Presence.Known {
               .append(of(fate))
               .append(' ')
               .append(fate)
-              .append(reason == null ? "" : " since it " + reason.text().get());
+              .append(
+                  reason == null || reason.equals(claim) ? "" : " since it " + reason.text().get());
         });
     return text.toString();
   }

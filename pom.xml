@@ -24,6 +24,7 @@
     <module>cli</module>
     <module>system-tests</module>
     <module>peers</module>
+    <module>simulation</module>
   </modules>
 
   <properties>

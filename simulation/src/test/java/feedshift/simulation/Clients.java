@@ -1,0 +1,164 @@
+package feedshift.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.harness.history.Call;
+import feedshift.harness.history.Checker;
+import feedshift.harness.history.Exchange;
+import feedshift.harness.history.Fault;
+import feedshift.harness.history.FinalReads;
+import feedshift.harness.history.History;
+import feedshift.harness.history.Reply;
+import feedshift.harness.history.Traffic;
+import feedshift.harness.history.Verdict;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Sends the harness's traffic through the gateways, and has its checker judge the record. */
+final class Clients {
+  private static final Duration FRESH = Duration.ofSeconds(3);
+  private static final Duration CATCH_UP = Duration.ofSeconds(10);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Cluster cluster;
+  private final SimWorld world;
+  private final SplittableRandom random;
+  private final Traffic traffic;
+  private final List<Exchange> exchanges = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private int callsPerSecond;
+  private int callsOut;
+  private long settledAt;
+
+  Clients(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    random = world.random().split();
+    traffic = new Traffic(random.nextLong(), cluster::wallMillis);
+  }
+
+  void setRate(int callsPerSecond) {
+    boolean wasIdle = this.callsPerSecond == 0;
+    this.callsPerSecond = callsPerSecond;
+    if (wasIdle) {
+      callNext();
+    }
+  }
+
+  /**
+   * Runs code that breaks things and leaves every node running, and waits until all are ready.
+   * Meanwhile calls may fail or be slow, but their answers must be right.
+   */
+  void excusing(Runnable breakAndMend) {
+    excusing(Fault.Reach.OUTAGE, breakAndMend);
+  }
+
+  /** The same for a fault that excuses less. */
+  void excusing(Fault.Reach reach, Runnable breakAndMend) {
+    long start = micros();
+    breakAndMend.run();
+    cluster.awaitReady(PATIENCE);
+    cluster.diary.note("all nodes are ready");
+    faults.add(new Fault("simulated", reach, start, micros()));
+    if (reach != Fault.Reach.MINORITY) {
+      settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
+    }
+  }
+
+  /** Notes that one node of a group has just failed. Service must resume without it. */
+  void excuseFailover() {
+    faults.add(new Fault("failover", Fault.Reach.MINORITY, micros(), micros()));
+  }
+
+  /** Ends the traffic, and sends every unanswered write again until it has an answer. */
+  void stop() {
+    callsPerSecond = 0;
+    cluster.await(
+        () -> {
+          drain(traffic::nextResend, traffic::answered);
+          return traffic.isEveryWriteAnswered() && callsOut == 0;
+        },
+        PATIENCE,
+        () -> "writes still go unanswered");
+    settleFor(FRESH);
+  }
+
+  /** Reads everything in both data centers once it is due, and checks the whole history. */
+  void check() {
+    world.runFor(Duration.ofNanos(Math.max(0, settledAt - world.nanoTime()) + 1000));
+    FinalReads reads = traffic.finalReads();
+    cluster.await(
+        () -> {
+          drain(reads::next, reads::answered);
+          return reads.isDone();
+        },
+        PATIENCE,
+        () -> "reads still go unanswered");
+    List<Verdict> verdicts = Checker.check(new History(exchanges, faults));
+    verdicts.forEach(
+        verdict -> cluster.diary.count("checked: " + verdict.promise().title(), verdict.checked()));
+    List<String> broken =
+        verdicts.stream().filter(verdict -> !verdict.held()).map(Verdict::toString).toList();
+    if (!broken.isEmpty()) {
+      throw new AssertionError(String.join("\n", broken));
+    }
+  }
+
+  private void settleFor(Duration time) {
+    settledAt = Math.max(settledAt, world.nanoTime() + time.toNanos());
+  }
+
+  private void callNext() {
+    if (callsPerSecond > 0) {
+      send(traffic.next(), traffic::answered);
+      world.after(
+          Duration.ofNanos((long) (random.nextExponential() * 1e9 / callsPerSecond)),
+          this::callNext);
+    }
+  }
+
+  private void drain(Supplier<Optional<Call>> calls, Consumer<Exchange> onAnswer) {
+    for (Optional<Call> call = calls.get(); call.isPresent(); call = calls.get()) {
+      send(call.orElseThrow(), onAnswer);
+    }
+  }
+
+  private void send(Call call, Consumer<Exchange> onAnswer) {
+    int[] gateways = cluster.nodes(Dc.values()[call.dc()], Role.GATEWAY);
+    int gateway = gateways[random.nextInt(gateways.length)];
+    long start = micros();
+    callsOut++;
+    cluster.send(
+        gateway,
+        new Http.Call(
+            call.isWrite() ? "POST" : "GET",
+            call.path(),
+            call.needsAdminToken() ? "admin" : "app",
+            call.headers().get("feedshift-session"),
+            call.body().getBytes(UTF_8)),
+        reply -> {
+          callsOut--;
+          Exchange exchange =
+              new Exchange(
+                  call,
+                  cluster.name(gateway),
+                  start,
+                  micros(),
+                  new Reply(reply.status(), reply.headerMap(), reply.text()));
+          exchanges.add(exchange);
+          onAnswer.accept(exchange);
+        });
+  }
+
+  private long micros() {
+    return cluster.diary.nanos() / 1000;
+  }
+}

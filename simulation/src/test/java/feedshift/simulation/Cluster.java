@@ -1,0 +1,184 @@
+package feedshift.simulation;
+
+import feedshift.cli.Roles;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.gateway.Gateway;
+import feedshift.gateway.GatewayNode;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Both data centers of the product's own code, in one simulated world. */
+final class Cluster {
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration LOCAL_DELAY = Duration.ofNanos(100_000);
+
+  final SimWorld world;
+  final Shape shape;
+  final Layout layout;
+  final Diary diary;
+
+  /** The clients' machine, which no fault touches. */
+  final Loop clients;
+
+  private final BooleanSupplier[] readiness;
+
+  /** Starts a new cluster, and returns once it is ready. */
+  Cluster(SimWorld world, Shape shape, Diary diary) {
+    this.world = world;
+    this.shape = shape;
+    layout = new Layout(shape.config());
+    this.diary = diary;
+    LogTap.listen(diary::log);
+    readiness = new BooleanSupplier[layout.config().nodes().size()];
+    world.setMachine(shape.cores(), shape.heapBytes());
+    world.setThreadDelays(shape.workerDelay(), shape.backgroundDelay());
+    world.onCrash((node, cause) -> {
+      throw new AssertionError(name(node) + " crashed: " + cause, cause);
+    });
+    clients = world.host(readiness.length).newLoop("clients");
+    resetDelays();
+    for (int node : all()) {
+      Roles.markNewCluster(layout.node(node), world.disk(node));
+      start(node);
+    }
+    awaitReady(Duration.ofSeconds(10));
+  }
+
+  long wallMillis() {
+    return world.host(readiness.length).wallMillis();
+  }
+
+  int[] all() {
+    return IntStream.range(0, readiness.length).toArray();
+  }
+
+  int[] nodes(Dc dc) {
+    return Arrays.stream(all()).filter(node -> layout.node(node).dc() == dc).toArray();
+  }
+
+  int[] nodes(Dc dc, Role role) {
+    return layout.nodes(dc, role);
+  }
+
+  boolean has(int node, Role role) {
+    return layout.node(node).roles().contains(role);
+  }
+
+  String name(int node) {
+    return layout.node(node).name();
+  }
+
+  /** Starts those of the nodes that are not running, on whatever their disks hold. */
+  void start(int... nodes) {
+    for (int node : nodes) {
+      if (!world.isUp(node)) {
+        world.boot(node, this::main);
+      }
+    }
+  }
+
+  void kill(int... nodes) {
+    Arrays.stream(nodes).forEach(world::kill);
+  }
+
+  void cutLink() {
+    world.partition(nodes(Dc.EAST), nodes(Dc.WEST));
+  }
+
+  void resetDelays() {
+    for (int from : all()) {
+      for (int to : all()) {
+        slowDown(from, to, Duration.ZERO);
+      }
+    }
+  }
+
+  /** Adds up to this much to each message on one link. */
+  void slowDown(int from, int to, Duration extra) {
+    boolean isLocal = layout.node(from).dc() == layout.node(to).dc();
+    world.setDelay(
+        from,
+        to,
+        isLocal ? LOCAL_DELAY : shape.roundTrip().dividedBy(2),
+        LOCAL_DELAY.multipliedBy(2).plus(extra));
+  }
+
+  boolean isReady(int node) {
+    return world.isUp(node) && readiness[node].getAsBoolean();
+  }
+
+  void awaitReady(Duration limit) {
+    await(
+        () -> Arrays.stream(all()).allMatch(this::isReady),
+        limit,
+        () ->
+            "these nodes are not ready: "
+                + Arrays.stream(all())
+                    .filter(node -> !isReady(node))
+                    .mapToObj(this::name)
+                    .toList());
+  }
+
+  /** Runs the world until the condition holds. The condition may run the world too. */
+  void await(BooleanSupplier condition, Duration limit, Supplier<String> otherwise) {
+    long end = world.nanoTime() + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (world.nanoTime() > end) {
+        throw new AssertionError("after " + limit.toSeconds() + " s, " + otherwise.get());
+      }
+      world.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  /** Fails the run, from code that the world would otherwise take for a node's. */
+  void fail(String why) {
+    world.after(
+        Duration.ZERO,
+        () -> {
+          throw new AssertionError(why);
+        });
+  }
+
+  /** Sends a request. The callback gets {@link Http#NO_ANSWER} if the gateway dies or is silent. */
+  void send(int gateway, Http.Call call, Consumer<Http.Reply> onReply) {
+    clients.call(
+        gateway,
+        Http.METHOD,
+        call,
+        CLIENT_TIMEOUT,
+        reply -> world.after(Duration.ZERO, () -> onReply.accept(reply)),
+        _ -> world.after(Duration.ZERO, () -> onReply.accept(Http.NO_ANSWER)));
+  }
+
+  /** Sends a request, and runs the world until it ends. */
+  Http.Reply call(int gateway, Http.Call call) {
+    CompletableFuture<Http.Reply> reply = new CompletableFuture<>();
+    send(gateway, call, reply::complete);
+    world.runUntil(reply::isDone, CLIENT_TIMEOUT.plusSeconds(1));
+    return reply.resultNow();
+  }
+
+  private void main(Host host) {
+    int node = host.node();
+    Roles roles = Roles.start(host, layout);
+    readiness[node] = roles::isReady;
+    if (has(node, Role.GATEWAY)) {
+      Loop loop = host.newLoop("gateway");
+      GatewayNode shared =
+          GatewayNode.start(
+              host, shape.cores() > 1 ? host.newLoop("gateway-shared") : loop, layout);
+      Http.serve(host, loop, new Gateway(host, loop, layout, shared));
+      readiness[node] = () -> roles.isReady() && shared.isReady();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package feedshift.simulation;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps faults inside the promises: at most one replica of a Raft group loses data until it has
+ * caught up. Whatever is derived from the log may be lost anywhere, at any time.
+ */
+final class DataLoss {
+  private final Cluster cluster;
+  private final Map<Dc, Integer> lastLoser = new EnumMap<>(Dc.class);
+
+  /** Damage may lie unread, so a node that has had some never counts as caught up. */
+  private final Set<Dc> damaged = EnumSet.noneOf(Dc.class);
+
+  DataLoss(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Whether the node may get an empty or old disk now. If so, the caller gives it one. */
+  boolean allowsNewDisk(int node) {
+    if (!cluster.has(node, Role.LOG) && !cluster.has(node, Role.CONTROL)) {
+      return true;
+    }
+    Dc dc = cluster.layout.node(node).dc();
+    int last = lastLoser.getOrDefault(dc, node);
+    if (last != node && (damaged.contains(dc) || !cluster.isReady(last))) {
+      return false;
+    }
+    lastLoser.put(dc, node);
+    return true;
+  }
+
+  /** The same for damage to one of its Raft files. */
+  boolean allowsDamage(int node) {
+    boolean allowed = allowsNewDisk(node);
+    if (allowed) {
+      damaged.add(cluster.layout.node(node).dc());
+    }
+    return allowed;
+  }
+}

@@ -1,0 +1,284 @@
+package feedshift.simulation;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/**
+ * Injects random faults, and undoes each after a while. They overlap freely, with the one limit
+ * that the promises have: see {@link DataLoss}.
+ */
+final class Nemesis {
+  /** The kinds of fault. Each run uses a random subset, so that rare mixes get their turn. */
+  enum Fault {
+    KILL,
+    KILL_ROLE,
+    POWER_LOSS,
+    POWER_LOSS_MID_WRITE,
+    DC_POWER_LOSS,
+    PAUSE,
+    ISOLATE,
+    ONE_WAY_PARTITION,
+    PARTIAL_PARTITION,
+    LINK_CUT,
+    DELAY,
+    CLOCK_JUMP,
+    EMPTY_DISK,
+    OLD_DISK,
+    FULL_DISK,
+    DAMAGE
+  }
+
+  private static final long UNLIMITED = 1L << 40;
+
+  private final Cluster cluster;
+  private final SimWorld world;
+  private final SplittableRandom random;
+  private final DataLoss dataLoss;
+  private final Function<Dc, String> migrationStates;
+  private final List<Fault> faults = new ArrayList<>();
+  private final Map<Integer, SimDisk.Snapshot> oldDisks = new HashMap<>();
+  private final int longestGapMillis;
+  private boolean isAlone;
+  private boolean stopped;
+
+  /** {@code migrationStates} names a state that a data center is in, for the counts. */
+  Nemesis(Cluster cluster, Function<Dc, String> migrationStates) {
+    this.cluster = cluster;
+    this.migrationStates = migrationStates;
+    world = cluster.world;
+    random = world.random().split();
+    dataLoss = new DataLoss(cluster);
+    while (faults.isEmpty()) {
+      Arrays.stream(Fault.values()).filter(_ -> random.nextInt(5) < 2).forEach(faults::add);
+    }
+    longestGapMillis = 200 << random.nextInt(4);
+  }
+
+  void start() {
+    later(
+        random.nextInt(longestGapMillis),
+        () -> {
+          Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
+          int backedUp = pick(cluster.nodes(dc));
+          if (faults.contains(Fault.OLD_DISK) && random.nextBoolean()) {
+            oldDisks.put(backedUp, world.disk(backedUp).snapshot());
+          }
+          inject(faults.get(random.nextInt(faults.size())), pick(cluster.nodes(dc)));
+          start();
+        });
+  }
+
+  /** Injects one fault into one node, and leaves it in place until {@link #stop}. */
+  void injectAlone(Fault fault, int node) {
+    isAlone = true;
+    inject(fault, node);
+  }
+
+  /** Ends every fault and starts every node. Damage stays, for the nodes to find. */
+  void stop() {
+    stopped = true;
+    cluster.diary.note("the faults stop");
+    world.heal();
+    cluster.resetDelays();
+    for (int node : cluster.all()) {
+      world.disk(node).setCapacity(UNLIMITED);
+      world.disk(node).cutPowerAfter(Long.MAX_VALUE);
+      world.resume(node);
+      cluster.start(node);
+    }
+  }
+
+  private void inject(Fault fault, int node) {
+    Dc dc = cluster.layout.node(node).dc();
+    int[] local = cluster.nodes(dc);
+    String what =
+        switch (fault) {
+          case KILL -> takeDown(world::kill, node);
+          case KILL_ROLE ->
+              takeDown(
+                  world::kill,
+                  cluster.nodes(dc, Role.values()[random.nextInt(Role.values().length)]));
+          case POWER_LOSS -> takeDown(world::powerLoss, node);
+          case POWER_LOSS_MID_WRITE -> cutPowerMidWrite(sometimesAll(local, node));
+          case DC_POWER_LOSS -> takeDown(world::powerLoss, local);
+          case PAUSE -> pause(node);
+          case ISOLATE -> cut(new int[] {node}, cluster.all(), true);
+          case ONE_WAY_PARTITION ->
+              random.nextBoolean()
+                  ? cut(new int[] {node}, some(cluster.all()), false)
+                  : cut(some(cluster.all()), new int[] {node}, false);
+          case PARTIAL_PARTITION -> cut(some(local), some(local), true);
+          case LINK_CUT -> cut(local, cluster.nodes(dc.other()), random.nextInt(4) > 0);
+          case DELAY -> delay(node);
+          case CLOCK_JUMP -> jumpClock(node);
+          case EMPTY_DISK -> replaceDisk(node, SimDisk::wipe);
+          case OLD_DISK -> restoreOldDisk(local);
+          case FULL_DISK -> fillDisks(sometimesAll(local, node));
+          case DAMAGE -> damage(pick(local)) + damage(pick(local)) + damage(node);
+        };
+    if (!what.isEmpty()) {
+      cluster.diary.note(fault + " " + what);
+      cluster.diary.count("fault: " + fault, 1);
+      cluster.diary.count("fault while " + migrationStates.apply(dc), 1);
+    }
+  }
+
+  private String takeDown(IntConsumer how, int... nodes) {
+    for (int node : nodes) {
+      how.accept(node);
+      undoLater(() -> restart(node));
+    }
+    return names(nodes);
+  }
+
+  private void restart(int node) {
+    if (!world.isUp(node)) {
+      cluster.diary.note("start " + cluster.name(node));
+      cluster.start(node);
+    }
+  }
+
+  /** The power fails at one of the next few changes to the disk, which may be during a start. */
+  private String cutPowerMidWrite(int[] nodes) {
+    for (int node : nodes) {
+      world.disk(node).cutPowerAfter(random.nextInt(24));
+      later(
+          200 + random.nextInt(1000),
+          () -> {
+            world.disk(node).cutPowerAfter(Long.MAX_VALUE);
+            restart(node);
+          });
+    }
+    return names(nodes);
+  }
+
+  private String pause(int node) {
+    world.pause(node);
+    undoLater(() -> world.resume(node));
+    return names(node);
+  }
+
+  private String cut(int[] senders, int[] receivers, boolean bothWays) {
+    List<int[]> links = new ArrayList<>();
+    for (int from : senders) {
+      for (int to : receivers) {
+        links.add(new int[] {from, to});
+        if (bothWays) {
+          links.add(new int[] {to, from});
+        }
+      }
+    }
+    links.removeIf(link -> link[0] == link[1]);
+    links.forEach(link -> world.cut(link[0], link[1]));
+    undoLater(() -> links.forEach(link -> world.heal(link[0], link[1])));
+    return names(senders) + (bothWays ? " and " : " to ") + names(receivers);
+  }
+
+  private String delay(int node) {
+    Duration extra = Duration.ofMillis(5L << random.nextInt(8));
+    for (int other : some(cluster.all())) {
+      cluster.slowDown(node, other, extra);
+      cluster.slowDown(other, node, extra);
+    }
+    undoLater(cluster::resetDelays);
+    return names(node) + " by " + extra;
+  }
+
+  private String jumpClock(int node) {
+    Duration by = Duration.ofSeconds(random.nextInt(-3600, 3600));
+    world.jumpClock(node, by);
+    return names(node) + " by " + by;
+  }
+
+  private String replaceDisk(int node, Consumer<SimDisk> how) {
+    if (!dataLoss.allowsNewDisk(node)) {
+      return "";
+    }
+    String what = takeDown(world::kill, node);
+    how.accept(world.disk(node));
+    return what;
+  }
+
+  private String restoreOldDisk(int[] nodes) {
+    int[] backedUp = Arrays.stream(nodes).filter(oldDisks::containsKey).toArray();
+    if (backedUp.length == 0) {
+      return "";
+    }
+    int node = pick(backedUp);
+    return replaceDisk(node, disk -> disk.restore(oldDisks.get(node)));
+  }
+
+  private String fillDisks(int[] nodes) {
+    for (int node : nodes) {
+      SimDisk disk = world.disk(node);
+      disk.setCapacity(disk.usedBytes() + random.nextInt(1 << random.nextInt(14)));
+      undoLater(() -> disk.setCapacity(UNLIMITED));
+    }
+    return names(nodes);
+  }
+
+  private String damage(int node) {
+    SimDisk disk = world.disk(node);
+    List<String> files = disk.files().stream().filter(file -> disk.size(file) > 0).toList();
+    if (files.isEmpty()) {
+      return "";
+    }
+    String file = files.get(random.nextInt(files.size()));
+    String rival = files.get(random.nextInt(files.size()));
+    file = disk.size(rival) > disk.size(file) ? rival : file;
+    if (file.contains("/raft/") && !dataLoss.allowsDamage(node)) {
+      return "";
+    }
+    long position = random.nextLong(disk.size(file));
+    int length = 1 << random.nextInt(10);
+    disk.damage(file, position, length);
+    cluster.diary.count("damaged: " + file.replaceAll("\\d+", "N"), 1);
+    if (random.nextBoolean()) {
+      takeDown(world::kill, node);
+    }
+    return names(node) + " " + file + " at " + position + " for " + length + " ";
+  }
+
+  /** Most faults are short, and a few outlast every timeout. */
+  private void undoLater(Runnable undo) {
+    later(random.nextInt(60 << random.nextInt(7)), undo);
+  }
+
+  private void later(int millis, Runnable step) {
+    world.after(
+        Duration.ofMillis(millis),
+        () -> {
+          if (!stopped && !isAlone) {
+            step.run();
+          }
+        });
+  }
+
+  private int pick(int[] nodes) {
+    return nodes[random.nextInt(nodes.length)];
+  }
+
+  private int[] sometimesAll(int[] nodes, int usually) {
+    return !isAlone && random.nextInt(4) == 0 ? nodes : new int[] {usually};
+  }
+
+  private int[] some(int[] nodes) {
+    return Arrays.stream(nodes).filter(_ -> random.nextInt(5) < 2).toArray();
+  }
+
+  private String names(int... nodes) {
+    return Arrays.stream(nodes).mapToObj(cluster::name).toList().toString();
+  }
+}

@@ -1,0 +1,35 @@
+package feedshift.simulation;
+
+import feedshift.engine.Run;
+import feedshift.engine.Store;
+import feedshift.engine.Table;
+import feedshift.runtime.DiskFile;
+import feedshift.views.Tables;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** What a {@link Plant} calls in the place of the product's methods of the same names. */
+public final class PlantedBugs {
+  private static final Map<Store, byte[]> PREVIOUS_POSITIONS = new IdentityHashMap<>();
+
+  private PlantedBugs() {}
+
+  public static void sync(DiskFile file) {}
+
+  public static List<Table> all(Tables tables) {
+    Table posts = tables.posts();
+    Table.CellMerger olderWins =
+        (older, _, out) -> out.put(older.array(), older.position(), older.remaining());
+    List<Table> all = new ArrayList<>(tables.all());
+    all.set(posts.id(), new Table(posts.id(), posts.name(), false, olderWins));
+    return all;
+  }
+
+  public static void append(Store store, Run run, byte[] position) {
+    store.append(
+        run, Objects.requireNonNullElse(PREVIOUS_POSITIONS.put(store, position), position));
+  }
+}

@@ -1,0 +1,60 @@
+package feedshift.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** The checks can fail: each of these bugs is found by runs that pass without it. */
+class PlantedBugsTest {
+  static final class FixedSeeds implements Runnable {
+    @Override
+    public void run() {
+      SeedsTest.fixedSeeds().forEach(Trial::random);
+    }
+  }
+
+  static final class EmptyAndStaleMembers implements Runnable {
+    @Override
+    public void run() {
+      new RecoveryScenariosTest().anEmptyMemberAndAStaleOneNeverServeAShortenedHistory();
+    }
+  }
+
+  static final class PowerLoss implements Runnable {
+    @Override
+    public void run() {
+      new RecoveryScenariosTest().thePowerFailsWhileOnlyTheLogKnowsOfAnEvent();
+    }
+  }
+
+  /** The entries are gone, or so torn on every replica that the log refuses to start. */
+  @Test
+  void anAckBeforeTheSync() {
+    assertThatThrownBy(() -> Plant.ACK_BEFORE_FSYNC.run(PowerLoss.class))
+        .hasMessageFindingMatch("surviving events|not ready: .east-log");
+  }
+
+  @Test
+  void aBlindBackfill() {
+    assertThatThrownBy(() -> Plant.BLIND_BACKFILL.run(FixedSeeds.class))
+        .hasMessageFindingMatch("BROKEN|table posts");
+  }
+
+  @Test
+  void noEpochCheck() {
+    assertThatThrownBy(() -> Plant.NO_EPOCH_CHECK.run(FixedSeeds.class))
+        .hasMessageContaining("answered under epoch");
+  }
+
+  @Test
+  void aPositionSavedApartFromItsData() {
+    assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(FixedSeeds.class))
+        .hasMessageFindingMatch("BROKEN|verification failed");
+  }
+
+  @Test
+  void aWipedReplicaThatVotes() {
+    assertThatThrownBy(() -> Plant.WIPED_REPLICA_VOTES.run(EmptyAndStaleMembers.class))
+        .hasMessageContaining("surviving events");
+  }
+}

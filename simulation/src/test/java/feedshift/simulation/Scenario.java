@@ -1,0 +1,67 @@
+package feedshift.simulation;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** A scripted run, under random traffic whose history is checked as in any other. */
+final class Scenario {
+  static final long AUTHOR = 1_000_000;
+  static final long READER = 1_000_001;
+
+  /** The first of many more users. */
+  static final long CROWD = 2_000_000;
+
+  static final String OF_AUTHOR = "/v1/users/" + AUTHOR;
+  static final String READERS_FEED = "/v1/users/" + READER + "/feed";
+
+  final SimWorld world;
+  final Cluster cluster;
+  final Clients clients;
+  final Operator operator;
+  final App app;
+
+  private Scenario(Trial trial) {
+    world = trial.world;
+    cluster = trial.cluster;
+    clients = trial.clients;
+    operator = trial.operator;
+    app = new App(cluster);
+  }
+
+  static void play(long seed, long heapBytes, Consumer<Scenario> script) {
+    Trial.play(
+        seed,
+        _ -> Shape.plain(heapBytes),
+        trial -> {
+          trial.clients.setRate(20);
+          script.accept(new Scenario(trial));
+        });
+  }
+
+  int[] east(Role role) {
+    return cluster.nodes(Dc.EAST, role);
+  }
+
+  void runMillis(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  /** Waits as long as saved events may take to show, and then checks each data center. */
+  void inBothOnceFresh(Consumer<Dc> check) {
+    runMillis(3000);
+    Arrays.stream(Dc.values()).forEach(check);
+  }
+
+  /** A user of the crowd whose rows are in a shard. */
+  long userIn(int shard) {
+    long user = CROWD;
+    while (cluster.layout.shardOf(user) != shard) {
+      user++;
+    }
+    return user;
+  }
+}

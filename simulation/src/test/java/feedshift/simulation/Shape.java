@@ -1,0 +1,107 @@
+package feedshift.simulation;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The size of a simulated cluster. Both data centers are alike.
+ *
+ * @param sharesProcesses whether control runs on the log nodes, and the gateways on store nodes
+ * @param heapBytes far below a real heap, so that a few thousand events fill every buffer
+ * @param workerDelay the longest that urgent work waits for a thread
+ * @param backgroundDelay the same for replays, digests and compactions
+ */
+record Shape(
+    int partitions,
+    int shards,
+    int logNodes,
+    int rowNodes,
+    int listNodes,
+    boolean sharesProcesses,
+    int cores,
+    long heapBytes,
+    int cutIntervalMs,
+    Duration roundTrip,
+    Duration workerDelay,
+    Duration backgroundDelay) {
+
+  /** The least that the contract allows, with each role in a process of its own. */
+  static Shape plain(long heapBytes) {
+    return new Shape(
+        2,
+        4,
+        3,
+        3,
+        1,
+        false,
+        2,
+        heapBytes,
+        25,
+        Duration.ofMillis(60),
+        Duration.ofMillis(1),
+        Duration.ofMillis(40));
+  }
+
+  static Shape draw(RandomGenerator random) {
+    return new Shape(
+        oneOf(random, 1, 1, 2, 2, 3),
+        oneOf(random, 1, 2, 3, 4, 7),
+        oneOf(random, 3, 3, 4),
+        oneOf(random, 3, 3, 3, 4, 6),
+        oneOf(random, 1, 1, 2),
+        random.nextBoolean(),
+        oneOf(random, 1, 2, 4),
+        oneOf(random, 16 << 10, 32 << 10, 64 << 10, 256 << 10, 64 << 20),
+        oneOf(random, 10, 25, 25, 50),
+        Duration.ofMillis(oneOf(random, 60, 120)),
+        Duration.ofMillis(oneOf(random, 1, 1, 5)),
+        Duration.ofMillis(oneOf(random, 2, 20, 100)));
+  }
+
+  ClusterConfig config() {
+    List<ClusterConfig.Node> nodes = new ArrayList<>();
+    for (Dc dc : Dc.values()) {
+      add(nodes, dc, Role.LOG, logNodes, Role.CONTROL, Layout.RAFT_REPLICAS);
+      add(nodes, dc, Role.ROW, rowNodes, Role.GATEWAY, 2);
+      IntStream.range(0, listNodes).forEach(i -> nodes.add(node(dc, i, Role.LIST)));
+    }
+    return new ClusterConfig(
+        ClusterConfig.FORMAT,
+        "app",
+        "admin",
+        "secret",
+        partitions,
+        shards,
+        3,
+        cutIntervalMs,
+        0,
+        0,
+        nodes);
+  }
+
+  private void add(
+      List<ClusterConfig.Node> nodes, Dc dc, Role role, int count, Role guest, int guests) {
+    for (int i = 0; i < count; i++) {
+      nodes.add(sharesProcesses && i < guests ? node(dc, i, role, guest) : node(dc, i, role));
+    }
+    for (int i = 0; !sharesProcesses && i < guests; i++) {
+      nodes.add(node(dc, i, guest));
+    }
+  }
+
+  private ClusterConfig.Node node(Dc dc, int index, Role... roles) {
+    String name = dc + "-" + roles[0] + "-" + index;
+    return new ClusterConfig.Node(name, dc, List.of(roles), name, 0, 0, null, name, cores, 0, 0);
+  }
+
+  private static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

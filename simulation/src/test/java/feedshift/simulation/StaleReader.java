@@ -1,0 +1,70 @@
+package feedshift.simulation;
+
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.VisibleQuery;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.FeedKind;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.core.StoreApi;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * Plays a gateway that has missed a change of epoch. Real gateways take the epoch from the cut, so
+ * without it no run would test the stores' fence.
+ */
+final class StaleReader {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PERIOD = Duration.ofMillis(200);
+
+  private final Cluster cluster;
+  private final Loop loop;
+
+  StaleReader(Cluster cluster) {
+    this.cluster = cluster;
+    loop = cluster.clients;
+  }
+
+  void start() {
+    loop.every(
+        PERIOD,
+        () -> {
+          Dc dc = Dc.values()[loop.random().nextInt(2)];
+          int control =
+              cluster.nodes(dc, Role.CONTROL)[loop.random().nextInt(Layout.RAFT_REPLICAS)];
+          loop.call(
+              control,
+              ControlApi.VISIBLE,
+              new VisibleQuery(-1, null),
+              TIMEOUT,
+              visible -> ask(dc, visible.cut()),
+              _ -> {});
+        });
+  }
+
+  private void ask(Dc dc, Cut cut) {
+    long user = loop.random().nextInt(1000);
+    int shard = cluster.layout.shardOf(user);
+    int inForce = cut.epochs()[shard];
+    if (inForce == 1) {
+      return;
+    }
+    int stale = loop.random().nextInt(Math.max(1, inForce - 2), inForce);
+    int store =
+        Role.servingIn(stale) == Role.LIST
+            ? cluster.layout.listNode(dc, shard)
+            : cluster.layout.rowNodes(dc, shard)[0];
+    loop.call(
+        store,
+        StoreApi.FEED,
+        new StoreApi.FeedQuery(cut.number(), stale, FeedKind.HOME, user, null, 1),
+        TIMEOUT,
+        _ ->
+            cluster.fail(
+                "%s answered under epoch %d while %d was in force"
+                    .formatted(cluster.name(store), stale, inForce)),
+        refusal -> cluster.diary.count("stale read refused: " + refusal.reason(), 1));
+  }
+}

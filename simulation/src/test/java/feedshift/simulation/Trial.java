@@ -1,0 +1,140 @@
+package feedshift.simulation;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.harness.history.Fault.Reach;
+import feedshift.simhost.SimWorld;
+import feedshift.simulation.Nemesis.Fault;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** One run: a cluster with clients and an operator, and the record of what became of them. */
+final class Trial {
+  private static final List<Fault> OF_ONE_NODE =
+      List.of(
+          Fault.KILL,
+          Fault.POWER_LOSS,
+          Fault.PAUSE,
+          Fault.ISOLATE,
+          Fault.EMPTY_DISK,
+          Fault.FULL_DISK);
+
+  final SimWorld world;
+  final Cluster cluster;
+  final Clients clients;
+  final Operator operator;
+
+  private Trial(SimWorld world, Shape shape, Diary diary) {
+    this.world = world;
+    cluster = new Cluster(world, shape, diary);
+    clients = new Clients(cluster);
+    operator = new Operator(cluster);
+    new StaleReader(cluster).start();
+  }
+
+  /** A failed run. Its message says what went wrong, and its diary what led to that. */
+  static final class Failure extends AssertionError {
+    final transient Diary diary;
+
+    Failure(long seed, Diary diary, Throwable cause) {
+      super("seed " + seed + ": " + cause.getMessage(), cause);
+      this.diary = diary;
+    }
+  }
+
+  /** Plays a script on a new cluster, and then checks the history. */
+  static Trial play(long seed, Function<RandomGenerator, Shape> shapes, Consumer<Trial> script) {
+    SimWorld world = new SimWorld(seed);
+    Diary diary = new Diary(world);
+    Shape shape = shapes.apply(world.random());
+    diary.note(shape.toString());
+    try {
+      Trial trial = new Trial(world, shape, diary);
+      script.accept(trial);
+      trial.clients.stop();
+      trial.clients.check();
+      return trial;
+    } catch (AssertionError | RuntimeException e) {
+      throw new Failure(seed, diary, e);
+    }
+  }
+
+  /** Random faults under random commands; then a whole move and rollback, which must finish. */
+  static Trial random(long seed) {
+    return play(seed, Shape::draw, Trial::sufferAndRecover);
+  }
+
+  private void sufferAndRecover() {
+    SplittableRandom random = world.random().split();
+    clients.setRate(40 << random.nextInt(3));
+    operator.startMeddling();
+    world.runFor(Duration.ofMillis(random.nextInt(1500)));
+    Nemesis nemesis = new Nemesis(cluster, operator::someState);
+    switch (random.nextInt(10)) {
+      case 0 -> cutTheLink(random);
+      case 1, 2 -> loseOneNode(nemesis, random);
+      default -> sufferStorm(nemesis, random);
+    }
+    operator.stopMeddling();
+    clients.setRate(20);
+    operator.reach("resume");
+    operator.reach("start", "moved", "finished");
+    Arrays.stream(Dc.values()).forEach(operator::verify);
+    if (random.nextBoolean()) {
+      operator.reach("finish", "finished");
+    }
+    operator.reach("rollback", "idle");
+    if (random.nextBoolean()) {
+      operator.reach("start", "moved");
+    }
+  }
+
+  /** Anything may be down meanwhile. A few storms outlast the row store's flush period. */
+  private void sufferStorm(Nemesis nemesis, RandomGenerator random) {
+    clients.excusing(() -> {
+      nemesis.start();
+      world.runFor(Duration.ofSeconds(random.nextInt(50) == 0 ? 35 : random.nextInt(2, 8)));
+      nemesis.stop();
+    });
+  }
+
+  /** Both data centers must go on taking every write and serving every read. */
+  private void cutTheLink(RandomGenerator random) {
+    clients.excusing(
+        Reach.PARTITION,
+        () -> {
+          cluster.diary.count("fault: LINK_CUT alone", 1);
+          cluster.cutLink();
+          world.runFor(Duration.ofMillis(random.nextInt(6000)));
+          world.heal();
+        });
+  }
+
+  /** Events must stay fresh in both data centers, and replicated roles must carry on without it. */
+  private void loseOneNode(Nemesis nemesis, RandomGenerator random) {
+    int node = random.nextInt(cluster.all().length);
+    Runnable suffer =
+        () -> {
+          nemesis.injectAlone(OF_ONE_NODE.get(random.nextInt(OF_ONE_NODE.size())), node);
+          world.runFor(Duration.ofMillis(random.nextInt(8000)));
+        };
+    boolean hasStandIn = !cluster.has(node, Role.LIST) && !cluster.has(node, Role.GATEWAY);
+    if (hasStandIn) {
+      clients.excuseFailover();
+      suffer.run();
+    }
+    clients.excusing(
+        Reach.MINORITY,
+        () -> {
+          if (!hasStandIn) {
+            suffer.run();
+          }
+          nemesis.stop();
+        });
+  }
+}

@@ -40,17 +40,28 @@ final class RemoteCuts {
         answer -> {
           answer.cuts().forEach(planner::offer);
           if (answer.cuts().isEmpty()) {
-            turnToNext(); // this one may be cut off from its leader
+            scout();
           }
           poll();
         },
         _ -> {
-          turnToNext();
+          replica = (replica + 1) % replicas.length;
           loop.schedule(RETRY, this::poll);
         });
   }
 
-  private void turnToNext() {
-    replica = (replica + 1) % replicas.length;
+  /**
+   * A quiet replica may be cut off from its leader. Another takes over only once it shows news,
+   * since a turn to a silent one would hold the cuts up for a whole timeout.
+   */
+  private void scout() {
+    int other = (replica + 1 + loop.random().nextInt(replicas.length - 1)) % replicas.length;
+    loop.call(
+        replicas[other],
+        PeerApi.HOME_CUTS,
+        new PeerApi.HomeCutsQuery(planner.knownRemoteEvents()),
+        TIMEOUT,
+        answer -> replica = answer.cuts().isEmpty() ? replica : other,
+        _ -> {});
   }
 }

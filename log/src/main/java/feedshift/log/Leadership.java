@@ -147,7 +147,7 @@ final class Leadership {
     ended = true;
     control.stop();
     mirror.stop();
-    Refused inDoubt = new Refused(Refused.Reason.IN_DOUBT, refusal.getMessage(), refusal.leader());
+    Refused inDoubt = new Refused(Refused.Reason.IN_DOUBT, "the leader changed", refusal.leader());
     for (InFlight entry : inFlight) {
       Refused why = logged-- > 0 ? inDoubt : refusal;
       entry.answers().forEach(answer -> answer.request().answer().completeExceptionally(why));

@@ -76,8 +76,7 @@ final class Mirror {
 
   private void answered(MirrorApi.Pulled answer) {
     if (answer.slices().isEmpty()) {
-      // It may be cut off from its leader.
-      source = (source + 1) % sources.length;
+      scout();
     }
     for (SizedEvents slice : answer.slices()) {
       slices.add(slice);
@@ -87,6 +86,21 @@ final class Mirror {
     askBytes = Math.min(askBytes * 2, maxBytes);
     pullAgain();
     onArrival.run();
+  }
+
+  /**
+   * A quiet source may be cut off from its leader. Another takes over only once it shows news,
+   * since a turn to a silent one would hold the mirror up for a whole timeout.
+   */
+  private void scout() {
+    int other = (source + 1 + loop.random().nextInt(sources.length - 1)) % sources.length;
+    loop.call(
+        sources[other],
+        MirrorApi.PULL,
+        new MirrorApi.Pull(partition.number(), position, 1),
+        TIMEOUT,
+        answer -> source = answer.slices().isEmpty() ? source : other,
+        _ -> {});
   }
 
   private void refused(Refused refusal) {

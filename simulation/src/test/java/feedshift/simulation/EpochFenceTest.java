@@ -11,6 +11,7 @@ import feedshift.core.StoreApi;
 import feedshift.runtime.Refused;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Asks the stores directly, as a gateway that had missed a change of epoch would. */
@@ -73,8 +74,8 @@ class EpochFenceTest {
         });
   }
 
-  private static void assertStale(Runnable read) {
-    assertThatThrownBy(read::run)
+  private static void assertStale(Supplier<long[]> read) {
+    assertThatThrownBy(read::get)
         .isInstanceOfSatisfying(
             Refused.class,
             refusal -> assertThat(refusal.reason()).isEqualTo(Refused.Reason.STALE_EPOCH));

@@ -166,7 +166,7 @@ class MoveScenariosTest {
               App.each(
                   0,
                   reviews / 10,
-                  n -> app.edit(CROWD + n * 10 % authors, 3 * reviews + n, n * 10, "newest")));
+                  n -> app.edit(CROWD + n * 10 % authors, 3L * reviews + n, n * 10, "newest")));
           app.save(
               WEST,
               App.each(
@@ -179,7 +179,7 @@ class MoveScenariosTest {
               !s.operator.shard(EAST, 3).get("state").asString().equals("moved");
               n++) {
             app.save(
-                WEST, app.edit(CROWD, 2 * reviews + n, n * authors % reviews, "late, but older"));
+                WEST, app.edit(CROWD, 2L * reviews + n, n * authors % reviews, "late, but older"));
           }
           List<String> expected =
               IntStream.range(0, reviews).boxed().toList().reversed().stream()
@@ -214,7 +214,7 @@ class MoveScenariosTest {
         8,
         LARGE_HEAP,
         s -> {
-          s.app.save(EAST, App.each(CROWD, followers, user -> s.app.follow(user, 0, AUTHOR)));
+          s.app.save(EAST, App.each(CROWD, followers, actor -> s.app.follow(actor, 0, AUTHOR)));
           postAndDelete(s, 1, CROWD + followers);
           s.operator.reach("start");
           s.operator.reach("pause", "backfilling");
@@ -243,9 +243,9 @@ class MoveScenariosTest {
           });
     }
     app.save(EAST, app.photo(AUTHOR, p));
-    app.save(EAST, App.each(newFollower, 50, user -> app.follow(user, 0, AUTHOR)));
+    app.save(EAST, App.each(newFollower, 50, actor -> app.follow(actor, 0, AUTHOR)));
     app.save(EAST, app.delete(AUTHOR, p + 2, p));
-    app.save(WEST, App.each(newFollower + 50, 50, user -> app.follow(user, 0, AUTHOR)));
+    app.save(WEST, App.each(newFollower + 50, 50, actor -> app.follow(actor, 0, AUTHOR)));
     s.clients.excusing(() -> {
       s.cluster.cutLink();
       app.save(EAST, app.photo(AUTHOR, q));

@@ -8,12 +8,11 @@ import feedshift.views.Tables;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** What a {@link Plant} calls in the place of the product's methods of the same names. */
 public final class PlantedBugs {
-  private static final Map<Store, byte[]> PREVIOUS_POSITIONS = new IdentityHashMap<>();
+  private static final IdentityHashMap<Store, byte[]> PREVIOUS_POSITIONS = new IdentityHashMap<>();
 
   private PlantedBugs() {}
 

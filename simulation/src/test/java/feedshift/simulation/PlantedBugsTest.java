@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 /** The checks can fail: each of these bugs is found by runs that pass without it. */
+@SuppressWarnings("JUnitMethodInvoked") // JUnit cannot run a test under another class loader
 class PlantedBugsTest {
   static final class FixedSeeds implements Runnable {
     @Override

@@ -1,0 +1,75 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults that random seeds found, scripted so that no change of timing can hide them. */
+class FoundFaultsTest {
+  private static final long HEAP = 256 << 10;
+
+  @Test
+  void aWriteWhoseAnswerIsLostIsNotCalledADuplicate() {
+    Scenario.play(
+        1,
+        HEAP,
+        s ->
+            s.clients.excusing(() -> {
+              int gateway = s.east(Role.GATEWAY)[0];
+              int leader =
+                  s.cluster.layout.logReplicas(EAST, s.cluster.layout.partitionOf(AUTHOR))[0];
+              Http.Call write = App.write(List.of(s.app.review(AUTHOR, 1, "once")));
+              s.world.cut(leader, gateway);
+              s.world.after(Duration.ofMillis(100), () -> s.cluster.kill(leader));
+              assertThat(s.cluster.call(gateway, write).status()).isEqualTo(503);
+              assertThat(s.cluster.call(gateway, write).json().get("duplicates").asInt()).isOne();
+              s.world.heal();
+              s.cluster.start(leader);
+            }));
+  }
+
+  @Test
+  void aCutThatLacksOldEventsIsNotServed() {
+    Scenario.play(
+        2,
+        HEAP,
+        s -> {
+          s.clients.excusing(() -> {
+            s.world.partition(s.east(Role.LOG), s.east(Role.CONTROL));
+            s.app.save(EAST, s.app.review(AUTHOR, 1, "unknown to control"));
+            s.runMillis(3001);
+            assertThat(s.app.once(EAST, App.read(OF_AUTHOR + "/posts")).status()).isEqualTo(503);
+            s.world.heal();
+          });
+          assertThat(s.app.feed(EAST, OF_AUTHOR + "/posts")).hasSize(1);
+        });
+  }
+
+  @Test
+  void aFrozenReplicaDoesNotHoldUpAQuietMirror() {
+    Scenario.play(
+        3,
+        HEAP,
+        s -> {
+          s.clients.stop();
+          int[] frozen = {s.east(Role.LOG)[2], s.east(Role.CONTROL)[2]};
+          Arrays.stream(frozen).forEach(s.world::pause);
+          s.runMillis(3000);
+          for (int id = 0; id < 30; id++) {
+            s.runMillis(s.world.random().nextInt(1000));
+            s.app.save(EAST, s.app.review(AUTHOR, id, "prompt"));
+            s.runMillis(400);
+            assertThat(s.app.counter(WEST, OF_AUTHOR, "reviews")).isEqualTo(id + 1);
+          }
+          Arrays.stream(frozen).forEach(s.world::resume);
+        });
+  }
+}

@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** Sizes a cluster for a set of machines. Its fields are the flags that override its choices. */
 final class DeployPlanner {
+  static final int HEAP_PERCENT = 45;
+  static final int LIST_HEAP_PERCENT = 75;
   static final int INJECTED_LIST_MICROS = 200;
   static final int INJECTED_ROW_MICROS = 2000;
 
@@ -168,10 +170,10 @@ final class DeployPlanner {
     List<Node> nodes = new ArrayList<>();
     for (Machine machine : machines) {
       int place = nodesOnHost.merge(machine.host(), 1, Integer::sum) - 1;
-      String address = machine.host().contains(":") ? "[" + machine.host() + "]" : machine.host();
+
       String url =
           machine.roles().contains(Role.GATEWAY)
-              ? (https ? "https://" : "http://") + address + ":" + (httpPort + place)
+              ? url(https ? "https" : "http", machine.host(), httpPort + place)
               : null;
       int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
       nodes.add(
@@ -193,6 +195,14 @@ final class DeployPlanner {
 
   /** The list store is all heap. The others leave room for the page cache and socket buffers. */
   private int heapPercent(Role role) {
-    return heapPercents.getOrDefault(role, role == Role.LIST ? 75 : 45);
+    return heapPercents.getOrDefault(role, role == Role.LIST ? LIST_HEAP_PERCENT : HEAP_PERCENT);
+  }
+
+  static String url(String scheme, String host, int port) {
+    return scheme + "://" + address(host, port);
+  }
+
+  static String address(String host, int port) {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 }

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Objects;
@@ -117,6 +118,30 @@ final class LocalCommand {
             + (open(target).start(node)
                 ? " is ready."
                 : " is running but not ready yet: it is catching up, or waiting for its peers."));
+  }
+
+  @Command(description = "Adds a row node or a gateway, and starts it.")
+  void add(
+      @Mixin Target target,
+      @Option(names = "--dc", defaultValue = "east", description = "east (the default) or west.")
+          Dc dc,
+      @Option(names = "--role", defaultValue = "row", description = "row (the default) or gateway.")
+          Role role)
+      throws IOException, InterruptedException {
+    LocalFolder folder = LocalFolder.existing(target);
+    if (!LocalPlan.isLocal(target.read())) {
+      throw Failure.usage("this cluster file was not made by local up; use nodes add");
+    }
+    start(
+        target,
+        target
+            .edit(config -> LocalPlan.withAnother(config, dc, role, folder))
+            .nodes()
+            .getLast()
+            .name());
+    if (role == Role.ROW) {
+      System.out.println("It gets shards at the next: feedshift nodes rebalance");
+    }
   }
 
   @Command(description = "Cuts the link between the data centers, silently.")

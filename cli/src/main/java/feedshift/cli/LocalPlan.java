@@ -77,6 +77,32 @@ final class LocalPlan {
         .allMatch(node -> node.host().equals(HOST) && node.relayPort() != 0);
   }
 
+  /** With one more node, sized like the others of its kind. It is last in the list. */
+  static ClusterConfig withAnother(ClusterConfig config, Dc dc, Role role, LocalFolder folder) {
+    if (PORTS_PER_NODE * (config.nodes().size() + 1) >= LocalPorts.BLOCK_SIZE) {
+      throw Failure.usage(
+          "a local cluster has no room for more than " + config.nodes().size() + " nodes");
+    }
+    List<Node> like =
+        config.nodes().stream()
+            .filter(node -> node.dc() == dc && node.roles().contains(role))
+            .toList();
+    Node added =
+        new Node(
+            dc + "-" + role + "-" + (like.size() + 1),
+            dc,
+            List.of(role),
+            HOST,
+            0,
+            0,
+            null,
+            "",
+            like.getFirst().cores(),
+            like.getFirst().heapMb(),
+            0);
+    return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
+  }
+
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
     double mbPerWeight =
         1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();

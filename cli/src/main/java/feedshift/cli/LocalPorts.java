@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class LocalPorts implements AutoCloseable {
   // Below the ephemeral range of every common system, so no outgoing connection takes one.
   private static final int FIRST = 10_240;
-  private static final int BLOCKS = 90;
-  private static final int BLOCK_SIZE = 64;
+  private static final int BLOCKS = 60;
+  static final int BLOCK_SIZE = 96;
 
   private final ServerSocket claim;
 

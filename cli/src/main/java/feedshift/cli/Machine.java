@@ -32,7 +32,7 @@ record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int
     return machines;
   }
 
-  private static Machine parse(String[] words) {
+  static Machine parse(String[] words) {
     if (words.length < 3) {
       throw Failure.usage("expected NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]");
     }

@@ -35,6 +35,7 @@ public final class Main {
           ImportCommand.class,
           ExportCommand.class,
           DeployCommand.class,
+          NodesCommand.class,
           TokensCommand.class,
           TlsCommand.class,
           NodeCommand.class,

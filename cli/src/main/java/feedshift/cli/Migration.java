@@ -48,6 +48,11 @@ final class Migration {
   void ask(String action, Map<String, Object> options) throws InterruptedException {
     Map<String, Object> request = new TreeMap<>(options);
     request.put("shards", shards.stream().toArray());
+    send(action, request);
+  }
+
+  /** The same, for a wish that names no shards. */
+  void send(String action, Map<String, Object> request) throws InterruptedException {
     byte[] body = JsonMapper.shared().writeValueAsBytes(request);
     inEachDc((_, dcGateways) ->
         dcGateways.post(

@@ -21,6 +21,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       String state,
       double progress,
       boolean paused,
+      boolean relocating,
       String detail) {
     boolean isIn(String... states) {
       return List.of(states).contains(state);
@@ -49,6 +50,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("state").asString(),
                     shard.path("progress").asDouble(0),
                     shard.path("paused").asBoolean(false),
+                    shard.path("relocating").asBoolean(false),
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
@@ -73,7 +75,13 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
         counts.entrySet().stream()
             .map(state -> state.getValue() + " " + state.getKey())
             .collect(Collectors.joining(", "));
-    var replayed = shards.stream().filter(Shard::isWorking).mapToDouble(Shard::progress).average();
+    int relocating = numbersOf(Shard::relocating).cardinality();
+    states += relocating == 0 ? "" : "; " + relocating + " changing nodes";
+    var replayed =
+        shards.stream()
+            .filter(shard -> shard.isWorking() || shard.relocating())
+            .mapToDouble(Shard::progress)
+            .average();
     return replayed.isEmpty()
         ? states
         : states + " (" + (int) (100 * replayed.getAsDouble()) + "%)";

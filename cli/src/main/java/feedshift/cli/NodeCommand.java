@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Runs one node in the foreground, until SIGTERM or Ctrl-C.")
 final class NodeCommand implements Callable<Integer> {
+  private static final int METRICS_PORT_OFFSET = 2000;
+
   /** Which node to run. */
   static final class Flags {
     @Mixin Target target = new Target();
@@ -33,6 +35,14 @@ final class NodeCommand implements Callable<Integer> {
         description =
             "Let the log and control groups start from nothing. For a cluster's first start only.")
     boolean newCluster;
+
+    @Option(
+        names = "--metrics",
+        description =
+            "Serve /metrics, /healthz and /readyz over HTTP, "
+                + METRICS_PORT_OFFSET
+                + " above the node's port.")
+    boolean metrics;
   }
 
   @Mixin Flags flags = new Flags();
@@ -69,6 +79,9 @@ final class NodeCommand implements Callable<Integer> {
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();
     host.serveNodeApi(isReady);
+    if (flags.metrics) {
+      host.serveMetrics(metricsPort(node), isReady);
+    }
     ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host);
     for (boolean wasReady = false; ; Thread.sleep(250)) {
       watch.poll();
@@ -77,5 +90,13 @@ final class NodeCommand implements Callable<Integer> {
         log.info("{} is {}", node.name(), wasReady ? "ready" : "no longer ready");
       }
     }
+  }
+
+  static int metricsPort(Node node) {
+    if (node.port() + METRICS_PORT_OFFSET > 0xffff) {
+      throw Failure.usage(
+          "the port of " + node.name() + " is too high to have a metrics port above it");
+    }
+    return node.port() + METRICS_PORT_OFFSET;
   }
 }

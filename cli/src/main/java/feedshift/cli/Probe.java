@@ -22,7 +22,11 @@ final class Probe implements AutoCloseable {
   enum Health {
     READY,
     WAITING,
-    SILENT
+    SILENT;
+
+    static Health of(Refused refusal) {
+      return refusal.reason() == Refused.Reason.NOT_READY ? WAITING : SILENT;
+    }
   }
 
   private final ClusterConfig config;
@@ -53,7 +57,7 @@ final class Probe implements AutoCloseable {
       String url = node.url();
       return ready && (url == null || Gateways.isReady(url)) ? Health.READY : Health.WAITING;
     } catch (Refused e) {
-      return e.reason() == Refused.Reason.NOT_READY ? Health.WAITING : Health.SILENT;
+      return Health.of(e);
     }
   }
 

@@ -35,6 +35,7 @@ public final class RaftGroups {
     }
     this.host = host;
     this.segmentBytes = segmentBytes;
+    RaftMetrics.register(host, replicas);
     host.serve(RaftApi.RAFT, this::pass);
     host.serve(RaftApi.SURVEY, (from, survey) -> ask(survey.group(), from, Replica::status));
     host.serve(

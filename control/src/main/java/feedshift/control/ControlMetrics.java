@@ -18,6 +18,8 @@ final class ControlMetrics {
   private final Gauge pace;
   private final Gauge mirrorBacklog;
   private final Gauge shards;
+  private final Gauge visibleLag;
+  private final Gauge troubled;
 
   ControlMetrics(PrometheusRegistry registry) {
     leading = gauge("leading", "1 if this replica leads").register(registry);
@@ -29,6 +31,13 @@ final class ControlMetrics {
             .register(registry);
     mirrorBacklog =
         gauge("mirror_backlog_events", "The other data center's events that wait for a cut")
+            .register(registry);
+    visibleLag =
+        gauge("visible_lag_seconds", "How long the oldest committed cut has waited to be visible")
+            .register(registry);
+    troubled =
+        gauge("shard_conditions", "Shards that are unserved, degraded, differing or relocating")
+            .labelNames("condition")
             .register(registry);
     shards =
         gauge("shards", "Shards in each state of the move").labelNames("state").register(registry);
@@ -43,7 +52,8 @@ final class ControlMetrics {
     newestCut.set((double) newest.number());
     visibleCut.set(visible == null ? -1 : (double) visible.number());
     if (!leads) {
-      List.of(lag, pace, mirrorBacklog).forEach(gauge -> gauge.set(0));
+      troubled.clear();
+      List.of(lag, visibleLag, pace, mirrorBacklog).forEach(gauge -> gauge.set(0));
       shards.clear();
     }
   }
@@ -56,5 +66,13 @@ final class ControlMetrics {
       long count = status.shards().stream().filter(shard -> shard.state() == state).count();
       shards.labelValues(state.name().toLowerCase(Locale.ROOT)).set((double) count);
     }
+  }
+
+  void show(Health health) {
+    visibleLag.set(health.visibleLagMillis() / 1000.0);
+    troubled.labelValues("unserved").set(health.unserved());
+    troubled.labelValues("degraded").set(health.degraded());
+    troubled.labelValues("differing").set(health.differing());
+    troubled.labelValues("relocating").set(health.relocating());
   }
 }

@@ -242,6 +242,11 @@ final class Controller {
         ledger.audit());
   }
 
+  Health health(Cut visible, long now) {
+    refresh(now);
+    return Health.of(ledger, fleet, times.lag(visible.number(), now));
+  }
+
   private ShardStatus shardStatus(int number, Cut visible) {
     Shard shard = ledger.shard(number);
     String detail = waitsFor[number].isEmpty() ? shard.check().fault() : waitsFor[number];

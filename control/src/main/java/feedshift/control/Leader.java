@@ -117,6 +117,7 @@ final class Leader {
     Cut held = publisher.held();
     if (held != null) {
       metrics.show(controller.status(held, now()), controller.planner().backlog());
+      metrics.show(controller.health(held, now()));
     }
   }
 

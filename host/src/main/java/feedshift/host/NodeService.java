@@ -4,12 +4,19 @@ import feedshift.core.ClusterFile;
 import feedshift.core.NodeApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -21,6 +28,19 @@ record NodeService(
   private static final long STOP_DELAY_MILLIS = 100;
 
   void serveOn(Host host) {
+    gauge(
+        "ready", "1 if each of the node's roles has caught up", () -> ready.getAsBoolean() ? 1 : 0);
+    gauge("disk_free_bytes", "Free space for the data folder", disk::freeBytes);
+    gauge("resident_bytes", "Memory that the process holds", Linux::residentBytes);
+    gauge("heap_limit_bytes", "The most heap that it may use", host::heapBytes);
+    gauge("heap_live_bytes", "Heap in use after the last collection", NodeService::liveHeapBytes);
+    long started = host.wallMillis() / 1000;
+    gauge("start_time_seconds", "When it started, as Unix time", () -> started);
+    CounterWithCallback.builder()
+        .name("feedshift_node_cpu_seconds_total")
+        .help("CPU time of the process")
+        .callback(out -> out.call(cpuMillis() / 1000.0))
+        .register(metrics);
     serve(host, NodeApi.INFO, this::info);
     serve(
         host,
@@ -36,19 +56,40 @@ record NodeService(
         method, (_, _) -> CompletableFuture.supplyAsync(() -> Io.get(work), transport.chores()));
   }
 
+  private void gauge(String name, String help, Io.Query<Number> value) {
+    GaugeWithCallback.builder()
+        .name("feedshift_node_" + name)
+        .help(help)
+        .callback(out -> out.call(Io.get(value).doubleValue()))
+        .register(metrics);
+  }
+
+  private static long cpuMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+
+  private static long liveHeapBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .map(MemoryPoolMXBean::getCollectionUsage)
+        .filter(Objects::nonNull)
+        .mapToLong(MemoryUsage::getUsed)
+        .sum();
+  }
+
   private NodeApi.Info info() throws IOException {
-    ProcessHandle process = ProcessHandle.current();
+
     return new NodeApi.Info(
         ready.getAsBoolean(),
-        process.pid(),
-        process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        ProcessHandle.current().pid(),
+        cpuMillis(),
         Linux.residentBytes(),
         disk.usedBytes(),
         transport.traffic().messages(),
         transport.traffic().bytes());
   }
 
-  private NodeApi.Metrics metricsText() throws IOException {
+  NodeApi.Metrics metricsText() throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, metrics.scrape());
     return new NodeApi.Metrics(text.toString(StandardCharsets.UTF_8));

@@ -124,6 +124,13 @@ public final class RealHost implements Host, AutoCloseable {
     server.serve(method, handler);
   }
 
+  /** Serves metrics and readiness over plain HTTP, for as long as the process lives. */
+  public void serveMetrics(int port, BooleanSupplier ready) {
+    MetricsServer.start(
+        listenAddress(transport.layout().node(node).host(), port),
+        new NodeService(disk, transport, metrics, ready));
+  }
+
   /**
    * Takes over a new version of the cluster file, or throws {@link ClusterFile.Invalid} and changes
    * nothing.

@@ -1,0 +1,116 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Role;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Edits of a cluster file's nodes. A new place takes its ports and folder after the pattern of the
+ * others.
+ */
+final class NodeChanges {
+  private NodeChanges() {}
+
+  static ClusterConfig add(ClusterConfig config, Machine machine) {
+    List<Role> roles = machine.roles().isEmpty() ? List.of(Role.ROW) : machine.roles();
+    Node model =
+        config.nodes().stream()
+            .filter(node -> node.roles().contains(roles.getFirst()))
+            .findFirst()
+            .orElseThrow();
+    Node unplaced =
+        new Node(
+            machine.name(),
+            machine.dc(),
+            roles,
+            machine.host(),
+            0,
+            0,
+            null,
+            Path.of(model.dataDir()).resolveSibling(machine.name()).toString(),
+            machine.cores(),
+            (int) ((long) machine.memoryMb() * DeployPlanner.HEAP_PERCENT / 100),
+            0);
+    return append(config, placed(config, unplaced, machine.host()));
+  }
+
+  static ClusterConfig append(ClusterConfig config, Node node) {
+    List<Node> nodes = new ArrayList<>(config.nodes());
+    nodes.add(node);
+    return config.withNodes(nodes);
+  }
+
+  /** The node keeps its number, and with it its place in every group and shard. */
+  static ClusterConfig move(ClusterConfig config, String name, String host) {
+    int number = Target.nodeNumber(config, name);
+    List<Node> nodes = new ArrayList<>(config.nodes());
+    nodes.set(number, placed(config, nodes.get(number), host));
+    return config.withNodes(nodes);
+  }
+
+  static ClusterConfig setDrained(ClusterConfig config, List<String> names, boolean drained) {
+    names.forEach(name -> Target.nodeNumber(config, name));
+    Set<String> all = new TreeSet<>(config.drained());
+    if (drained) {
+      all.addAll(names);
+    } else {
+      all.removeAll(names);
+    }
+    return config.withDrained(List.copyOf(all));
+  }
+
+  /** Its own former ports count as taken, so that its address always changes. */
+  private static Node placed(ClusterConfig config, Node node, String host) {
+    Set<Integer> taken = new HashSet<>();
+    config.nodes().stream()
+        .filter(other -> other.host().equals(host))
+        .forEach(other -> {
+          taken.add(other.port());
+          if (other.url() != null) {
+            taken.add(URI.create(other.url()).getPort());
+          }
+        });
+    int port = firstFree(config.nodes().stream().mapToInt(Node::port).min().orElseThrow(), taken);
+    URI model =
+        config.nodes().stream()
+            .map(Node::url)
+            .filter(Objects::nonNull)
+            .map(URI::create)
+            .min(Comparator.comparingInt(URI::getPort))
+            .orElseThrow();
+    taken.add(port);
+    String url =
+        node.roles().contains(Role.GATEWAY)
+            ? DeployPlanner.url(model.getScheme(), host, firstFree(model.getPort(), taken))
+            : null;
+    return new Node(
+        node.name(),
+        node.dc(),
+        node.roles(),
+        host,
+        port,
+        0,
+        url,
+        node.dataDir(),
+        node.cores(),
+        node.heapMb(),
+        0);
+  }
+
+  private static int firstFree(int from, Set<Integer> taken) {
+    return IntStream.iterate(from, port -> port + 1)
+        .filter(port -> !taken.contains(port))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,288 @@
+package feedshift.cli;
+
+import feedshift.cli.Inventory.Entry;
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "nodes",
+    description = "Lists, adds, drains, replaces and restarts nodes while the cluster runs.")
+final class NodesCommand {
+  private static final Duration FILE_WAIT = Duration.ofSeconds(3);
+
+  /** The cluster, or one of its data centers. */
+  static final class Scope {
+    @Mixin Target target = new Target();
+
+    @Option(names = "--dc", description = "Only this data center: east or west.")
+    @Nullable Dc dc;
+
+    List<Dc> dcs() {
+      return dc == null ? List.of(Dc.values()) : List.of(dc);
+    }
+  }
+
+  @Command(
+      description = "Shows each node's state and copies, and whether it has this cluster file.")
+  void list(@Mixin Scope scope) throws InterruptedException {
+    ClusterConfig config = scope.target.read();
+    List<List<String>> rows =
+        new ArrayList<>(
+            List.of(List.of("node", "dc", "roles", "address", "state", "live/copies", "")));
+    try (Inventory inventory = new Inventory(config)) {
+      for (Dc dc : scope.dcs()) {
+        inventory.take(dc).forEach(entry -> rows.add(describe(config, entry)));
+      }
+    }
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(column ->
+                "%-"
+                    + (2
+                        + rows.stream()
+                            .mapToInt(row -> row.get(column).length())
+                            .max()
+                            .orElseThrow())
+                    + "s")
+            .collect(Collectors.joining());
+    rows.forEach(row -> System.out.println(format.formatted(row.toArray()).stripTrailing()));
+  }
+
+  @Command(description = "Adds a row node or a gateway to the cluster file.")
+  void add(
+      @Mixin Target target,
+      @Parameters(
+              paramLabel = "WORD",
+              arity = "3..*",
+              description =
+                  "As a line of a hosts file: NAME DC CORES [row|gateway] [host=ADDRESS] [memory=GIB].")
+          List<String> words)
+      throws IOException {
+    Machine machine = Machine.parse(words.toArray(String[]::new));
+    requireNotLocal(target, "use local add");
+    printNextSteps(
+        target, editPlaces(target, config -> NodeChanges.add(config, machine)), machine.name());
+    if (!machine.roles().equals(List.of(Role.GATEWAY))) {
+      System.out.println("It gets shards at the next: feedshift nodes rebalance");
+    }
+  }
+
+  @Command(description = "Gives a dead node's place to a new machine with an empty disk.")
+  void replace(
+      @Mixin Target target,
+      @Parameters(paramLabel = "NODE") String name,
+      @Option(
+              names = "--host",
+              required = true,
+              paramLabel = "ADDRESS",
+              description = "The new machine.")
+          String host)
+      throws IOException {
+    requireNotLocal(target, "stop the node, empty its data folder and run local start");
+    ClusterConfig before = target.read();
+    try (Inventory inventory = new Inventory(before)) {
+      if (inventory.ask(before.nodes().get(Target.nodeNumber(before, name))).health()
+          != Probe.Health.SILENT) {
+        throw Failure.failed(name + " still answers; stop it first");
+      }
+    }
+    printNextSteps(
+        target, editPlaces(target, config -> NodeChanges.move(config, name, host)), name);
+  }
+
+  @Command(description = "Marks row nodes to be emptied by the next rebalance.")
+  void drain(
+      @Mixin Target target,
+      @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names,
+      @Option(names = "--undo", description = "Let them hold shards again.") boolean undo)
+      throws IOException {
+    Target.printHowToSpread(target.edit(config -> NodeChanges.setDrained(config, names, !undo)));
+    System.out.println("Shards move at the next: feedshift nodes rebalance");
+  }
+
+  @Command(description = "Spreads the shards over the row nodes that are not drained.")
+  void rebalance(
+      @Mixin Scope scope,
+      @Option(
+              names = "--wait",
+              description = "Follow progress to the end. Ctrl-C stops only the waiting.")
+          boolean wait)
+      throws InterruptedException {
+    ClusterConfig config = scope.target.read();
+    try (Inventory inventory = new Inventory(config)) {
+      for (Dc dc : scope.dcs()) {
+        requireFitToRebalance(config, inventory, dc);
+      }
+    }
+    BitSet shards = new BitSet();
+    shards.set(0, config.shards());
+    Migration migration = new Migration(config, scope.dcs(), shards, false);
+    migration.send("rebalance", Map.of());
+    migration.print(wait ? migration.await(shard -> !shard.relocating()) : migration.status());
+    migration.throwIfIncomplete();
+  }
+
+  @Command(
+      description =
+          "Restarts nodes one at a time, each while all others keep up. A supervisor such as systemd must start them again.")
+  void restart(
+      @Mixin Scope scope,
+      @Parameters(paramLabel = "NODE", description = "The nodes; all by default.")
+          @Nullable List<String> names,
+      @Option(
+              names = "--with-list",
+              description = "Also list nodes that serve shards, whose reads fail meanwhile.")
+          boolean withList,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              defaultValue = "1800",
+              description = "The longest wait for one node (default: ${DEFAULT-VALUE}).")
+          int timeoutSeconds)
+      throws IOException, InterruptedException {
+    ClusterConfig config = scope.target.read();
+    List<Node> named =
+        names == null
+            ? config.nodes()
+            : names.stream()
+                .map(name -> config.nodes().get(Target.nodeNumber(config, name)))
+                .toList();
+    RollingRestart.Starter starter =
+        LocalPlan.isLocal(config)
+            ? node -> new LocalCluster(LocalFolder.existing(scope.target)).start(node.name())
+            : _ -> {};
+    try (Inventory inventory = new Inventory(config)) {
+      new RollingRestart(inventory, starter, Duration.ofSeconds(timeoutSeconds))
+          .run(named.stream().filter(node -> scope.dcs().contains(node.dc())).toList(), withList);
+    }
+  }
+
+  @Command(
+      description =
+          "Prints the metrics addresses of nodes that run with --metrics, as a Prometheus file_sd list.")
+  void targets(@Mixin Target target) {
+    ClusterConfig config = target.read();
+    ArrayNode groups = JsonMapper.shared().createArrayNode();
+    for (Node node : config.nodes()) {
+      if (!config.activeRoles(node).isEmpty()) {
+        ObjectNode group = groups.addObject();
+        group
+            .putArray("targets")
+            .add(DeployPlanner.address(node.host(), NodeCommand.metricsPort(node)));
+        group
+            .putObject("labels")
+            .put("node", node.name())
+            .put("dc", node.dc().toString())
+            .put("roles", roles(node));
+      }
+    }
+    System.out.println(groups.toPrettyString());
+  }
+
+  /** Control decides by its own file, and a gateway cannot read from a node that its file lacks. */
+  private static void requireFitToRebalance(ClusterConfig config, Inventory inventory, Dc dc)
+      throws InterruptedException {
+    Deadline deadline = Deadline.after(FILE_WAIT);
+    List<Entry> entries = inventory.take(dc);
+    while (entries.stream().anyMatch(Entry::stale) && !deadline.hasPassed()) {
+      Thread.sleep(100);
+      entries = inventory.take(dc);
+    }
+    requireNone(
+        entries,
+        Entry::stale,
+        "these nodes have another version of the cluster file; copy this one to them");
+    requireNone(
+        entries,
+        entry ->
+            entry.health() == Probe.Health.SILENT
+                && config.activeRoles(entry.node()).contains(Role.ROW),
+        "these row nodes do not answer; start or drain them");
+  }
+
+  private static void requireNone(List<Entry> entries, Predicate<Entry> test, String trouble) {
+    String names =
+        entries.stream()
+            .filter(test)
+            .map(entry -> entry.node().name())
+            .collect(Collectors.joining(", "));
+    if (!names.isEmpty()) {
+      throw Failure.failed(trouble + ": " + names);
+    }
+  }
+
+  private static void requireNotLocal(Target target, String instead) {
+    if (LocalPlan.isLocal(target.read())) {
+      throw Failure.usage("this is a local cluster; " + instead);
+    }
+  }
+
+  private static ClusterConfig editPlaces(
+      Target target, Function<ClusterConfig, ClusterConfig> change) throws IOException {
+    Path file = target.file();
+    return target.edit(before -> {
+      ClusterConfig after = change.apply(before);
+      boolean sameUrls =
+          Arrays.stream(Dc.values())
+              .allMatch(dc -> Gateways.urls(before, dc).equals(Gateways.urls(after, dc)));
+      return sameUrls ? after : Certificates.renewGateways(after, file);
+    });
+  }
+
+  private static void printNextSteps(Target target, ClusterConfig config, String name) {
+    Node node = config.nodes().get(Target.nodeNumber(config, name));
+    System.out.printf(
+        "%s now has %s at %s, with its data in %s.%n",
+        target.file(), name, DeployPlanner.address(node.host(), node.port()), node.dataDir());
+    Target.printHowToSpread(config);
+    System.out.println(
+        "Then start it, without --new-cluster: feedshift node --config FILE --name " + name);
+  }
+
+  private static List<String> describe(ClusterConfig config, Entry entry) {
+    Node node = entry.node();
+    List<String> notes = new ArrayList<>();
+    if (config.drained().contains(node.name())) {
+      notes.add(entry.copies() == 0 ? "drained" : "draining");
+    }
+    if (entry.stale()) {
+      notes.add("has another cluster file");
+    }
+    boolean stores = node.roles().contains(Role.LIST) || node.roles().contains(Role.ROW);
+    return List.of(
+        node.name(),
+        node.dc().toString(),
+        roles(node),
+        DeployPlanner.address(node.host(), node.port()),
+        entry.health().name().toLowerCase(Locale.ROOT),
+        !stores ? "" : entry.copies() < 0 ? "?" : entry.live() + "/" + entry.copies(),
+        String.join(", ", notes));
+  }
+
+  private static String roles(Node node) {
+    return node.roles().stream().map(Role::toString).collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,48 @@
+package feedshift.consensus;
+
+import feedshift.runtime.Host;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** The state of a node's replicas, read when it is scraped. Group -1 is control. */
+final class RaftMetrics {
+  private RaftMetrics() {}
+
+  static void register(Host host, Map<Integer, Replica> replicas) {
+    gauge(
+        host,
+        replicas,
+        "current",
+        "1 if this replica has rejoined and its storage works",
+        replica -> replica.isCurrent() ? 1 : 0);
+    gauge(
+        host,
+        replicas,
+        "leading",
+        "1 if this replica leads",
+        replica -> replica.leader() == host.node() ? 1 : 0);
+    gauge(
+        host,
+        replicas,
+        "committed_index",
+        "The last entry that this replica has delivered",
+        Replica::committedIndex);
+  }
+
+  private static void gauge(
+      Host host,
+      Map<Integer, Replica> replicas,
+      String name,
+      String help,
+      ToLongFunction<Replica> value) {
+    GaugeWithCallback.builder()
+        .name("feedshift_raft_" + name)
+        .help(help)
+        .labelNames("group")
+        .callback(out ->
+            replicas.forEach((group, replica) ->
+                out.call((double) value.applyAsLong(replica), group.toString())))
+        .register(host.metrics());
+  }
+}

@@ -23,7 +23,7 @@ record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int
       String line = lines.get(i).replaceFirst("#.*", "").replace("\uFEFF", "").strip();
       try {
         if (!line.isEmpty()) {
-          machines.add(parse(line.split("[\\s,]+", -1)));
+          machines.add(parse(line));
         }
       } catch (Failure e) {
         throw Failure.usage(file + " line " + (i + 1) + ": " + e.getMessage());
@@ -32,7 +32,8 @@ record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int
     return machines;
   }
 
-  static Machine parse(String[] words) {
+  static Machine parse(String line) {
+    String[] words = line.split("[\\s,]+", -1);
     if (words.length < 3) {
       throw Failure.usage("expected NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]");
     }

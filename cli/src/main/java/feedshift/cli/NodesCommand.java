@@ -81,7 +81,7 @@ final class NodesCommand {
                   "As a line of a hosts file: NAME DC CORES [row|gateway] [host=ADDRESS] [memory=GIB].")
           List<String> words)
       throws IOException {
-    Machine machine = Machine.parse(words.toArray(String[]::new));
+    Machine machine = Machine.parse(String.join(" ", words));
     requireNotLocal(target, "use local add");
     printNextSteps(
         target, editPlaces(target, config -> NodeChanges.add(config, machine)), machine.name());

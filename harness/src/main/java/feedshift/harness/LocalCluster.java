@@ -56,15 +56,20 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs a {@code local} command to its end. Several may run at once. */
   public void run(String verb, List<String> options) {
+    run("local", verb, options);
+  }
+
+  /** The same for a verb of any command. */
+  public void run(String command, String verb, List<String> options) {
     Process process;
     synchronized (this) {
       if (closed) {
         throw new RunFailed("interrupted");
       }
-      process = launch(verb, options);
+      process = launch(command, verb, options);
       commands.add(process);
     }
-    await(process, verb);
+    await(process, command, verb);
   }
 
   /** Leaves the cluster running after this process ends. */
@@ -89,7 +94,7 @@ public final class LocalCluster implements AutoCloseable {
       nodes.forEach(ProcessHandle::destroyForcibly);
     }
     if (Files.exists(clusterFile())) {
-      await(launch("down", List.of()), "down");
+      await(launch("local", "down", List.of()), "local", "down");
     }
     if (!keepFiles) {
       delete(dir);
@@ -114,31 +119,31 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private Process launch(String verb, List<String> options) {
-    List<String> command =
-        new ArrayList<>(List.of(launcher, "local", verb, "--dir", dir.toString()));
+  private Process launch(String name, String verb, List<String> options) {
+    List<String> command = new ArrayList<>(List.of(launcher, name, verb, "--dir", dir.toString()));
     command.addAll(options);
     try {
       return new ProcessBuilder(command)
           .redirectErrorStream(true)
-          .redirectOutput(ProcessBuilder.Redirect.appendTo(output(verb).toFile()))
+          .redirectOutput(ProcessBuilder.Redirect.appendTo(output(name, verb).toFile()))
           .start();
     } catch (IOException e) {
       throw new RunFailed("cannot run " + launcher, e);
     }
   }
 
-  private void await(Process process, String verb) {
+  private void await(Process process, String name, String verb) {
     if (process.onExit().join().exitValue() != 0) {
       try {
-        throw new RunFailed("`local " + verb + "` failed:\n" + Files.readString(output(verb)));
+        throw new RunFailed(
+            "`" + name + " " + verb + "` failed:\n" + Files.readString(output(name, verb)));
       } catch (IOException e) {
-        throw new RunFailed("`local " + verb + "` failed", e);
+        throw new RunFailed("`" + name + " " + verb + "` failed", e);
       }
     }
   }
 
-  private Path output(String verb) {
-    return dir.resolve("local-" + verb + ".log");
+  private Path output(String name, String verb) {
+    return dir.resolve(name + "-" + verb + ".log");
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The cluster's processes. It signals through handles, so it never hits a reused process id. */
@@ -27,7 +28,7 @@ final class Nodes {
   Nodes(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
     this.recorder = recorder;
-    all = ClusterFile.read(cluster.clusterFile()).nodes();
+    all = new CopyOnWriteArrayList<>(ClusterFile.read(cluster.clusterFile()).nodes());
     adopt(all);
     // A frozen node would not hear the request to stop.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> kill(all)));
@@ -76,6 +77,20 @@ final class Nodes {
           nodes.stream()
               .<Runnable>map(node -> () -> cluster.run("start", List.of(node.name())))
               .toList());
+    } finally {
+      adopt(nodes);
+    }
+  }
+
+  void addRowNode(String dc) {
+    cluster.run("add", List.of("--dc", dc));
+    all.add(ClusterFile.read(cluster.clusterFile()).nodes().getLast());
+    adopt(List.of(all.getLast()));
+  }
+
+  void restartInTurn(List<ClusterFile.Node> nodes) {
+    try {
+      cluster.run("nodes", "restart", nodes.stream().map(ClusterFile.Node::name).toList());
     } finally {
       adopt(nodes);
     }

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Causes one fault at a time, and ends it before the next. Only one disk is ever wiped, made old or
@@ -34,9 +35,12 @@ final class Saboteur {
     TORN_TAILS,
     RESTART_ALL,
     PARTITION,
-    PARTITION_AND_KILL
+    PARTITION_AND_KILL,
+    DRAIN,
+    RESTART_IN_TURN
   }
 
+  private static final int ROW_COPIES = 3;
   private static final List<String> ROLES = List.of("gateway", "log", "control", "list", "row");
 
   private final LocalCluster cluster;
@@ -135,6 +139,11 @@ final class Saboteur {
                 nodes.kill(nodes.all());
                 nodes.startAll();
               });
+      case DRAIN -> drain(dc);
+      case RESTART_IN_TURN -> {
+        List<ClusterFile.Node> all = group(dc, any(List.of("gateway", "log", "row")));
+        during(name(kind), all.subList(0, 1), () -> nodes.restartInTurn(all));
+      }
       case PARTITION -> partition(() -> pause(4000, 15000));
       case PARTITION_AND_KILL ->
           partition(() -> {
@@ -143,6 +152,19 @@ final class Saboteur {
             pause(0, 2000);
           });
     }
+  }
+
+  /** It excuses nothing, and does not wait, so the next fault meets copies on their way. */
+  private void drain(String dc) throws IOException {
+    if (group(dc, "row").size() == ROW_COPIES) {
+      during("add_node", List.of(), () -> nodes.addRowNode(dc));
+    }
+    List<String> rows = group(dc, "row").stream().map(ClusterFile.Node::name).toList();
+    cluster.run("nodes", "drain", Stream.concat(Stream.of("--undo"), rows.stream()).toList());
+    String victim = any(rows);
+    log.accept("drain " + victim);
+    cluster.run("nodes", "drain", List.of(victim));
+    cluster.run("nodes", "rebalance", List.of("--dc", dc));
   }
 
   private void restoreOldDisk(String dc) throws IOException {

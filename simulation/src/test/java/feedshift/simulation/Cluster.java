@@ -11,6 +11,7 @@ import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,11 +33,15 @@ final class Cluster {
 
   private final BooleanSupplier[] readiness;
 
+  /** What a node reads when it starts. */
+  private Layout clusterFile;
+
   /** Starts a new cluster, and returns once it is ready. */
   Cluster(SimWorld world, Shape shape, Diary diary) {
     this.world = world;
     this.shape = shape;
     layout = new Layout(shape.config());
+    clusterFile = layout;
     this.diary = diary;
     LogTap.listen(diary::log);
     readiness = new BooleanSupplier[layout.config().nodes().size()];
@@ -89,6 +94,12 @@ final class Cluster {
 
   void kill(int... nodes) {
     Arrays.stream(nodes).forEach(world::kill);
+  }
+
+  /** Marks a row node as drained in the cluster file. Running nodes keep the old file. */
+  void drain(int node) {
+    diary.note("drain " + name(node));
+    clusterFile = new Layout(layout.config().withDrained(List.of(name(node))));
   }
 
   void cutLink() {
@@ -170,14 +181,14 @@ final class Cluster {
 
   private void main(Host host) {
     int node = host.node();
-    Roles roles = Roles.start(host, layout);
+    Roles roles = Roles.start(host, clusterFile);
     readiness[node] = roles::isReady;
     if (has(node, Role.GATEWAY)) {
       Loop loop = host.newLoop("gateway");
       GatewayNode shared =
           GatewayNode.start(
-              host, shape.cores() > 1 ? host.newLoop("gateway-shared") : loop, layout);
-      Http.serve(host, loop, new Gateway(host, loop, layout, shared));
+              host, shape.cores() > 1 ? host.newLoop("gateway-shared") : loop, clusterFile);
+      Http.serve(host, loop, new Gateway(host, loop, clusterFile, shared));
       readiness[node] = () -> roles.isReady() && shared.isReady();
     }
   }

@@ -27,6 +27,8 @@ final class Operator {
           "resume",
           "verify",
           "cutover",
+          "rebalance",
+          "rebalance",
           "rollback",
           "rollback",
           "finish",
@@ -61,7 +63,7 @@ final class Operator {
 
   private void meddle(Dc dc, String command, int longestGapMillis) {
     List<String> fields = new ArrayList<>();
-    if (random.nextInt(3) == 0) {
+    if (!command.equals("rebalance") && random.nextInt(3) == 0) {
       fields.add("\"shards\":[" + random.nextInt(cluster.layout.shards()) + "]");
     }
     if (command.equals("start")) {
@@ -133,6 +135,20 @@ final class Operator {
             shards
                 .valueStream()
                 .allMatch(shard -> List.of(states).contains(shard.get("state").asString())));
+  }
+
+  /** Moves the row copies off a drained node. */
+  void rebalance(Dc dc, String drained) {
+    command(dc, "rebalance");
+    await(
+        dc,
+        shards ->
+            shards
+                .valueStream()
+                .noneMatch(shard ->
+                    shard.get("relocating").asBoolean()
+                        || shard.get("holders").toString().contains(drained)));
+    cluster.diary.count("rebalances finished", 1);
   }
 
   /** Verifies every shard with all its copies taking part. A mismatch fails the run. */

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 
 /** One run: a cluster with clients and an operator, and the record of what became of them. */
 final class Trial {
+  private static final int NONE = -1;
   private static final List<Fault> OF_ONE_NODE =
       List.of(
           Fault.KILL,
@@ -28,6 +29,7 @@ final class Trial {
   final Cluster cluster;
   final Clients clients;
   final Operator operator;
+  private int drained = NONE;
 
   private Trial(SimWorld world, Shape shape, Diary diary) {
     this.world = world;
@@ -78,12 +80,21 @@ final class Trial {
     switch (random.nextInt(10)) {
       case 0 -> cutTheLink(random);
       case 1, 2 -> loseOneNode(nemesis, random);
-      default -> sufferStorm(nemesis, random);
+      default -> {
+        if (cluster.shape.rowNodes() > 3 && random.nextBoolean()) {
+          drained = cluster.nodes(Dc.EAST, Role.ROW)[random.nextInt(cluster.shape.rowNodes())];
+          cluster.drain(drained);
+        }
+        sufferStorm(nemesis, random);
+      }
     }
     operator.stopMeddling();
     clients.setRate(20);
     operator.reach("resume");
     operator.reach("start", "moved", "finished");
+    if (drained != NONE) {
+      operator.rebalance(Dc.EAST, cluster.name(drained));
+    }
     Arrays.stream(Dc.values()).forEach(operator::verify);
     if (random.nextBoolean()) {
       operator.reach("finish", "finished");
@@ -97,6 +108,11 @@ final class Trial {
   /** Anything may be down meanwhile. A few storms outlast the row store's flush period. */
   private void sufferStorm(Nemesis nemesis, RandomGenerator random) {
     clients.excusing(() -> {
+      if (drained != NONE) {
+        // Control goes by the cluster file that it read at its start.
+        cluster.kill(cluster.nodes(Dc.EAST, Role.CONTROL));
+        cluster.start(cluster.all());
+      }
       nemesis.start();
       world.runFor(Duration.ofSeconds(random.nextInt(50) == 0 ? 35 : random.nextInt(2, 8)));
       nemesis.stop();

@@ -116,6 +116,12 @@ public final class ControlRole {
     onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
     onLoop(PeerApi.NEWEST_CUT, (_, _, answer) -> leader().newestCut(answer));
     onLoop(PeerApi.HOME_CUTS, this::homeCuts);
+    onLoop(
+        PeerApi.TRAILING,
+        (_, trailing, answer) -> {
+          leader().trailing(trailing);
+          answer.complete(Method.NONE);
+        });
   }
 
   private <Q, R> void onLoop(Method<Q, R> method, LoopHandler<Q, R> handler) {

@@ -14,21 +14,28 @@ final class CutPlanner {
   private static final double MIRRORED_EVENTS_PER_MILLI = 1500;
 
   private static final double LEAST_SHARE = 0.15;
+
+  /** Whatever the lag, mirrored events get this many places for each home event. */
+  private static final double PLACES_PER_HOME_EVENT = 1.25;
+
   private static final long EASY_LAG_MILLIS = 250;
   private static final long HARD_LAG_MILLIS = 1000;
   private static final long LONGEST_SAVING_MILLIS = 100;
   private static final int MOST_WAITING = 1024;
 
+  private record Waiting(HomeCut cut, long since) {}
+
   private final Layout layout;
   private final Dc dc;
   private final long[] reported;
-  private final ArrayDeque<HomeCut> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private HomeCut admitted;
 
   /** Mirrored events that may still be admitted. One large step leaves a debt. */
   private double budget;
 
   private long budgetedAt;
+  private long homeEvents;
 
   CutPlanner(Layout layout, Dc dc, Cut newest, long now) {
     this.layout = layout;
@@ -36,6 +43,7 @@ final class CutPlanner {
     reported = newest.positions().clone();
     admitted = HomeCut.of(reported, layout, dc.other());
     budgetedAt = now;
+    homeEvents = HomeCut.of(reported, layout, dc).events();
   }
 
   void report(ControlApi.LogReport report) {
@@ -47,12 +55,17 @@ final class CutPlanner {
 
   /** The events in the newest of the other side's cuts that is known here. */
   long knownRemoteEvents() {
-    return (waiting.isEmpty() ? admitted : waiting.getLast()).events();
+    return (waiting.isEmpty() ? admitted : waiting.getLast().cut()).events();
   }
 
   /** The other side's events that are in its cuts, as far as is known, and not yet in ours. */
   long backlog() {
     return knownRemoteEvents() - admitted.events();
+  }
+
+  /** For how long the oldest of the other side's cuts has waited for its events or its turn. */
+  long waitedMillis(long now) {
+    return waiting.isEmpty() ? 0 : now - waiting.getFirst().since();
   }
 
   boolean hasRoom() {
@@ -61,7 +74,7 @@ final class CutPlanner {
 
   void offer(HomeCut remote) {
     if (remote.events() > knownRemoteEvents()) {
-      waiting.addLast(remote);
+      waiting.addLast(new Waiting(remote, budgetedAt));
     }
   }
 
@@ -70,11 +83,17 @@ final class CutPlanner {
     double strain = (double) (lagMillis - EASY_LAG_MILLIS) / (HARD_LAG_MILLIS - EASY_LAG_MILLIS);
     double rate = MIRRORED_EVENTS_PER_MILLI * Math.clamp(1 - strain, LEAST_SHARE, 1);
     long longest = Math.max(LONGEST_SAVING_MILLIS, layout.config().cutIntervalMs());
-    budget = Math.min(budget, 0) + rate * Math.min(now - budgetedAt, longest);
+    long homeBefore = homeEvents;
+    homeEvents = HomeCut.of(reported, layout, dc).events();
+    budget =
+        Math.min(budget, 0)
+            + Math.max(
+                rate * Math.min(now - budgetedAt, longest),
+                PLACES_PER_HOME_EVENT * (homeEvents - homeBefore));
     budgetedAt = now;
-    while (budget > 0 && !waiting.isEmpty() && hasArrived(waiting.getFirst())) {
-      budget -= (double) (waiting.getFirst().events() - admitted.events());
-      admitted = waiting.removeFirst();
+    while (budget > 0 && !waiting.isEmpty() && hasArrived(waiting.getFirst().cut())) {
+      budget -= (double) (waiting.getFirst().cut().events() - admitted.events());
+      admitted = waiting.removeFirst().cut();
     }
     long[] positions = reported.clone();
     System.arraycopy(

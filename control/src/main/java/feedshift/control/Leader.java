@@ -45,6 +45,7 @@ final class Leader {
   private final Controller controller;
   private final VisiblePublisher publisher;
   private final RemoteCuts remoteCuts;
+  private final RemoteLag remoteLag;
   private final LongPolls<StoreReport, StoreOrders> followers =
       new LongPolls<>(this::hasNews, this::orders);
   private final List<Waiter> forNextRecord = new ArrayList<>();
@@ -76,6 +77,7 @@ final class Leader {
     publisher = new VisiblePublisher(loop, register, peers);
     remoteCuts =
         new RemoteCuts(loop, ControlRole.replicas(layout, dc.other()), controller.planner());
+    remoteLag = new RemoteLag(loop, ControlRole.replicas(layout, dc.other()));
   }
 
   void begin() {
@@ -128,7 +130,13 @@ final class Leader {
   LogOrders logReport(ControlApi.LogReport report) {
     controller.planner().report(report);
     return new LogOrders(
-        LogApi.Place.of(held().positions(), report.partition()), controller.lagMillis());
+        LogApi.Place.of(held().positions(), report.partition()),
+        controller.lagMillis(),
+        remoteLag.millis(now()));
+  }
+
+  void trailing(PeerApi.Trailing trailing) {
+    remoteLag.heard(trailing, now());
   }
 
   void follow(int node, StoreReport report, CompletableFuture<StoreOrders> answer) {
@@ -178,6 +186,7 @@ final class Leader {
         forNextRecord.stream().map(Waiter::command).filter(Objects::nonNull).toList();
     Decision decision =
         controller.decide(commands, held == null ? -1 : held.number(), now(), host.wallMillis());
+    remoteLag.tell(controller.planner().waitedMillis(now()) + controller.lagMillis());
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
       forThisRecord.addAll(forNextRecord);
       forNextRecord.clear();

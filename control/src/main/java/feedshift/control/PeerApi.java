@@ -22,6 +22,13 @@ public final class PeerApi {
   static final Method<HomeCutsQuery, HomeCuts> HOME_CUTS =
       Method.of(46, "home_cuts", HomeCutsQuery.class, HomeCuts.class);
 
+  /** Tells the other data center's replicas that this one trails their cuts. It has no answer. */
+  static final Method<Trailing, Method.None> TRAILING =
+      Method.of(47, "trailing", Trailing.class, Method.None.class);
+
+  /** About how long a cut of the callee's takes to become readable at the caller's. */
+  public record Trailing(long millis) {}
+
   /** Asks for the cuts that hold more than this many home events. */
   public record HomeCutsQuery(long afterEvents) {}
 

@@ -54,8 +54,26 @@ class CutPlannerTest {
   @Test
   void lagSlowsOnlyMirroredEvents() {
     history(200, 1000).all().forEach(planner::offer);
-    report(0, 1_000_000, 200_000);
-    assertThat(planner.next(50, 2000)).containsExactly(1_000_000, 0, 12_000, 0);
+    report(0, 5000, 200_000);
+    assertThat(planner.next(50, 2000)).containsExactly(5000, 0, 12_000, 0);
+  }
+
+  @Test
+  void anImportAtHomeDoesNotCrowdOutMirroredEvents() {
+    history(200, 1000).all().forEach(planner::offer);
+    report(0, 80_000, 200_000);
+    assertThat(planner.next(50, 2000)).containsExactly(80_000, 0, 100_000, 0);
+  }
+
+  @Test
+  void knowsHowLongARemoteCutHasWaitedForItsEvents() {
+    planner.next(1000, 0);
+    planner.offer(new HomeCut(new long[] {5, 0}));
+    planner.next(1700, 0);
+    assertThat(planner.waitedMillis(1700)).isEqualTo(700);
+    report(0, 0, 5);
+    planner.next(1750, 0);
+    assertThat(planner.waitedMillis(1750)).isZero();
   }
 
   @Test

@@ -40,8 +40,10 @@ public final class ControlApi {
    * @param visible the partition's place in a cut that a majority holds as visible
    * @param lagMillis how far most shards' working replicas trail the newest cut; ingest slows down
    *     as it grows
+   * @param remoteLagMillis how far the other data center trails this one's cuts, or 0 if it has not
+   *     said lately; only imports slow down as it grows
    */
-  public record LogOrders(LogApi.Place visible, long lagMillis) {}
+  public record LogOrders(LogApi.Place visible, long lagMillis, long remoteLagMillis) {}
 
   /**
    * A store node reports on its copies and waits for news. The leader answers at once if it has a

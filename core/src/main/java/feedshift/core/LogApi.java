@@ -14,8 +14,16 @@ public final class LogApi {
   public static final Method<Append, Appended> APPEND =
       Method.of(20, "append", Append.class, Appended.class);
 
-  /** Events of one partition, as {@link Event#writeSized} wrote them: at most 9 MiB. */
-  public record Append(int partition, byte[] events) {}
+  /**
+   * Events of one partition, as {@link Event#writeSized} wrote them: at most 9 MiB.
+   *
+   * @param isBulk whether they come from an import, which gives way to freshness
+   */
+  public record Append(int partition, byte[] events, boolean isBulk) {
+    public Append(int partition, byte[] events) {
+      this(partition, events, false);
+    }
+  }
 
   /** What became of an event. */
   public enum Outcome {

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * merge into few appends and the messages cost the pages' loops nothing.
  */
 final class LogWriter {
+  /** A request of this many events counts as part of an import. */
+  private static final int BULK_EVENTS = 2000;
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   private final Host host;
@@ -75,8 +78,11 @@ final class LogWriter {
   private void enqueue(EventBatch batch, Receipt receipt, Runnable onAllSettled) {
     Runnable settled = new Countdown(batch.parts().size(), onAllSettled);
     long now = host.nanoTime();
+    boolean isBulk = batch.size() >= BULK_EVENTS;
     for (EventBatch.Part part : batch.parts()) {
-      partitions.get(part.partition()).add(new PartitionWriter.Write(part, receipt, now, settled));
+      partitions
+          .get(part.partition())
+          .add(new PartitionWriter.Write(part, isBulk, receipt, now, settled));
     }
   }
 }

@@ -20,6 +20,7 @@ final class PartitionWriter {
   /** One request's events for this partition. */
   static final class Write {
     private final EventBatch.Part part;
+    private final boolean isBulk;
     private final Receipt receipt;
     private final long sinceNanos;
     private final Runnable settled;
@@ -27,8 +28,10 @@ final class PartitionWriter {
     /** The appends of it that are not known to have had no effect. */
     private int attempts;
 
-    Write(EventBatch.Part part, Receipt receipt, long sinceNanos, Runnable settled) {
+    Write(
+        EventBatch.Part part, boolean isBulk, Receipt receipt, long sinceNanos, Runnable settled) {
       this.part = part;
+      this.isBulk = isBulk;
       this.receipt = receipt;
       this.sinceNanos = sinceNanos;
       this.settled = settled;
@@ -113,7 +116,8 @@ final class PartitionWriter {
       loop.call(
           flight.node,
           LogApi.APPEND,
-          new LogApi.Append(partition, events.toArray()),
+          new LogApi.Append(
+              partition, events.toArray(), flight.writes.stream().anyMatch(write -> write.isBulk)),
           PATIENCE,
           flight);
     }

@@ -28,7 +28,7 @@ final class ControlLink {
   /** The control nodes that have answered that there is no leader, since the last contact. */
   private final BitSet leaderless = new BitSet();
 
-  private LogOrders orders = new LogOrders(Places.START, 0);
+  private LogOrders orders = new LogOrders(Places.START, 0, 0);
   private @Nullable Place reported;
   private long sentAt;
   private long orderedAt;
@@ -55,6 +55,11 @@ final class ControlLink {
   /** The stores' lag, or 0 if control has not said lately: its absence must not stop writes. */
   long lagMillis() {
     return now() - orderedAt < FRESH_NANOS ? orders.lagMillis() : 0;
+  }
+
+  /** The other data center's lag, likewise. */
+  long remoteLagMillis() {
+    return now() - orderedAt < FRESH_NANOS ? orders.remoteLagMillis() : 0;
   }
 
   /** For how long control has been out of reach. */

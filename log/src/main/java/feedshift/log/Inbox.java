@@ -4,6 +4,7 @@ import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Refused;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,7 +14,7 @@ final class Inbox {
   private static final int REQUEST_OVERHEAD = 256;
 
   /** One append. */
-  record Request(SizedEvents events, CompletableFuture<Appended> answer) {
+  record Request(SizedEvents events, boolean isBulk, CompletableFuture<Appended> answer) {
     int weight() {
       return events.bytes().length + REQUEST_OVERHEAD;
     }
@@ -22,27 +23,40 @@ final class Inbox {
   private final long maxBytes;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private long bytes;
+  private boolean isLoopTold;
 
   Inbox(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  /** Queues a request, or refuses it. True if it is the only one, so the loop needs waking. */
+  /** Queues a request, or refuses it. True if the loop needs waking. */
   synchronized boolean add(Request request) {
     if (bytes > maxBytes) {
       throw new Refused(Refused.Reason.OVERLOADED, "too many writes are queued");
     }
     requests.add(request);
     bytes += request.weight();
-    return requests.size() == 1;
+    boolean wakes = !isLoopTold;
+    isLoopTold = true;
+    return wakes;
   }
 
-  /** Takes the oldest request, if any, and those after it that fit in the size. */
-  synchronized List<Request> take(long size) {
+  /**
+   * Takes the oldest request, if any, and those after it that fit. Bulk ones may be passed over.
+   */
+  synchronized List<Request> take(long size, boolean takesBulk) {
+    isLoopTold = false;
     List<Request> taken = new ArrayList<>();
     long room = size;
-    while (!requests.isEmpty() && (taken.isEmpty() || requests.getFirst().weight() <= room)) {
-      Request request = requests.remove();
+    for (Iterator<Request> queue = requests.iterator(); queue.hasNext(); ) {
+      Request request = queue.next();
+      if (request.isBulk() && !takesBulk) {
+        continue;
+      }
+      if (!taken.isEmpty() && request.weight() > room) {
+        break;
+      }
+      queue.remove();
       room -= request.weight();
       bytes -= request.weight();
       taken.add(request);
@@ -51,6 +65,6 @@ final class Inbox {
   }
 
   void refuseAll(Refused refusal) {
-    take(Long.MAX_VALUE).forEach(request -> request.answer().completeExceptionally(refusal));
+    take(Long.MAX_VALUE, true).forEach(request -> request.answer().completeExceptionally(refusal));
   }
 }

@@ -4,7 +4,6 @@ import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,23 +24,16 @@ final class Leadership {
   private record InFlight(byte[] bytes, IdentityTable identities, List<Answer> answers) {}
 
   /** One stream's way into the log. */
-  private final class Lane {
-    final Throttle throttle = new Throttle(now());
+  private static final class Lane {
+    final Throttle throttle;
     int inFlight;
-    boolean paused;
+
+    Lane(Throttle throttle) {
+      this.throttle = throttle;
+    }
 
     boolean isOpen() {
-      long pause = throttle.pauseNanos(now());
-      if (pause > 0 && !paused) {
-        paused = true;
-        loop.schedule(
-            Duration.ofNanos(pause),
-            () -> {
-              paused = false;
-              appendWaiting();
-            });
-      }
-      return !ended && pause == 0 && inFlight < MAX_IN_FLIGHT;
+      return !throttle.isPaused() && inFlight < MAX_IN_FLIGHT;
     }
   }
 
@@ -55,6 +47,7 @@ final class Leadership {
   private final Mirror mirror;
   private final Lane homeLane;
   private final Lane mirrorLane;
+  private final Throttle imports;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
   /** The log's end, with the entries in flight. Raft numbers those, so the index is not kept. */
@@ -80,8 +73,9 @@ final class Leadership {
     this.inbox = inbox;
     this.diskReserve = diskReserve;
     tail = recent.committed();
-    homeLane = new Lane();
-    mirrorLane = new Lane();
+    homeLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
+    mirrorLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
+    imports = new Throttle(partition.host(), loop, this::appendWaiting);
     control = new ControlLink(partition, loop, recent);
     mirror =
         new Mirror(partition, loop, partition.mirroredPosition(tail.place()), this::appendWaiting);
@@ -113,11 +107,11 @@ final class Leadership {
               "the stores are " + control.lagMillis() + " ms behind the log"));
     }
     boolean more = true;
-    while (more && homeLane.isOpen()) {
+    while (more && !ended && homeLane.isOpen()) {
       more = appendHome();
     }
     more = true;
-    while (more && mirrorLane.isOpen()) {
+    while (more && !ended && mirrorLane.isOpen()) {
       more = appendMirrored();
     }
   }
@@ -155,7 +149,7 @@ final class Leadership {
   }
 
   private boolean appendHome() {
-    List<Inbox.Request> requests = inbox.take(ENTRY_BYTES);
+    List<Inbox.Request> requests = inbox.take(ENTRY_BYTES, !imports.isPaused());
     if (requests.isEmpty()) {
       return false;
     }
@@ -164,6 +158,10 @@ final class Leadership {
     for (Inbox.Request request : requests) {
       bytes += request.events().bytes().length;
       events += request.events().count();
+      if (request.isBulk()) {
+        imports.importAppended(
+            request.events().bytes().length, control.lagMillis(), control.remoteLagMillis());
+      }
     }
     LogEntry.Builder entry = new LogEntry.Builder(partition.home(), tail, bytes);
     List<Answer> answers = new ArrayList<>(requests.size());
@@ -220,8 +218,9 @@ final class Leadership {
     inFlight.add(new InFlight(bytes, added, answers));
     Lane lane = laneOf(entry);
     lane.inFlight++;
+    // Control admits mirrored events to cuts at its own pace, so they need not wait for the stores.
     lane.throttle.appended(
-        now(), bytes.length, control.lagMillis(), indexKeeper.index().isBehind());
+        bytes.length, lane == homeLane ? control.lagMillis() : 0, indexKeeper.index().isBehind());
     log.append(bytes);
   }
 
@@ -232,9 +231,5 @@ final class Leadership {
 
   private Lane laneOf(LogEntry entry) {
     return entry.stream() == partition.home() ? homeLane : mirrorLane;
-  }
-
-  private long now() {
-    return partition.host().nanoTime();
   }
 }

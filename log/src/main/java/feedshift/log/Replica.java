@@ -95,12 +95,13 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   /** Safe on any thread. */
-  CompletableFuture<Appended> append(byte[] events) {
+  CompletableFuture<Appended> append(byte[] events, boolean isBulk) {
     if (!isLeading()) {
       throw notLeader();
     }
     Inbox.Request request =
-        new Inbox.Request(SizedEvents.checked(events, partition), new CompletableFuture<>());
+        new Inbox.Request(
+            SizedEvents.checked(events, partition), isBulk, new CompletableFuture<>());
     if (inbox.add(request)) {
       loop.execute(this::appendWaiting);
     }

@@ -1,5 +1,9 @@
 package feedshift.log;
 
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+
 /**
  * Slows ingest while the stores or the index lag. A pause follows each entry, in proportion to its
  * size, so an import slows down and ordinary writes hardly notice.
@@ -11,32 +15,67 @@ final class Throttle {
   /** A lagging index slows ingest as much as this lag of the stores. */
   private static final long INDEX_BEHIND_LAG_MILLIS = 700;
 
+  /** However far the other data center trails, an import goes on. */
+  private static final long MOST_REMOTE_LAG_MILLIS = 1100;
+
   /** For each millisecond of lag too many, about half a millisecond for each MiB. */
   private static final double PAUSE_NANOS_PER_BYTE = 0.5;
+
+  /** An import's pause grows with the square of the lag too many, in these units. */
+  private static final double IMPORT_STEP_MILLIS = 200;
 
   private static final long MAX_PAUSE_NANOS = 500_000_000;
 
   /** Shorter pauses add up until they are worth a timer. */
   private static final long MIN_PAUSE_NANOS = 2_000_000;
 
+  private final Host host;
+  private final Loop loop;
+  private final Runnable onResume;
   private long resumeAt;
+  private boolean hasTimer;
 
-  Throttle(long now) {
-    resumeAt = now;
+  Throttle(Host host, Loop loop, Runnable onResume) {
+    this.host = host;
+    this.loop = loop;
+    this.onResume = onResume;
+    resumeAt = host.nanoTime();
   }
 
   static boolean refuses(long lagMillis) {
     return lagMillis > REFUSE_LAG_MILLIS;
   }
 
-  void appended(long now, int bytes, long lagMillis, boolean indexBehind) {
+  void appended(int bytes, long lagMillis, boolean indexBehind) {
     long excess = Math.max(lagMillis, indexBehind ? INDEX_BEHIND_LAG_MILLIS : 0) - SLOW_LAG_MILLIS;
-    long pause = Math.clamp((long) (PAUSE_NANOS_PER_BYTE * excess * bytes), 0, MAX_PAUSE_NANOS);
-    resumeAt = now + Math.max(0, resumeAt - now) + pause;
+    pause(PAUSE_NANOS_PER_BYTE * excess * bytes);
   }
 
-  /** How long the next entry has to wait, or 0. */
-  long pauseNanos(long now) {
-    return resumeAt - now < MIN_PAUSE_NANOS ? 0 : resumeAt - now;
+  void importAppended(int bytes, long lagMillis, long remoteLagMillis) {
+    long excess =
+        Math.max(lagMillis, Math.min(remoteLagMillis, MOST_REMOTE_LAG_MILLIS)) - SLOW_LAG_MILLIS;
+    if (excess > 0) {
+      pause(PAUSE_NANOS_PER_BYTE * excess * (1 + excess / IMPORT_STEP_MILLIS) * bytes);
+    }
+  }
+
+  /** Whether the next entry has to wait. If so, {@code onResume} runs when the pause is over. */
+  boolean isPaused() {
+    long left = resumeAt - host.nanoTime();
+    if (left >= MIN_PAUSE_NANOS && !hasTimer) {
+      hasTimer = true;
+      loop.schedule(
+          Duration.ofNanos(left),
+          () -> {
+            hasTimer = false;
+            onResume.run();
+          });
+    }
+    return left >= MIN_PAUSE_NANOS;
+  }
+
+  private void pause(double nanos) {
+    long now = host.nanoTime();
+    resumeAt = now + Math.max(0, resumeAt - now) + Math.clamp((long) nanos, 0, MAX_PAUSE_NANOS);
   }
 }

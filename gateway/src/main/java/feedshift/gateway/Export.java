@@ -13,6 +13,8 @@ import org.slf4j.LoggerFactory;
  * range only when the client has taken the last.
  */
 final class Export implements VisibleCuts.Reader, Response.Stream {
+  static final String PATH = "/v1/admin/export";
+
   private static final Logger LOG = LoggerFactory.getLogger(Export.class);
   private static final Duration CUT_DEADLINE = Duration.ofSeconds(5);
   private static final Duration RANGE_TIMEOUT = Duration.ofSeconds(10);

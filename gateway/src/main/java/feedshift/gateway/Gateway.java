@@ -61,6 +61,7 @@ public final class Gateway {
   private final GatewayNode node;
   private final Access access;
   private final Reads reads;
+  private final AdminRelay relay;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** May be called on any thread. */
@@ -70,6 +71,7 @@ public final class Gateway {
     this.node = node;
     access = new Access(layout);
     reads = new Reads(node, loop);
+    relay = new AdminRelay(node, loop);
     addAppEndpoints();
     addOperatorEndpoints();
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
@@ -172,7 +174,10 @@ public final class Gateway {
         "/v1/admin/nodes/*/stop",
         Kind.ADMIN,
         call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.STOP));
-    add("GET", "/v1/admin/export", Kind.ADMIN, call -> new Export(reads, call.exchange).start());
+    add("GET", Export.PATH, Kind.ADMIN, call -> new Export(reads, call.exchange).start());
+    for (WebFile file : WebFile.ALL) {
+      add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));
+    }
   }
 
   private void add(String method, String pattern, Kind kind, Consumer<Call> handler) {
@@ -208,7 +213,11 @@ public final class Gateway {
       }
       if (endpoint.method.equals(method)) {
         exchange.countAs(endpoint.kind);
-        endpoint.handler.accept(new Call(exchange, ids, parameters, admin));
+        if (endpoint.kind == Kind.ADMIN && relay.isForOther(parameters.dc())) {
+          relay.forward(exchange, method, path);
+        } else {
+          endpoint.handler.accept(new Call(exchange, ids, parameters, admin));
+        }
       } else {
         exchange.send(
             new Problem(405, "this path takes " + endpoint.method)

@@ -53,6 +53,7 @@ public final class GatewayRole {
         loops.stream()
             .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), budget))
             .toList();
+    AdminRelay.serve(host, layout, loops.getFirst(), servers.getFirst().gateway);
     new ServerBootstrap()
         .group(shared.eventLoop())
         .channel(NioServerSocketChannel.class)

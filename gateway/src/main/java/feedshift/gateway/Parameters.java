@@ -26,6 +26,10 @@ final class Parameters {
     return viewer == null ? Session.NOBODY : Decimals.id("viewer", viewer);
   }
 
+  @Nullable String dc() {
+    return single("dc");
+  }
+
   Query.Page page(FeedKind kind, long subject, boolean admin) {
     String limitText = single("limit");
     long limit = limitText == null ? DEFAULT_LIMIT : Decimals.parse(limitText);

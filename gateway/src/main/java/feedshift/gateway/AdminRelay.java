@@ -1,0 +1,112 @@
+package feedshift.gateway;
+
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes an admin call with {@code ?dc=} on to a gateway of the other data center, so that one page
+ * can show and steer both.
+ */
+final class AdminRelay {
+  /** A call whose admin token the first gateway has checked. */
+  public record Call(String method, String path, byte[] body, String client) {}
+
+  /** The other gateway's response. */
+  public record Reply(int status, String contentType, byte[] body) {}
+
+  private static final Method<Call, Reply> RELAY =
+      Method.of(95, "admin_relay", Call.class, Reply.class);
+  private static final int MAX_BODY_BYTES = 256 * 1024;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(8);
+
+  private final GatewayNode node;
+  private final Loop loop;
+  private int turn;
+
+  AdminRelay(GatewayNode node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+  }
+
+  /**
+   * Answers relayed calls with one of this node's gateways. Only the cluster's nodes can send them.
+   */
+  static void serve(Host host, Layout layout, Loop loop, Gateway gateway) {
+    host.serve(
+        RELAY,
+        (_, call) -> {
+          Map<String, String> headers =
+              Map.of("authorization", "Bearer " + layout.config().adminToken());
+          Request request =
+              new Request(call.method(), call.path(), headers::get, call.body(), call.client());
+          CompletableFuture<Reply> reply = new CompletableFuture<>();
+          loop.execute(() -> gateway.handle(request, response -> reply.complete(copy(response))));
+          return reply;
+        });
+  }
+
+  /** Whether a request's {@code dc} parameter names the other data center. */
+  boolean isForOther(@Nullable String dc) {
+    if (dc == null || dc.equals(node.dc().toString())) {
+      return false;
+    }
+    if (!dc.equals(node.dc().other().toString())) {
+      throw Problem.invalid("dc", "must be east or west");
+    }
+    return true;
+  }
+
+  void forward(Exchange exchange, String method, String path) {
+    Request request = exchange.request();
+    if (path.equals(Export.PATH)) {
+      throw Problem.invalid("dc", "must be this gateway's own for an export");
+    }
+    if (request.body().length > MAX_BODY_BYTES) {
+      throw new Problem(413, "a command's body is at most 256 KiB");
+    }
+    String client = request.client() + " via " + node.layout().node(node.host().node()).name();
+    // A command is sent once, since a repeat that was held up could undo a later command.
+    send(exchange, new Call(method, path, request.body(), client), method.equals("GET") ? 2 : 1);
+  }
+
+  private void send(Exchange exchange, Call call, int tries) {
+    int[] gateways = node.layout().nodes(node.dc().other(), Role.GATEWAY);
+    int asked = turn % gateways.length;
+    loop.call(
+        gateways[asked],
+        RELAY,
+        call,
+        call.method().equals("GET") ? READ_TIMEOUT : COMMAND_TIMEOUT,
+        reply -> exchange.send(toResponse(reply)),
+        refusal -> {
+          turn = asked + 1;
+          if (tries > 1) {
+            send(exchange, call, tries - 1);
+          } else {
+            exchange.fail(
+                new Problem(503, node.dc().other() + " did not answer: " + refusal.getMessage()));
+          }
+        });
+  }
+
+  private static Reply copy(Response response) {
+    byte[] body = new byte[response.body().remaining()];
+    response.body().get(body);
+    return new Reply(response.status(), response.headers().getOrDefault("Content-Type", ""), body);
+  }
+
+  private static Response toResponse(Reply reply) {
+    Response response =
+        Response.of(reply.status(), reply.contentType(), ByteBuffer.wrap(reply.body()));
+    return reply.status() == 503 ? response.with("Retry-After", "1") : response;
+  }
+}

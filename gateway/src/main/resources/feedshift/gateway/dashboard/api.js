@@ -1,0 +1,37 @@
+// The admin API of the gateway that served this page, which relays to the other data center.
+
+const KEY = "feedshift-admin-token";
+const TIMEOUT_MS = 10_000;
+
+export const token = {
+  get: () => sessionStorage.getItem(KEY),
+  set: (value) => sessionStorage.setItem(KEY, value),
+  forget: () => sessionStorage.removeItem(KEY),
+};
+
+/** A call that failed. Its status is 0 if nothing came back. */
+export class Failure extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** A GET, or a POST if there is a command. */
+export async function call(dc, path, command) {
+  let response, answer;
+  try {
+    response = await fetch(`v1/admin/${path}?dc=${dc}`, {
+      method: command ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
+      body: JSON.stringify(command),
+      cache: "no-store",
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    answer = await response.json();
+  } catch {
+    throw new Failure(0, "the gateway that served this page does not answer");
+  }
+  if (!response.ok) throw new Failure(response.status, answer.detail);
+  return answer;
+}

@@ -1,0 +1,90 @@
+// What is known of one data center, and what follows from it.
+
+export const HISTORY_MS = 120_000;
+export const STALE_MS = 4000;
+const RATE_WINDOW_MS = 20_000;
+
+const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
+const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
+
+export class DataCenter {
+  status = null;
+  nodes = [];
+  history = [];
+  failure = "";
+  #heardAt = performance.now();
+  #nodesAt = 0;
+
+  constructor(name) {
+    this.name = name;
+  }
+
+  takeStatus(status) {
+    this.status = status;
+    this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
+    const now = performance.now();
+    this.#heardAt = now - status.age_ms;
+    this.history = this.history.filter((sample) => now - sample.at < HISTORY_MS);
+    if (!this.failure) {
+      const { page_p99_ms, ack_p99_ms, lag_ms } = status;
+      this.history.push({ at: now, page_p99_ms, ack_p99_ms, lag_ms, ...this.work });
+    }
+  }
+
+  takeNodes({ nodes }) {
+    const now = performance.now();
+    const before = new Map(this.nodes.map((node) => [node.name, node]));
+    this.nodes = nodes.map((node) => {
+      const earlier = before.get(node.name);
+      const used = earlier?.up ? node.cpu_ms - earlier.cpu_ms : -1;
+      return { ...node, busyCores: used < 0 ? null : used / (now - this.#nodesAt) };
+    });
+    this.#nodesAt = now;
+  }
+
+  get silentMs() {
+    return performance.now() - this.#heardAt;
+  }
+
+  get isStale() {
+    return this.silentMs > STALE_MS;
+  }
+
+  /** What the shards are busy with, and how far its replay is. */
+  get work() {
+    const { shards } = this.status;
+    const returning = inState(shards, "rolling_back");
+    if (returning.length > 0) {
+      return { activity: "rolling back", replaying: returning.length, progress: mean(returning) };
+    }
+    const started = shards.filter((shard) => shard.state !== "idle");
+    if (started.length === 0) return { activity: "not started", replaying: 0, progress: 0 };
+    const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
+    return { activity: activityOf(started, replaying), replaying, progress: mean(started) };
+  }
+
+  /** Seconds until the replay ends at its recent rate, or null if it has none. */
+  get secondsLeft() {
+    const last = this.history.at(-1);
+    if (!last?.replaying) return null;
+    const before = this.history.findLastIndex(
+      (sample) =>
+        last.at - sample.at > RATE_WINDOW_MS ||
+        sample.activity !== last.activity ||
+        sample.progress > last.progress,
+    );
+    const first = this.history[before + 1];
+    const gained = last.progress - first.progress;
+    return gained > 0 ? ((1 - last.progress) * (last.at - first.at)) / gained / 1000 : null;
+  }
+}
+
+function activityOf(shards, replaying) {
+  const any = (...states) => inState(shards, ...states).length > 0;
+  if (any("failed")) return "copied, but verification failed";
+  if (replaying > 0) return "backfilling";
+  if (shards.some((shard) => shard.paused) && any("backfilling", "verifying", "ready")) return "paused";
+  if (any("verifying")) return "copied, verifying";
+  if (any("ready")) return "verified, ready to cut over";
+  return any("moved") ? "moved; the list copies are kept" : "finished";
+}

@@ -22,6 +22,7 @@
     <module>gateway</module>
     <module>harness</module>
     <module>cli</module>
+    <module>client</module>
     <module>system-tests</module>
     <module>peers</module>
     <module>simulation</module>

@@ -1,0 +1,59 @@
+package feedshift.client;
+
+import java.net.http.HttpHeaders;
+import java.time.Duration;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a gateway sent back. */
+record Answer(int status, HttpHeaders headers, byte[] body) {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(tools.jackson.databind.cfg.DateTimeFeature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+          .build();
+
+  <T> T as(Class<T> type) {
+    try {
+      return JSON.readValue(body, type);
+    } catch (JacksonException e) {
+      throw new FeedshiftException("the answer, with status " + status + ", is not Feedshift's", e);
+    }
+  }
+
+  /** The body of a 200; anything else is thrown. */
+  <T> T expect(Class<T> type) {
+    if (status != 200) {
+      throw refusal();
+    }
+    return as(type);
+  }
+
+  RefusedException refusal() {
+    JsonNode problem = problem();
+    return new RefusedException(
+        status,
+        problem.path("detail").asString("status " + status),
+        problem.path("position").asInt(-1),
+        problem.path("field").asString(""));
+  }
+
+  Duration retryAfter() {
+    return Duration.ofSeconds(
+        headers
+            .firstValue("Retry-After")
+            .filter(value -> value.matches("\\d{1,4}"))
+            .map(Long::parseLong)
+            .orElse(0L));
+  }
+
+  private JsonNode problem() {
+    try {
+      return JSON.readTree(body);
+    } catch (JacksonException e) {
+      return JSON.missingNode(); // a proxy's error page
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package feedshift.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gathers events from many threads into few requests, in the order they were added. One request is
+ * in flight, and the next takes all that came meanwhile, so a lone event is never held back.
+ */
+public final class Batcher implements AutoCloseable {
+  private record Pending(Event event, CompletableFuture<String> outcome) {}
+
+  private final Session session;
+  private final Thread sender = new Thread(this::run, "feedshift-batcher");
+  private final List<Pending> queue = new ArrayList<>();
+  private boolean closed;
+
+  private Batcher(Session session) {
+    this.session = session;
+  }
+
+  static Batcher start(Session session) {
+    Batcher batcher = new Batcher(session);
+    batcher.sender.setDaemon(true);
+    batcher.sender.start();
+    return batcher;
+  }
+
+  /**
+   * Queues an event, waiting while 10,000 are queued. Once it is durable, the future gives a
+   * session token that includes it. An invalid or conflicting event fails only its own future.
+   * Callbacks run on the batcher's thread, so they must not block.
+   */
+  public synchronized CompletableFuture<String> add(Event event) throws InterruptedException {
+    while (!closed && queue.size() >= Session.MAX_EVENTS) {
+      wait();
+    }
+    if (closed) {
+      throw new IllegalStateException("the batcher is closed");
+    }
+    Pending pending = new Pending(Objects.requireNonNull(event), new CompletableFuture<>());
+    queue.add(pending);
+    notifyAll();
+    return pending.outcome();
+  }
+
+  /** Waits until every queued event has its outcome. If interrupted, the sending goes on. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      notifyAll();
+    }
+    try {
+      sender.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void run() {
+    for (List<Pending> batch = take(); !batch.isEmpty(); batch = take()) {
+      while (!batch.isEmpty()) {
+        send(batch);
+      }
+    }
+  }
+
+  /** One request's worth, or nothing once the batcher is closed and drained. */
+  private synchronized List<Pending> take() {
+    while (queue.isEmpty() && !closed) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        closed = true;
+      }
+    }
+    List<Pending> head = queue.subList(0, Session.fitting(events(queue)));
+    List<Pending> batch = new ArrayList<>(head);
+    head.clear();
+    notifyAll();
+    return batch;
+  }
+
+  /** Removes from the batch whatever gets its outcome. */
+  private void send(List<Pending> batch) {
+    try {
+      for (int position : session.save(events(batch)).conflicts()) {
+        batch.get(position).outcome().completeExceptionally(Session.conflict());
+      }
+      batch.forEach(pending -> pending.outcome().complete(session.token()));
+    } catch (RuntimeException e) {
+      if (e instanceof RefusedException refusal && refusal.position() >= 0) {
+        batch.remove(refusal.position()).outcome().completeExceptionally(refusal.at(0));
+        return;
+      }
+      batch.forEach(pending -> pending.outcome().completeExceptionally(e));
+    }
+    batch.clear();
+  }
+
+  private static List<Event> events(List<Pending> batch) {
+    return batch.stream().map(Pending::event).toList();
+  }
+}

@@ -1,0 +1,91 @@
+package feedshift.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Something that a user did, as in {@code Event.of(actor, id, time).like(post)}. Immutable. */
+public final class Event {
+  private final byte[] json;
+
+  private Event(ObjectNode fields) {
+    json = Answer.JSON.writeValueAsBytes(fields);
+  }
+
+  /**
+   * Begins an event. The actor and id are its identity for ever, so a repeat must have the same id
+   * and time.
+   */
+  public static Draft of(long actor, long id, Instant time) {
+    return new Draft(actor, id, time);
+  }
+
+  byte[] json() {
+    return json;
+  }
+
+  @Override
+  public String toString() {
+    return new String(json, UTF_8);
+  }
+
+  /** An event that has no type yet. */
+  public record Draft(long actor, long id, Instant time) {
+    public Event review(long restaurant, int rating, String text) {
+      return new Event(
+          fields("review").put("restaurant", restaurant).put("rating", rating).put("text", text));
+    }
+
+    public Event photo(long restaurant, String url, @Nullable String text) {
+      return new Event(
+          fields("photo").put("restaurant", restaurant).put("url", url).put("text", text));
+    }
+
+    public Event checkin(long restaurant, @Nullable String text) {
+      return new Event(fields("checkin").put("restaurant", restaurant).put("text", text));
+    }
+
+    public Event like(PostId post) {
+      return new Event(about("like", post));
+    }
+
+    public Event unlike(PostId post) {
+      return new Event(about("unlike", post));
+    }
+
+    /** Changes the text of one of the actor's own posts. */
+    public Event edit(long postId, String text) {
+      return new Event(about("edit", new PostId(actor, postId)).put("text", text));
+    }
+
+    /** Deletes one of the actor's own posts, for good. */
+    public Event delete(long postId) {
+      return new Event(about("delete", new PostId(actor, postId)));
+    }
+
+    public Event follow(long user) {
+      return new Event(fields("follow").put("user", user));
+    }
+
+    public Event unfollow(long user) {
+      return new Event(fields("unfollow").put("user", user));
+    }
+
+    private ObjectNode about(String type, PostId post) {
+      ObjectNode fields = fields(type);
+      fields.putObject("post").put("author", post.author()).put("id", post.id());
+      return fields;
+    }
+
+    private ObjectNode fields(String type) {
+      return Answer.JSON
+          .createObjectNode()
+          .put("id", id)
+          .put("actor", actor)
+          .put("time", time.toEpochMilli())
+          .put("type", type);
+    }
+  }
+}

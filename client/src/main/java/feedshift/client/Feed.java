@@ -1,0 +1,67 @@
+package feedshift.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A feed, newest first. Iterating over it fetches each page when it is needed. */
+public final class Feed implements Iterable<Entry> {
+  private final Session session;
+  private final String path;
+  private final int pageSize;
+
+  Feed(Session session, String path, int pageSize) {
+    this.session = session;
+    this.path = path;
+    this.pageSize = pageSize;
+  }
+
+  /** The same feed in pages of 1 to 200 entries. */
+  public Feed pageSize(int entries) {
+    return new Feed(session, path, entries);
+  }
+
+  /** The page at a cursor from {@link Page#next}, or the first page for null. */
+  public Page page(@Nullable String cursor) {
+    String place = cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8);
+    return session.read(path, "limit=" + pageSize + place).expect(Page.class);
+  }
+
+  public Stream<Entry> stream() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
+  @Override
+  public Iterator<Entry> iterator() {
+    return new Iterator<>() {
+      private Iterator<Entry> entries = Collections.emptyIterator();
+      private @Nullable String cursor;
+      private boolean ended;
+
+      @Override
+      public boolean hasNext() {
+        while (!entries.hasNext() && !ended) {
+          Page page = page(cursor);
+          entries = page.entries().iterator();
+          cursor = page.next();
+          ended = cursor == null;
+        }
+        return entries.hasNext();
+      }
+
+      @Override
+      public Entry next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return entries.next();
+      }
+    };
+  }
+}

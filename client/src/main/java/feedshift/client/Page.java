@@ -1,0 +1,11 @@
+package feedshift.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of a feed, from one snapshot.
+ *
+ * @param next the cursor of the next page, or null at the end
+ */
+public record Page(List<Entry> entries, @Nullable String next) {}

@@ -1,0 +1,12 @@
+package feedshift.client;
+
+import java.util.List;
+
+/**
+ * What became of some events. After a retry, those that the first attempt saved count as
+ * duplicates.
+ *
+ * @param conflicts the places of the events that were not saved, since their identity was saved
+ *     before with other content
+ */
+public record Receipt(int saved, int duplicates, List<Integer> conflicts) {}

@@ -1,0 +1,153 @@
+package feedshift.client;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
+ * center. Threads may share one, but its calls take turns, so give each user their own.
+ */
+public final class Session {
+  static final int MAX_EVENTS = 10_000;
+
+  private static final int MAX_BYTES = 8 << 20;
+  private static final int PAGE_SIZE = 50;
+
+  private final Transport transport;
+  private volatile String token;
+  private volatile String viewerParameter = "";
+
+  Session(Transport transport, String token) {
+    this.transport = transport;
+    this.token = token;
+  }
+
+  /** Names the reader, who then sees their own writes at once, whichever session made them. */
+  public Session viewer(long user) {
+    viewerParameter = "&viewer=" + user;
+    return this;
+  }
+
+  /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
+  public String token() {
+    return token;
+  }
+
+  /** Saves one event, and throws a {@link RefusedException} if it is invalid or in conflict. */
+  public void save(Event event) {
+    if (!save(List.of(event)).conflicts().isEmpty()) {
+      throw conflict();
+    }
+  }
+
+  /**
+   * Saves events in their order, in as few requests as the limits allow. If it throws, earlier
+   * requests may be saved; passing all the events again is safe.
+   */
+  public Receipt save(List<Event> events) {
+    int saved = 0;
+    int duplicates = 0;
+    List<Integer> conflicts = new ArrayList<>();
+    for (int first = 0, end; first < events.size(); first = end) {
+      end = first + fitting(events.subList(first, events.size()));
+      Answer answer = send("/v1/events", lines(events.subList(first, end)));
+      if (answer.status() != 200 && answer.status() != 409) {
+        RefusedException refusal = answer.refusal();
+        throw refusal.position() < 0 ? refusal : refusal.at(first + refusal.position());
+      }
+      JsonNode counts = answer.as(JsonNode.class);
+      if (!counts.has("saved")) {
+        throw new FeedshiftException("the answer to a write is not Feedshift's", null);
+      }
+      saved += counts.path("saved").asInt();
+      duplicates += counts.path("duplicates").asInt();
+      for (JsonNode position : counts.path("conflicts")) {
+        conflicts.add(first + position.asInt());
+      }
+    }
+    return new Receipt(saved, duplicates, List.copyOf(conflicts));
+  }
+
+  /** The posts by a user and by everyone they follow. */
+  public Feed homeFeed(long user) {
+    return new Feed(this, "/v1/users/" + user + "/feed", PAGE_SIZE);
+  }
+
+  public Feed posts(long user) {
+    return new Feed(this, "/v1/users/" + user + "/posts", PAGE_SIZE);
+  }
+
+  public Feed restaurantFeed(long restaurant) {
+    return new Feed(this, "/v1/restaurants/" + restaurant + "/feed", PAGE_SIZE);
+  }
+
+  /** A post, unless it is unknown or deleted. */
+  public Optional<Entry> post(PostId post) {
+    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), "");
+    return answer.status() == 404 || answer.status() == 410
+        ? Optional.empty()
+        : Optional.of(answer.expect(Entry.class));
+  }
+
+  /** The counters of up to 500 subjects in all. */
+  public Counters counters(
+      Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
+    String query =
+        "users="
+            + joined(users)
+            + "&restaurants="
+            + joined(restaurants)
+            + "&posts="
+            + joined(posts);
+    return read("/v1/counters", query).expect(Counters.class);
+  }
+
+  Answer read(String path, String query) {
+    return send(path + "?" + query + viewerParameter, null);
+  }
+
+  static RefusedException conflict() {
+    return new RefusedException(
+        409, "this actor and id were saved before with other content", 0, "id");
+  }
+
+  /** How many of the first events fit one request; at least one. */
+  static int fitting(List<Event> events) {
+    long bytes = 0;
+    int count = 0;
+    for (Event event : events) {
+      bytes += event.json().length + 1;
+      if (count == MAX_EVENTS || (count > 0 && bytes > MAX_BYTES)) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  /** Tokens cannot be merged, so each call must start from the last one's. */
+  private synchronized Answer send(String path, byte @Nullable [] lines) {
+    Answer answer = transport.send(path, lines, token);
+    token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse(token);
+    return answer;
+  }
+
+  private static byte[] lines(List<Event> events) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (Event event : events) {
+      body.writeBytes(event.json());
+      body.write('\n');
+    }
+    return body.toByteArray();
+  }
+
+  private static String joined(Collection<?> subjects) {
+    return subjects.stream().map(Object::toString).collect(Collectors.joining(","));
+  }
+}

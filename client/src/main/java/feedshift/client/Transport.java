@@ -1,0 +1,110 @@
+package feedshift.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a request until some gateway gives a final answer. That is safe for every call, since an
+ * event's identity is saved only once.
+ */
+final class Transport {
+  static final String SESSION_HEADER = "Feedshift-Session";
+
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 2000;
+
+  private final HttpClient http;
+  private final Gateways gateways;
+  private final String token;
+  private final Duration attemptTimeout;
+  private final Duration retryFor;
+
+  Transport(
+      HttpClient http,
+      Gateways gateways,
+      String token,
+      Duration attemptTimeout,
+      Duration retryFor) {
+    this.http = http;
+    this.gateways = gateways;
+    this.token = token;
+    this.attemptTimeout = attemptTimeout;
+    this.retryFor = retryFor;
+  }
+
+  /** A GET, or a POST if there are lines of events. */
+  Answer send(String path, byte @Nullable [] lines, String session) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .header("Authorization", "Bearer " + token);
+    if (!session.isEmpty()) {
+      request.header(SESSION_HEADER, session);
+    }
+    if (lines != null) {
+      request
+          .header("Content-Type", "application/x-ndjson")
+          .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
+    }
+    try {
+      return retry(request, path);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted while waiting for a gateway");
+    }
+  }
+
+  private Answer retry(HttpRequest.Builder request, String path) throws InterruptedException {
+    long deadline = System.nanoTime() + retryFor.toNanos();
+    for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      List<String> troubles = new ArrayList<>();
+      long waitMillis = pause;
+      for (URI gateway : gateways.inOrder()) {
+        try {
+          Answer answer = attempt(request.uri(gateway.resolve(path)).build());
+          if (answer.status() != 429 && answer.status() < 500) {
+            gateways.answered(gateway);
+            return answer;
+          }
+          troubles.add(gateway + ": " + answer.refusal().getMessage());
+          waitMillis = Math.max(waitMillis, answer.retryAfter().toMillis());
+          if (answer.status() == 429) {
+            break; // the cluster asks for less load, and another gateway would only add to it
+          }
+        } catch (ExecutionException e) {
+          troubles.add(gateway + ": " + e.getCause());
+        } catch (TimeoutException e) {
+          troubles.add(gateway + ": no answer in " + attemptTimeout.toMillis() + " ms");
+        }
+        gateways.failed(gateway);
+      }
+      if (deadline - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(waitMillis)) {
+        throw new UnavailableException(
+            "no gateway could answer (" + String.join("; ", troubles) + ")");
+      }
+      Thread.sleep(waitMillis + ThreadLocalRandom.current().nextLong(pause));
+    }
+  }
+
+  /** The request's own timeout would cover only the headers, and not a body that stalls. */
+  private Answer attempt(HttpRequest request)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> response = pending.get(attemptTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      return new Answer(response.statusCode(), response.headers(), response.body());
+    } finally {
+      pending.cancel(true);
+    }
+  }
+}

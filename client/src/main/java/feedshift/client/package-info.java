@@ -1,0 +1,2 @@
+/** A client for apps. Start at {@link feedshift.client.Feedshift}. */
+package feedshift.client;

@@ -1,0 +1,109 @@
+package feedshift.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.client.ScriptedGateway.Seen;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RetryTest {
+  private static final Event EVENT =
+      Event.of(1, 2, Instant.parse("2026-01-01T00:00:00Z")).follow(3);
+
+  @Test
+  void repeatsTheSameRequestUntilItsOutcomeIsKnown() throws IOException {
+    try (var gateway = new ScriptedGateway(200, 503, ScriptedGateway.HANG_UP, 429, 502)) {
+      Session session = client(gateway).build().resume("kept");
+      session.save(EVENT);
+      session.save(EVENT);
+      assertThat(gateway.seen).map(Seen::body).hasSize(6).containsOnly(EVENT + "\n");
+      assertThat(gateway.seen)
+          .map(Seen::session)
+          .startsWith("kept")
+          .filteredOn("after-1"::equals)
+          .hasSize(5);
+      assertThat(session.token()).isEqualTo("after-6");
+    }
+  }
+
+  @Test
+  void doesNotRepeatARefusal() throws IOException {
+    try (var gateway = new ScriptedGateway(401)) {
+      assertThatThrownBy(() -> client(gateway).build().session().save(EVENT))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.status()).isEqualTo(401));
+      assertThat(gateway.seen).hasSize(1);
+    }
+  }
+
+  @Test
+  void leavesAFailedGatewayAloneButNotABusyOne() throws IOException {
+    try (var near = new ScriptedGateway(429, 200, 503);
+        var far = new ScriptedGateway()) {
+      Session session = client(near).fallbacks(List.of(far.url())).build().session();
+      session.save(EVENT);
+      assertThat(far.seen).isEmpty();
+      session.save(EVENT);
+      session.save(EVENT);
+      assertThat(near.seen).hasSize(3);
+      assertThat(far.seen).hasSize(2);
+    }
+  }
+
+  @Test
+  void givesUpOnAStalledAnswerAndSaysWhy() throws IOException {
+    try (var gateway = new ScriptedGateway(ScriptedGateway.STALL)) {
+      Feedshift client =
+          client(gateway).attemptTimeout(Duration.ofMillis(300)).retryFor(Duration.ZERO).build();
+      assertThatThrownBy(() -> client.session().save(EVENT))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining(gateway.url() + ": no answer in 300 ms");
+    }
+  }
+
+  @Test
+  void splitsWritesAtBothLimits() throws IOException {
+    try (var gateway = new ScriptedGateway()) {
+      Session session = client(gateway).build().session();
+      Event large = Event.of(1, 2, Instant.EPOCH).edit(3, "x".repeat(32_768));
+      assertThat(session.save(Collections.nCopies(10_001, EVENT)).saved()).isEqualTo(10_001);
+      assertThat(session.save(Collections.nCopies(256, large)).saved()).isEqualTo(256);
+      assertThat(gateway.seen)
+          .map(seen -> seen.body().lines().count())
+          .containsExactly(10_000L, 1L, 255L, 1L);
+    }
+  }
+
+  @Test
+  void aBatcherKeepsTheOrderAndDrainsOnClose() throws Exception {
+    List<Event> events =
+        LongStream.range(0, 25_000)
+            .mapToObj(id -> Event.of(1, id, Instant.EPOCH).follow(3))
+            .toList();
+    try (var gateway = new ScriptedGateway()) {
+      List<CompletableFuture<String>> outcomes = new ArrayList<>();
+      Batcher batcher = client(gateway).build().batcher();
+      for (Event event : events) {
+        outcomes.add(batcher.add(event));
+      }
+      batcher.close();
+      assertThat(outcomes).allMatch(outcome -> outcome.getNow("").startsWith("after-"));
+      assertThat(gateway.seen.stream().flatMap(seen -> seen.body().lines()).toList())
+          .isEqualTo(events.stream().map(Event::toString).toList());
+      assertThat(gateway.seen).hasSizeLessThan(events.size());
+      assertThatThrownBy(() -> batcher.add(EVENT)).isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  private static Feedshift.Builder client(ScriptedGateway gateway) {
+    return Feedshift.builder(List.of(gateway.url()), "token");
+  }
+}

@@ -1,0 +1,63 @@
+package feedshift.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A gateway that answers with the given statuses, and then with 200. */
+final class ScriptedGateway implements AutoCloseable {
+  static final int HANG_UP = -1;
+  static final int STALL = -2;
+
+  record Seen(String body, String session) {}
+
+  final List<Seen> seen = new CopyOnWriteArrayList<>();
+  private final Queue<Integer> statuses;
+  private final HttpServer server;
+
+  ScriptedGateway(Integer... statuses) throws IOException {
+    this.statuses = new ArrayDeque<>(List.of(statuses));
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  URI url() {
+    return URI.create("http://localhost:" + server.getAddress().getPort());
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    seen.add(new Seen(body, exchange.getRequestHeaders().getFirst("Feedshift-Session")));
+    int status = statuses.isEmpty() ? 200 : statuses.remove();
+    if (status == STALL) {
+      exchange.sendResponseHeaders(200, 100);
+      exchange.getResponseBody().flush();
+      return;
+    }
+    if (status != HANG_UP) {
+      String answer =
+          status == 200
+              ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
+              : "<h1>No</h1>";
+      exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
+      exchange.sendResponseHeaders(status, answer.length());
+      exchange.getResponseBody().write(answer.getBytes(UTF_8));
+    }
+    exchange.close();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

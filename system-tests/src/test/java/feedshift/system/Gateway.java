@@ -26,6 +26,8 @@ record Gateway(URI url, Map<String, String> headers) {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  private static OpenApi openApi;
+
   Gateway with(String header, String value) {
     Map<String, String> more = new TreeMap<>(headers);
     more.put(header, value);
@@ -85,7 +87,12 @@ record Gateway(URI url, Map<String, String> headers) {
       HttpResponse<String> response =
           HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
       Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
-      assertThat(answer.session()).isNotEmpty();
+      if (openApi == null) {
+        HttpRequest fetch = HttpRequest.newBuilder(url.resolve("/openapi.json")).build();
+        openApi =
+            new OpenApi(Events.json(HTTP.send(fetch, HttpResponse.BodyHandlers.ofString()).body()));
+      }
+      openApi.check(method, path, answer);
       return answer;
     } catch (IOException | InterruptedException e) {
       throw new AssertionError(method + " " + url + path + " got no answer", e);

@@ -29,6 +29,9 @@ public interface Snapshot extends AutoCloseable {
    */
   void scan(Table table, CellSink out, Pacer pacer);
 
+  /** A hint that the first {@code count} of these rows are about to be read. */
+  default void expect(Table table, long[] rows, int count) {}
+
   @Override
   void close();
 }

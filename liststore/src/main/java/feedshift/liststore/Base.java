@@ -77,6 +77,15 @@ final class Base {
     }
   }
 
+  void touch(Table table, long[] rows, int count) {
+    long stamp = rowLock.readLock();
+    try {
+      contents[table.id()].touch(rows, count);
+    } finally {
+      rowLock.unlockRead(stamp);
+    }
+  }
+
   /** Starts or goes on folding a layer, and returns what is left of the budget. */
   long fold(Window.Layer layer, long budgetBytes) {
     synchronized (foldLock) {
@@ -86,7 +95,7 @@ final class Base {
       long left = budgetBytes;
       while (left > 0 && sourceTable < contents.length) {
         if (source == null) {
-          source = new FoldSource(layer.run().cells(tables.get(sourceTable)));
+          source = new FoldSource(layer.run(), tables.get(sourceTable), contents[sourceTable]);
         }
         while (left > 0 && source.hasCell()) {
           foldRow(source, layer.version());
@@ -140,7 +149,7 @@ final class Base {
   }
 
   private void foldRow(FoldSource cells, long toVersion) {
-    long row = cells.row();
+    long row = cells.startRow();
     Runnable commit = contents[sourceTable].prepare(row, cells);
     long stamp = rowLock.writeLock();
     try {

@@ -20,6 +20,12 @@ interface BaseTable {
    */
   Runnable prepare(long row, FoldSource source);
 
+  /**
+   * Reads a little of each row. In a loop that does nothing else the cache misses overlap, so this
+   * and the real reads together take less time than those alone.
+   */
+  void touch(long[] rows, int count);
+
   RowCursor cursor();
 
   /** Every row's key, in any order. */

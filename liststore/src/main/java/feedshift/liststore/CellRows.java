@@ -24,6 +24,9 @@ final class CellRows implements BaseTable {
   private final List<Long2ObjectOpenHashMap<byte[][]>> wideRows;
   private long bytes;
 
+  /** Keeps the compiler from dropping the reads of {@link #touch}. */
+  int touched;
+
   private final ByteReader stored = new ByteReader();
   private final ByteReader storedValue = new ByteReader();
   private final ByteWriter sum = new ByteWriter();
@@ -45,12 +48,7 @@ final class CellRows implements BaseTable {
       merge(row, source, Long.MAX_VALUE);
       if (merged.size() <= Chunks.TARGET_BYTES) {
         Slab roomy = slab.withRoomFor(merged.size());
-        return () -> {
-          bytes -= slab.bytes();
-          roomy.put(row, merged);
-          slabs[bucket] = roomy;
-          bytes += roomy.bytes();
-        };
+        return () -> replace(bucket, roomy, row, merged);
       }
     }
     List<byte[]> chunks = new ArrayList<>(old.length + 2);
@@ -61,10 +59,32 @@ final class CellRows implements BaseTable {
     }
     bytes += (long) OVERHEAD_BYTES_PER_CHUNK * (chunks.size() - old.length);
     byte[][] wide = chunks.toArray(NO_CHUNKS);
+    boolean wasNarrow = slab.read(row, stored).hasRemaining();
+    Slab roomy = wasNarrow ? slab.withRoomFor(0) : slab;
     return () -> {
-      slab.remove(row);
+      if (wasNarrow) {
+        replace(bucket, roomy, row, merged.clear());
+      }
       wideRows.get(bucket).put(row, wide);
     };
+  }
+
+  private void replace(int bucket, Slab roomy, long row, ByteWriter chunk) {
+    bytes += roomy.bytes() - slabs[bucket].bytes();
+    roomy.put(row, chunk);
+    slabs[bucket] = roomy;
+  }
+
+  @Override
+  public void touch(long[] rows, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slabs[BaseTable.bucketOf(rows[i], slabs.length)].touchSlot(rows[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += slabs[BaseTable.bucketOf(rows[i], slabs.length)].touchRow(rows[i]);
+    }
+    touched = sum;
   }
 
   /** Rewrites only the chunks that get a cell. */

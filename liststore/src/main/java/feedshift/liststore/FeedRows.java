@@ -26,6 +26,9 @@ final class FeedRows implements BaseTable {
   private final List<Long2ObjectOpenHashMap<int[]>> buckets;
   private long bytes;
 
+  /** Keeps the compiler from dropping the reads of {@link #touch}. */
+  int touched;
+
   private final IntArrayList newestFirst = new IntArrayList();
   private final ByteReader cell = new ByteReader();
   private final Cursor stored = new Cursor();
@@ -67,6 +70,19 @@ final class FeedRows implements BaseTable {
         bucket.put(row, list);
       }
     };
+  }
+
+  @Override
+  public void touch(long[] rows, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bucket(rows[i]).getOrDefault(rows[i], NO_ENTRIES).length;
+    }
+    for (int i = 0; i < count; i++) {
+      int[] list = bucket(rows[i]).getOrDefault(rows[i], NO_ENTRIES);
+      sum += list[list[0]];
+    }
+    touched = sum;
   }
 
   /** Replaces the arriving entries with the whole feed. */

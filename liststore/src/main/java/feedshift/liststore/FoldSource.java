@@ -1,6 +1,8 @@
 package feedshift.liststore;
 
 import feedshift.engine.Cells;
+import feedshift.engine.Run;
+import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 
 /** One table of the run that is being folded, which keeps its place between calls. */
@@ -8,11 +10,13 @@ final class FoldSource {
   private static final int KEY_BYTES = 16;
 
   private final Cells cells;
+  private final RowsAhead ahead;
   private boolean hasCell;
   private long bytesRead;
 
-  FoldSource(Cells cells) {
-    this.cells = cells;
+  FoldSource(Run run, Table table, BaseTable stored) {
+    cells = run.cells(table);
+    ahead = new RowsAhead(run.cells(table), stored);
     hasCell = cells.next();
   }
 
@@ -24,7 +28,8 @@ final class FoldSource {
     return hasCell && cells.row() == row;
   }
 
-  long row() {
+  long startRow() {
+    ahead.reach(cells.row());
     return cells.row();
   }
 

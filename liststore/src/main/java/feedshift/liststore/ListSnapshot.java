@@ -55,6 +55,11 @@ final class ListSnapshot implements Snapshot {
   }
 
   @Override
+  public void expect(Table table, long[] rows, int count) {
+    base.touch(table, rows, count);
+  }
+
+  @Override
   public void close() {
     if (!closed) {
       closed = true;

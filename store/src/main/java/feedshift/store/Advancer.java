@@ -34,8 +34,11 @@ final class Advancer implements Step.Owner {
 
   private static final int MOST_REPLAY_ROUNDS = 5;
 
-  /** A live step takes one more thread for each this many events, leaving the others to reads. */
+  /** A live step takes one more thread for each this many events that its copies are behind. */
   private static final long EVENTS_PER_BUILDER = 25_000;
+
+  /** One core is left to reads, until the copies are this far behind. */
+  private static final long ALL_CORES_EVENTS = 200_000;
 
   private static final int MOST_BUILDERS = 8;
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -137,12 +140,16 @@ final class Advancer implements Step.Owner {
     Spool.Limits limits = new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128);
     Disk scratch = first.isLive ? null : copies.scratch();
     if (first.isLive) {
-      long events = target.events() - Arrays.stream(first.positions).sum();
+      long events =
+          Objects.requireNonNull(cuts.newest()).events() - Arrays.stream(first.positions).sum();
       manner =
           new Step.Manner(
               false,
               host.workers(),
-              Math.clamp(Math.ceilDiv(events, EVENTS_PER_BUILDER), 1, threads),
+              Math.clamp(
+                  Math.ceilDiv(events, EVENTS_PER_BUILDER),
+                  1,
+                  events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads),
               null);
     } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.

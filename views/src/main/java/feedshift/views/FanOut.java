@@ -6,6 +6,7 @@ import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
 
 /**
  * Joins a range's post changes with one shard's follows. Whoever follows an author at both ends
@@ -22,6 +23,7 @@ final class FanOut {
   private final PostChanges.Finder finder;
   private final FollowChanges follows;
   private final Pacer pacer;
+  private final long[] expected = new long[64];
 
   /** Records of a user and a {@link Span} for their home feed. */
   final Records deliveries;
@@ -45,10 +47,12 @@ final class FanOut {
       return;
     }
     for (int author = 0; author < posts.authors.size(); author++) {
+      expect(before, table, posts.authors.size(), author, i -> posts.authors.get(i, 0));
       before.scanRow(table, posts.authors.get(author, 0), stored);
       pace(author);
     }
     for (int pair = 0; pair < follows.size(); pair++) {
+      expect(before, table, follows.size(), pair, follows::followee);
       ByteReader cell =
           finder.spanOf(follows.followee(pair)) == Span.EMPTY
               ? before.get(table, follows.followee(pair), follows.follower(pair))
@@ -57,6 +61,17 @@ final class FanOut {
         follows.meet(pair, cell);
       }
       pace(pair);
+    }
+  }
+
+  /** At the start of each batch of lookups, names its rows. */
+  private void expect(Snapshot before, Table table, int lookups, int next, IntToLongFunction row) {
+    if (next % expected.length == 0) {
+      int count = Math.min(expected.length, lookups - next);
+      for (int i = 0; i < count; i++) {
+        expected[i] = row.applyAsLong(next + i);
+      }
+      before.expect(table, expected, count);
     }
   }
 
@@ -91,9 +106,9 @@ final class FanOut {
     }
   }
 
-  private long pooled(long author, long[] positions, long flag) {
+  private long pooled(long author, PostDirectory.Moment moment, long flag) {
     int start = pool.size();
-    posts.directory.shownPosts(author, positions, flag, pool);
+    posts.directory.shownPosts(author, moment, flag, pool);
     return Span.ofPool(start, pool.size() - start);
   }
 

@@ -3,6 +3,7 @@ package feedshift.views;
 import feedshift.engine.CellSink;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -29,8 +30,17 @@ public final class FeedCells {
 
   /** Appends a cell's entries to the list. */
   public static void read(ByteReader cell, IntArrayList entries) {
-    while (cell.hasRemaining()) {
-      entries.add(cell.getInt());
+    int count = Math.ceilDiv(cell.remaining(), Integer.BYTES);
+    int start = cell.skip(count * Integer.BYTES);
+    int first = entries.size();
+    if (first + count > entries.elements().length) {
+      entries.ensureCapacity(first + count + first / 2);
+    }
+    entries.size(first + count);
+    int[] elements = entries.elements();
+    byte[] bytes = cell.array();
+    for (int i = 0; i < count; i++) {
+      elements[first + i] = Bytes.getInt(bytes, start + i * Integer.BYTES);
     }
   }
 

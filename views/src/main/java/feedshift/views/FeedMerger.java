@@ -77,8 +77,15 @@ final class FeedMerger implements Table.RowMerger {
     out.addElements(out.size(), older.elements(), taken, older.size() - taken);
   }
 
+  /** A comparison misses the cache. Posts mostly arrive in order, so ordinals give a free guess. */
   private int placeOf(int entry, IntArrayList entries, int from) {
-    return Search.gallop(from, entries.size(), i -> compare(entries.getInt(i), entry) < 0);
+    int[] elements = entries.elements();
+    int ordinal = FeedCells.ordinal(entry);
+    int guess = from;
+    for (int left = entries.size() - from; left > 0; left /= 2) {
+      guess += FeedCells.ordinal(elements[guess + left / 2]) > ordinal ? left - left / 2 : 0;
+    }
+    return Search.around(from, entries.size(), guess, i -> compare(elements[i], entry) < 0);
   }
 
   private int compare(int entry, int other) {

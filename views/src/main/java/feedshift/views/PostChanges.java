@@ -16,8 +16,8 @@ public final class PostChanges {
   private static final int PACE_MASK = (1 << 13) - 1;
 
   final PostDirectory directory;
-  final long[] from;
-  final long[] to;
+  final PostDirectory.Moment from;
+  final PostDirectory.Moment to;
 
   /** Whether the range starts at the very beginning, so that these are all the posts there are. */
   final boolean isFromStart;
@@ -46,8 +46,8 @@ public final class PostChanges {
       int shardCount,
       Pacer pacer) {
     this.directory = directory;
-    this.from = from;
-    this.to = to;
+    this.from = directory.at(from);
+    this.to = directory.at(to);
     isFromStart = Arrays.stream(from).allMatch(position -> position == 0);
     int count = ordinals.stream().mapToInt(IntArrayList::size).sum();
     restaurants = new Records[shardCount];
@@ -86,12 +86,14 @@ public final class PostChanges {
     directory.findRecords(header.author, header.id, records);
     for (int i = 0; i < records.size(); i++) {
       directory.read(records.getInt(i), header);
-      if (records.getInt(i) < ordinal && header.isInside(to) && !header.isInside(from)) {
+      if (records.getInt(i) < ordinal
+          && header.isInside(to.positions())
+          && !header.isInside(from.positions())) {
         return; // The post's first record in the range speaks for all of them.
       }
     }
-    int before = directory.shown(records, from);
-    int after = directory.shown(records, to);
+    int before = directory.shown(records, from.positions());
+    int after = directory.shown(records, to.positions());
     if (before != after && before != PostDirectory.NO_POST) {
       add(before, directory.read(before, header), SortKey.FLAG, byAuthor);
     }

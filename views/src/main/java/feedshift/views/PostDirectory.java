@@ -6,7 +6,10 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.DiskFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,7 @@ public final class PostDirectory implements FeedOrder {
   static final int NO_POST = -1;
 
   private static final int PARTS = 1024;
-  private static final int PAGE_BITS = 14;
-  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+  private static final int ORDINALS_PER_MILESTONE = 4096;
 
   private final HeaderFile headers;
   private final AuthorIndex[] parts = new AuthorIndex[PARTS];
@@ -31,7 +33,13 @@ public final class PostDirectory implements FeedOrder {
    * For each ordinal, a hash of its feed entry that all nodes agree on; and, lowest bit, whether it
    * is shared.
    */
-  private volatile int[][] fingerprints = new int[16][];
+  private final IntPages fingerprints = new IntPages();
+
+  /** Most comparisons end here, in a tenth of the memory that the headers take. */
+  private final IntPages timeSteps = new IntPages();
+
+  /** What {@code known} was after each {@link #ORDINALS_PER_MILESTONE} ordinals. */
+  private final List<long[]> milestones = new ArrayList<>();
 
   private final IntArrayList siblings = new IntArrayList();
   private final Header sibling = new Header();
@@ -80,18 +88,13 @@ public final class PostDirectory implements FeedOrder {
 
   private void index(Header header, int ordinal) {
     known[header.stream] = header.offset + 1;
-    if ((ordinal & PAGE_MASK) == 0) {
-      int page = ordinal >>> PAGE_BITS;
-      int[][] grown =
-          page < fingerprints.length ? fingerprints : Arrays.copyOf(fingerprints, 2 * page);
-      grown[page] = new int[PAGE_MASK + 1];
-      fingerprints = grown;
+    if ((ordinal + 1) % ORDINALS_PER_MILESTONE == 0) {
+      milestones.add(known.clone());
     }
-    fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] =
-        (int)
-                Bytes.mix(
-                    Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant))
-            << 1;
+    timeSteps.set(ordinal, SortKey.step(header.time));
+    long hash =
+        Bytes.mix(Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant));
+    fingerprints.set(ordinal, (int) hash << 1);
     AuthorIndex part = partOf(header.author);
     synchronized (part) {
       part.addIdentity(header.author, header.id, ordinal);
@@ -101,7 +104,7 @@ public final class PostDirectory implements FeedOrder {
       findRecords(header.author, header.id, siblings);
       for (int i = 0; siblings.size() > 1 && i < siblings.size(); i++) {
         int shared = siblings.getInt(i);
-        fingerprints[shared >>> PAGE_BITS][shared & PAGE_MASK] |= 1;
+        fingerprints.set(shared, fingerprints.get(shared) | 1);
         if (!read(shared, sibling).delete) {
           part.flag(header.author, shared);
         }
@@ -126,11 +129,11 @@ public final class PostDirectory implements FeedOrder {
 
   /** Whether other records have this one's identity: a delete, a twin or a rival post. */
   boolean isShared(int ordinal) {
-    return (fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] & 1) != 0;
+    return (fingerprints.get(ordinal) & 1) != 0;
   }
 
   int fingerprint(int ordinal) {
-    return fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] >>> 1;
+    return fingerprints.get(ordinal) >>> 1;
   }
 
   /** Of one post's records, the one that feeds hold at these positions, or {@link #NO_POST}. */
@@ -156,8 +159,23 @@ public final class PostDirectory implements FeedOrder {
     return best;
   }
 
-  /** Adds the {@link SortKey} of each of an author's posts that feeds hold at these positions. */
-  void shownPosts(long author, long[] positions, long flag, LongArrayList into) {
+  /** Positions, and an ordinal below which every record is inside them. */
+  record Moment(long[] positions, int settled) {}
+
+  synchronized Moment at(long[] positions) {
+    int passed =
+        Search.around(
+            0,
+            milestones.size(),
+            milestones.size(),
+            i ->
+                IntStream.range(0, known.length)
+                    .allMatch(stream -> milestones.get(i)[stream] <= positions[stream]));
+    return new Moment(positions, passed * ORDINALS_PER_MILESTONE);
+  }
+
+  /** Adds the {@link SortKey} of each of an author's posts that feeds hold at that moment. */
+  void shownPosts(long author, Moment moment, long flag, LongArrayList into) {
     long[] posts;
     int count;
     AuthorIndex part = partOf(author);
@@ -169,11 +187,12 @@ public final class PostDirectory implements FeedOrder {
     for (int i = 0; i < count; i++) {
       long key = posts[i];
       int ordinal = SortKey.ordinal(key);
-      boolean isShown = read(ordinal, header).isInside(positions);
+      boolean isShown =
+          ordinal < moment.settled() || read(ordinal, header).isInside(moment.positions());
       if (isShown && SortKey.isFlagged(key)) {
         IntArrayList records = new IntArrayList();
-        findRecords(author, header.id, records);
-        isShown = shown(records, positions) == ordinal;
+        findRecords(author, read(ordinal, header).id, records);
+        isShown = shown(records, moment.positions()) == ordinal;
       }
       if (isShown) {
         into.add((key & ~SortKey.FLAG) | flag);
@@ -187,6 +206,11 @@ public final class PostDirectory implements FeedOrder {
 
   @Override
   public int compare(int ordinal, int otherOrdinal) {
+    int byStep = timeSteps.get(otherOrdinal) - timeSteps.get(ordinal);
+    return byStep != 0 ? byStep : compareInStep(ordinal, otherOrdinal);
+  }
+
+  private int compareInStep(int ordinal, int otherOrdinal) {
     if (ordinal == otherOrdinal) {
       return 0;
     }

@@ -14,6 +14,23 @@ final class Search {
       low = high + 1;
       high = (int) Math.min(to, high + stride);
     }
+    return bisect(low, high, before);
+  }
+
+  /**
+   * Like {@link #gallop}, for a place that is usually near a guess, from {@code from} to {@code
+   * to}.
+   */
+  static int around(int from, int to, int guess, IntPredicate before) {
+    if (guess == from || before.test(guess - 1)) {
+      return gallop(guess, to, before);
+    }
+    return guess - 1 - gallop(0, guess - 1 - from, back -> !before.test(guess - 2 - back));
+  }
+
+  private static int bisect(int from, int to, IntPredicate before) {
+    int low = from;
+    int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (before.test(middle)) {

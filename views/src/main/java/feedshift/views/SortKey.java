@@ -16,8 +16,11 @@ final class SortKey {
   private SortKey() {}
 
   static long of(long time, int ordinal) {
-    return (long) Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE) << TIME_SHIFT
-        | (long) ordinal << 1;
+    return (long) step(time) << TIME_SHIFT | (long) ordinal << 1;
+  }
+
+  static int step(long time) {
+    return Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE);
   }
 
   static int ordinal(long key) {

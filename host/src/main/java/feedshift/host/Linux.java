@@ -14,26 +14,53 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The few system calls that Java does not offer. Only speed and measurements depend on them. */
 final class Linux {
-  private static final Logger LOG = LoggerFactory.getLogger(Linux.class);
-  private static final int THIS_THREAD = 0;
-  private static final int SCHED_IDLE = 5;
+  /** How a thread shares a core. Neither kind takes it from another thread on waking. */
+  enum Policy {
+    /** In fair turns. */
+    BATCH(3),
+    /** Only while no other thread wants it. */
+    IDLE(5);
+
+    private final int number;
+
+    Policy(int number) {
+      this.number = number;
+    }
+  }
+
+  private static final int PRIO_PROCESS = 0;
   private static final int PR_SET_TIMERSLACK = 29;
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
 
   private Linux() {}
 
-  /** Lets every other thread take the core from this one at once. */
-  static void lowerThreadPriority() {
+  /** The kernel's number for the calling thread. */
+  static int threadId() {
+    return call("gettid");
+  }
+
+  /** False if the system refuses. */
+  static boolean setPolicy(int threadId, Policy policy) {
     try (Arena arena = Arena.ofConfined()) {
-      if (call("sched_setscheduler", THIS_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT)) != 0) {
-        LOG.warn("Background work runs at normal priority, because the system refused to lower it");
-      }
+      return call("sched_setscheduler", threadId, policy.number, arena.allocate(JAVA_INT)) == 0;
+    }
+  }
+
+  static void setNiceness(int threadId, int niceness) {
+    call("setpriority", PRIO_PROCESS, threadId, niceness);
+  }
+
+  /** Whether the thread has a core or waits for one. False once it has ended. */
+  static boolean isRunnable(int threadId) {
+    try {
+      String stat = Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"));
+      return stat.startsWith(") R", stat.lastIndexOf(')'));
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package feedshift.host;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Layout;
@@ -9,6 +10,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Method;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class RealHost implements Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
   private static final int CRASH_EXIT_CODE = 70;
+  private static final String OPTIMIZING_TIER = "4";
 
   private final int node;
   private final int cores;
@@ -37,6 +40,7 @@ public final class RealHost implements Host, AutoCloseable {
   private final Server server;
   private final ThreadPoolExecutor workers;
   private final ThreadPoolExecutor background;
+  private final BackgroundPriority backgroundPriority;
   private volatile boolean closed;
 
   public RealHost(Layout layout, int node) {
@@ -59,7 +63,8 @@ public final class RealHost implements Host, AutoCloseable {
       throw e;
     }
     workers = threads.pool("worker", cores, () -> {});
-    background = threads.pool("background", Math.max(1, cores - 1), Linux::lowerThreadPriority);
+    backgroundPriority = new BackgroundPriority(threads, metrics);
+    background = threads.pool("background", Math.max(1, cores - 1), backgroundPriority::enroll);
     transport.traffic().register(metrics);
     transport.encryption().register(metrics);
   }
@@ -77,6 +82,14 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public long heapBytes() {
     return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public boolean gainsFromRehearsal() {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .getVMOption("TieredStopAtLevel")
+        .getValue()
+        .equals(OPTIMIZING_TIER);
   }
 
   @Override
@@ -180,6 +193,7 @@ public final class RealHost implements Host, AutoCloseable {
     transport.close();
     Threads.stop(workers);
     Threads.stop(background);
+    backgroundPriority.close();
     disk.closeFiles();
     lock.close();
   }

@@ -28,6 +28,11 @@ public final class FeedCells {
     return ordinal | Integer.MIN_VALUE;
   }
 
+  /** Whether one entry is the other's removal. */
+  public static boolean cancel(int entry, int other) {
+    return (entry ^ other) == Integer.MIN_VALUE;
+  }
+
   /** Appends a cell's entries to the list. */
   public static void read(ByteReader cell, IntArrayList entries) {
     int count = Math.ceilDiv(cell.remaining(), Integer.BYTES);

@@ -28,6 +28,9 @@ final class FeedReader {
     }
     LongArrayList entries = new LongArrayList(limit * StoreApi.FeedRow.WIDTH);
     while (!cursors.isEmpty() && entries.size() < limit * StoreApi.FeedRow.WIDTH) {
+      if (cancelPair(cursors)) {
+        continue;
+      }
       Cursor first = cursors.getFirst();
       for (int i = 1; i < cursors.size(); i++) {
         first = cursors.get(i).precedes(first) ? cursors.get(i) : first;
@@ -38,10 +41,11 @@ final class FeedReader {
         balance += cursor.ordinal() != ordinal ? 0 : FeedCells.isRemoval(cursor.entry) ? -1 : 1;
       }
       if (balance > 0) {
-        entries.add(first.header.time);
-        entries.add(first.header.id);
-        entries.add(first.header.author);
-        entries.add(first.header.restaurant);
+        Header header = first.header();
+        entries.add(header.time);
+        entries.add(header.id);
+        entries.add(header.author);
+        entries.add(header.restaurant);
       }
       for (int i = cursors.size() - 1; i >= 0; i--) {
         if (cursors.get(i).ordinal() == ordinal && !cursors.get(i).advance()) {
@@ -52,6 +56,30 @@ final class FeedReader {
     return entries.toLongArray();
   }
 
+  /**
+   * Skips a removal and its entry if two cursors stand at them, and the like pairs right behind. A
+   * pair adds up to nothing wherever it belongs, so this needs no look at the directory.
+   */
+  private static boolean cancelPair(List<Cursor> cursors) {
+    for (int i = 0; i < cursors.size(); i++) {
+      Cursor removal = cursors.get(i);
+      for (int j = 0; FeedCells.isRemoval(removal.entry) && j < cursors.size(); j++) {
+        Cursor added = cursors.get(j);
+        if (added.entry == removal.ordinal()) {
+          removal.skipPairsWith(added);
+          if (!removal.advance()) {
+            cursors.remove(removal);
+          }
+          if (!added.advance()) {
+            cursors.remove(added);
+          }
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private static final class Cursor {
     private final PostDirectory directory;
     private final Cells cells;
@@ -60,6 +88,7 @@ final class FeedReader {
     private ByteReader chunk;
     private boolean isChunkFull;
     private int entry;
+    private boolean hasHeader;
 
     Cursor(PostDirectory directory, Cells cells, long row) {
       this.directory = directory;
@@ -72,8 +101,31 @@ final class FeedReader {
       return FeedCells.ordinal(entry);
     }
 
+    Header header() {
+      if (!hasHeader) {
+        directory.read(ordinal(), header);
+        hasHeader = true;
+      }
+      return header;
+    }
+
+    /** Passes the entries ahead in both chunks for as long as they cancel each other. */
+    void skipPairsWith(Cursor other) {
+      int most = Math.min(chunk.remaining(), other.chunk.remaining());
+      int bytes = 0;
+      while (bytes < most && FeedCells.cancel(ahead(bytes), other.ahead(bytes))) {
+        bytes += Integer.BYTES;
+      }
+      chunk.skip(bytes);
+      other.chunk.skip(bytes);
+    }
+
+    private int ahead(int bytes) {
+      return Bytes.getInt(chunk.array(), chunk.position() + bytes);
+    }
+
     boolean precedes(Cursor other) {
-      int order = header.compareInFeed(other.header);
+      int order = header().compareInFeed(other.header());
       return order < 0 || (order == 0 && ordinal() < other.ordinal());
     }
 
@@ -93,7 +145,7 @@ final class FeedReader {
         return isChunkFull && cells.next() && cells.row() == row && load();
       }
       entry = chunk.getInt();
-      directory.read(ordinal(), header);
+      hasHeader = false;
       return true;
     }
 

@@ -1,5 +1,6 @@
 package feedshift.core;
 
+import java.util.List;
 import java.util.Locale;
 
 /** A job that a node does. */
@@ -10,9 +11,12 @@ public enum Role {
   LIST,
   ROW;
 
+  private static final List<Role> STORE_BY_PARITY = List.of(ROW, LIST);
+
   /** The store that owns a shard in an epoch. Each change of store adds one, from 1 on the list. */
   public static Role servingIn(int epoch) {
-    return epoch % 2 == 1 ? LIST : ROW;
+    // No branch, which compiled code would assume never taken until the first cutover.
+    return STORE_BY_PARITY.get(epoch & 1);
   }
 
   @Override

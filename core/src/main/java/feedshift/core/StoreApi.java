@@ -53,6 +53,24 @@ public final class StoreApi {
   public record Gathered(
       long[] postCounters, List<byte[]> bodies, long[] userCounters, long[] restaurantCounters) {}
 
+  /** {@link #FEED} for a node that rehearses. It answers only itself, and in any epoch. */
+  public static final Method<FeedQuery, FeedRow> REHEARSE_FEED =
+      Method.of(70, "rehearse_feed", FeedQuery.class, FeedRow.class).asStoreRead();
+
+  /** The same for {@link #GATHER}. */
+  public static final Method<GatherQuery, Gathered> REHEARSE_GATHER =
+      Method.of(71, "rehearse_gather", GatherQuery.class, Gathered.class).asStoreRead();
+
+  /** Names some posts to rehearse on, or none while the node holds too few for it to matter. */
+  public static final Method<Method.None, Sample> SAMPLE =
+      Method.of(72, "sample", Method.None.class, Sample.class);
+
+  /** Posts from all over the log. They may be deleted, or not visible yet. */
+  public record Sample(List<SampledPost> posts) {}
+
+  /** The subjects that one post names. */
+  public record SampledPost(long author, long id, long restaurant) {}
+
   /** Names the rows behind one number of a digest, while its cut is still pinned. */
   public static final Method<BucketQuery, BucketRows> BUCKET =
       Method.of(62, "bucket", BucketQuery.class, BucketRows.class);

@@ -65,6 +65,10 @@ final class GatewayMetrics {
     }
   }
 
+  long pagesServed() {
+    return (long) requests.labelValues(Kind.PAGE.label, "200").get();
+  }
+
   /** The latencies since the last call. */
   GatewayReport takeReport() {
     return new GatewayReport(drain(pages), drain(acks));

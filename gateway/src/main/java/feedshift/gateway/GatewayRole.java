@@ -6,6 +6,7 @@ import feedshift.host.NettyLoop;
 import feedshift.host.RealHost;
 import feedshift.runtime.Host;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -13,6 +14,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -54,18 +56,37 @@ public final class GatewayRole {
             .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), budget))
             .toList();
     AdminRelay.serve(host, layout, loops.getFirst(), servers.getFirst().gateway);
-    new ServerBootstrap()
-        .group(shared.eventLoop())
+    ClusterConfig.Node self = layout.node(host.node());
+    listen(shared, servers, self.servesHttps() ? host::secureHttp : _ -> {}, address(self));
+    if (host.gainsFromRehearsal()) {
+      Rehearsal.start(
+          node,
+          shared,
+          () ->
+              listen(
+                  shared,
+                  servers,
+                  _ -> {},
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    }
+    return new GatewayRole(node);
+  }
+
+  private static Channel listen(
+      NettyLoop loop,
+      List<Server> servers,
+      Consumer<SocketChannel> secure,
+      InetSocketAddress address) {
+    return new ServerBootstrap()
+        .group(loop.eventLoop())
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, 4096)
-        .handler(
-            new Acceptor(
-                servers, layout.node(host.node()).servesHttps() ? host::secureHttp : _ -> {}))
+        .handler(new Acceptor(servers, secure))
         .childHandler(new ChannelInboundHandlerAdapter())
-        .bind(address(layout.node(host.node())))
-        .syncUninterruptibly();
-    return new GatewayRole(node);
+        .bind(address)
+        .syncUninterruptibly()
+        .channel();
   }
 
   public boolean isReady() {

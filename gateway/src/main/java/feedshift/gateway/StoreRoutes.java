@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreRoutes {
   private final List<Route> routes = new ArrayList<>();
-  private final int[] onList;
-  private final int[] onRow;
+
+  /** By role and shard. A branch on the role would be recompiled at the first cutover. */
+  private final int[][] byStore = new int[Role.values().length][];
 
   /** Until there is a status, it takes every replica to be live, and where it started out. */
   StoreRoutes(Layout layout, Dc dc, ControlApi.@Nullable Status status) {
-    onList = new int[layout.shards()];
-    onRow = new int[layout.shards()];
+    int[] onList = new int[layout.shards()];
+    int[] onRow = new int[layout.shards()];
+    byStore[Role.LIST.ordinal()] = onList;
+    byStore[Role.ROW.ordinal()] = onRow;
     for (int shard = 0; shard < layout.shards(); shard++) {
       int[] rows = status == null ? layout.rowNodes(dc, shard) : status.shards().get(shard).rows();
       onList[shard] = intern(new Route(new int[] {layout.listNode(dc, shard)}));
@@ -43,7 +46,7 @@ final class StoreRoutes {
   }
 
   int indexOf(int shard, Cut cut) {
-    return Role.servingIn(cut.epochs()[shard]) == Role.LIST ? onList[shard] : onRow[shard];
+    return byStore[Role.servingIn(cut.epochs()[shard]).ordinal()][shard];
   }
 
   private static int liveMask(int[] nodes, int[] live) {

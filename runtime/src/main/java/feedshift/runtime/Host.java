@@ -17,6 +17,11 @@ public interface Host {
   /** The heap that this node may use, for sizing buffers and caches. */
   long heapBytes();
 
+  /** Whether code gets much faster after some thousands of runs, so that rehearsing it pays. */
+  default boolean gainsFromRehearsal() {
+    return false;
+  }
+
   /** Monotonic time. Only timeouts and pacing may depend on it. Safe on any thread. */
   long nanoTime();
 
@@ -29,7 +34,7 @@ public interface Host {
   /** Threads for urgent work that would hold up a loop. */
   Executor workers();
 
-  /** Threads of the lowest priority, for replay, compaction and digests. */
+  /** Threads for replay, compaction and digests, which yield to all others unless they starve. */
   Executor background();
 
   /** Rests the calling background thread. A simulation returns at once. */

@@ -8,15 +8,19 @@ import feedshift.engine.Snapshot;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.views.ShardReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -47,8 +51,31 @@ final class Reads {
     this.layout = layout;
     this.role = role;
     this.copies = copies;
-    host.serve(StoreApi.FEED, (_, query) -> answer(() -> feed(query)));
-    host.serve(StoreApi.GATHER, (_, query) -> answer(() -> gather(query)));
+    serve(StoreApi.FEED, StoreApi.GATHER, EnumSet.of(role), _ -> true);
+    serve(
+        StoreApi.REHEARSE_FEED,
+        StoreApi.REHEARSE_GATHER,
+        EnumSet.of(Role.LIST, Role.ROW),
+        caller -> caller == host.node());
+  }
+
+  /** A rehearsal differs only in these values, so that the code compiled for it stays good. */
+  private void serve(
+      Method<StoreApi.FeedQuery, StoreApi.FeedRow> feed,
+      Method<StoreApi.GatherQuery, StoreApi.Gathered> gather,
+      Set<Role> owners,
+      IntPredicate callers) {
+    host.serve(
+        feed,
+        (from, query) -> callers.test(from) ? answer(() -> feed(query, owners)) : notForOthers());
+    host.serve(
+        gather,
+        (from, query) -> callers.test(from) ? answer(() -> gather(query, owners)) : notForOthers());
+  }
+
+  private static <R> CompletableFuture<R> notForOthers() {
+    return CompletableFuture.failedFuture(
+        new Refused(Refused.Reason.FAILED, "a node rehearses only with itself"));
   }
 
   /** Tries the reads that wait for a cut again. */
@@ -83,8 +110,8 @@ final class Reads {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query) {
-    try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch())) {
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Set<Role> owners) {
+    try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch(), owners)) {
       long[] entries =
           shard.read((reader, snapshot) ->
               reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
@@ -100,7 +127,7 @@ final class Reads {
     }
   }
 
-  private StoreApi.Gathered gather(StoreApi.GatherQuery query) {
+  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Set<Role> owners) {
     long[] posts = query.posts();
     StoreApi.Gathered gathered =
         new StoreApi.Gathered(
@@ -114,7 +141,7 @@ final class Reads {
       for (end = start + 1; end < keys.length && keys[end] >>> 32 == shardNumber; ) {
         end++;
       }
-      try (Opened shard = open(shardNumber, query.cut(), query.epochs()[shardNumber])) {
+      try (Opened shard = open(shardNumber, query.cut(), query.epochs()[shardNumber], owners)) {
         int first = start;
         int last = end;
         shard.read((reader, snapshot) -> {
@@ -176,8 +203,8 @@ final class Reads {
     }
   }
 
-  private Opened open(int shard, long cut, int epoch) {
-    if (Role.servingIn(epoch) != role) {
+  private Opened open(int shard, long cut, int epoch, Set<Role> owners) {
+    if (!owners.contains(Role.servingIn(epoch))) {
       throw new Refused(
           Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not the " + role + " store's");
     }

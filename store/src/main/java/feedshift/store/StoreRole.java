@@ -40,6 +40,7 @@ public final class StoreRole {
   private final Advancer advancer;
   private final Verifier verifier;
   private final Reads reads;
+  private final Rehearsal rehearsal;
   private final BitSet wanted = new BitSet();
 
   private ControlApi.@Nullable Plan plan;
@@ -68,6 +69,7 @@ public final class StoreRole {
             host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
     verifier = new Verifier(host, loop, throttle, advancer, this::report);
     reads = new Reads(host, loop, layout, role, copies);
+    rehearsal = new Rehearsal(host, loop, layout, role, copies);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -117,6 +119,7 @@ public final class StoreRole {
       copies.openSaved();
       if (plan != null) {
         copies.keepOnly(wanted);
+        rehearsal.beginIfDue();
         verifier.follow(copies.all(), this::planOf);
         advancer.advance();
       }
@@ -141,7 +144,9 @@ public final class StoreRole {
     isCalling = true;
     lastCall = host.nanoTime();
     List<ControlApi.CopyReport> reports =
-        copies.all().stream().map(copy -> verifier.report(copy, advancer.progress(copy))).toList();
+        copies.all().stream()
+            .map(copy -> verifier.report(copy, advancer.progress(copy), rehearsal.holdsCutovers()))
+            .toList();
     loop.call(
         leader,
         ControlApi.FOLLOW,

@@ -64,10 +64,11 @@ final class Verifier {
     }
   }
 
-  ControlApi.CopyReport report(Copy copy, double progress) {
+  /** Holding the digest back holds the cutover back. */
+  ControlApi.CopyReport report(Copy copy, double progress, boolean holdsDigest) {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
-    if (check == null || digest == null) {
+    if (check == null || digest == null || holdsDigest) {
       return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0);
     }
     return new ControlApi.CopyReport(

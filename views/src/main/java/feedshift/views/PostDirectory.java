@@ -1,6 +1,7 @@
 package feedshift.views;
 
 import feedshift.core.PostState;
+import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DiskFile;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class PostDirectory implements FeedOrder {
 
   private static final int PARTS = 1024;
   private static final int ORDINALS_PER_MILESTONE = 4096;
+  private static final int LONGEST_SAMPLE_SEARCH = 256;
 
   private final HeaderFile headers;
   private final AuthorIndex[] parts = new AuthorIndex[PARTS];
@@ -73,6 +76,24 @@ public final class PostDirectory implements FeedOrder {
       }
     }
     headers.flush();
+  }
+
+  /** Up to {@code most} posts, evenly spread, by the authors that pass the test. */
+  public List<StoreApi.SampledPost> sample(int most, LongPredicate authors) {
+    List<StoreApi.SampledPost> posts = new ArrayList<>();
+    Header header = new Header();
+    long size = size();
+    for (long part = 0; part < most; part++) {
+      long start = size * part / most;
+      long end = Math.min(size * (part + 1) / most, start + LONGEST_SAMPLE_SEARCH);
+      for (long ordinal = start; ordinal < end; ordinal++) {
+        if (!read((int) ordinal, header).delete && authors.test(header.author)) {
+          posts.add(new StoreApi.SampledPost(header.author, header.id, header.restaurant));
+          break;
+        }
+      }
+    }
+    return posts;
   }
 
   private int ordinalOf(Header header) {

@@ -60,7 +60,8 @@ export class DataCenter {
     const started = shards.filter((shard) => shard.state !== "idle");
     if (started.length === 0) return { activity: "not started", replaying: 0, progress: 0 };
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
-    return { activity: activityOf(started, replaying), replaying, progress: mean(started) };
+    const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
+    return { activity: activityOf(started, replaying) + scope, replaying, progress: mean(started) };
   }
 
   /** Seconds until the replay ends at its recent rate, or null if it has none. */

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /** Spreads one event loop's requests over a data center's gateways, as a load balancer would. */
 final class Client {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final int MAX_CONNECTIONS = 256;
   private static final long LONGEST_RETRY_WAIT_MS = 200;
 
   private final EventLoop loop;
@@ -18,7 +19,8 @@ final class Client {
 
   Client(EventLoop loop, ClusterFile cluster, int dc) {
     this.loop = loop;
-    pools = cluster.gateways(dc).stream().map(url -> new GatewayPool(loop, url)).toList();
+    int each = Math.ceilDiv(MAX_CONNECTIONS, cluster.gateways(dc).size());
+    pools = cluster.gateways(dc).stream().map(url -> new GatewayPool(loop, url, each)).toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 

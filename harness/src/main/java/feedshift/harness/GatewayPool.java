@@ -25,15 +25,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connections to one gateway. Each carries one request at a time, and the pool
- * grows when all are busy, so a slow answer never holds another request back.
+ * One event loop's connections to one gateway. Each carries one request at a time. The pool grows
+ * when all are busy, up to a bound as in any app server; past it requests wait, on their own clock.
+ * Without the bound, one stall becomes a storm of connects that outlasts it.
  */
 final class GatewayPool {
-  private static final int MAX_CONNECTIONS = 2048;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final long SHUN_NANOS = 1_000_000_000;
 
+  private record Waiting(Request request, Consumer<Answer> callback, long deadline) {}
+
+  private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+  private final int maxConnections;
   private final EventLoop loop;
   private final String host;
   private final InetSocketAddress address;
@@ -42,7 +46,8 @@ final class GatewayPool {
   private int connections;
   private long shunnedUntil = System.nanoTime();
 
-  GatewayPool(EventLoop loop, URI url) {
+  GatewayPool(EventLoop loop, URI url, int maxConnections) {
+    this.maxConnections = maxConnections;
     this.loop = loop;
     host = url.getAuthority();
     address = new InetSocketAddress(url.getHost(), url.getPort());
@@ -55,13 +60,26 @@ final class GatewayPool {
 
   /** Calls back exactly once, on the loop. The answer's body is good only during that call. */
   void send(Request request, Consumer<Answer> callback) {
-    Connection connection = idle.pollFirst();
+    Connection connection = idle.pollLast();
     if (connection != null) {
       connection.send(request, callback);
-    } else if (connections < MAX_CONNECTIONS) {
+    } else if (connections < maxConnections) {
       connect(request, callback);
     } else {
-      callback.accept(Answer.none(Answer.TIMED_OUT, "every connection to " + host + " is busy"));
+      queue.add(new Waiting(request, callback, System.nanoTime() + request.timeout().toNanos()));
+    }
+  }
+
+  /** Call when a connection has become idle or has gone. */
+  private void sendWaiting() {
+    while (!queue.isEmpty() && (!idle.isEmpty() || connections < maxConnections)) {
+      Waiting next = queue.remove();
+      if (System.nanoTime() - next.deadline() > 0) {
+        next.callback()
+            .accept(Answer.none(Answer.TIMED_OUT, "every connection to " + host + " is busy"));
+      } else {
+        send(next.request(), next.callback());
+      }
     }
   }
 
@@ -96,6 +114,7 @@ final class GatewayPool {
             connections--;
             shunnedUntil = System.nanoTime() + SHUN_NANOS;
             callback.accept(Answer.none(Answer.BROKEN, String.valueOf(connected.cause())));
+            loop.execute(this::sendWaiting);
           }
         });
   }
@@ -137,12 +156,14 @@ final class GatewayPool {
         var _ = context.close();
       }
       callback.accept(new Answer(response.status().code(), response.headers(), scratch, length));
+      sendWaiting();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       connections--;
       fail(Answer.BROKEN, host + " closed the connection");
+      sendWaiting();
     }
 
     @Override

@@ -28,6 +28,10 @@ final class LiveReads {
   private final SplittableRandom random;
   private final EpochWatch epochs;
   private final boolean unbatched;
+
+  /** Reads rise to their full rate during the warm-up, as a day's do. */
+  private final double rampNanos;
+
   private final Floors floors = new Floors();
   private final Page page = new Page();
   private final ArrayDeque<Bookmark> bookmarks = new ArrayDeque<>();
@@ -35,12 +39,13 @@ final class LiveReads {
   private int waitingWriters;
   private long nextDue;
 
-  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, boolean unbatched) {
+  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, Plan plan) {
     this.lane = lane;
     this.workload = lane.workload();
     this.random = random;
     this.epochs = epochs;
-    this.unbatched = unbatched;
+    unbatched = plan.unbatched();
+    rampNanos = plan.warmUpS() * 1e9 * 2 / 3;
     drawNextDue();
   }
 
@@ -55,6 +60,9 @@ final class LiveReads {
   void sendNext() {
     long due = nextDue;
     drawNextDue();
+    if (random.nextDouble() * rampNanos > due) {
+      return;
+    }
     lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
     int percent = random.nextInt(100);
     if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {

@@ -44,7 +44,7 @@ final class Traffic implements AutoCloseable {
         Lane lane =
             new Lane(rig, workload, rates, share.split(i, lanes), first, origin, loop, home, away);
         long seed = new Dice(plan.seed()).fork(first).roll(2L * lane.share().rank() + share.dc());
-        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, plan.unbatched()));
+        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, plan));
         loop.execute(() -> home.warm(WARM_CONNECTIONS));
       }
     }
@@ -97,9 +97,9 @@ final class Traffic implements AutoCloseable {
     private final Probes probes;
     private volatile long nextDue;
 
-    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, boolean unbatched) {
+    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, Plan plan) {
       this.lane = lane;
-      reads = new LiveReads(lane, random, epochs, unbatched);
+      reads = new LiveReads(lane, random, epochs, plan);
       probes = new Probes(lane);
       writes =
           new LiveWrites(

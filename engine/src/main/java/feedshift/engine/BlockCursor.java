@@ -5,7 +5,7 @@ import feedshift.runtime.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads blocks: in place from memory, and through a verified copy from a file. */
+/** Reads blocks: in place if they are in memory, and else through a verified copy from a file. */
 final class BlockCursor implements Cells {
   private static final byte[] NO_BYTES = {};
 
@@ -102,8 +102,9 @@ final class BlockCursor implements Cells {
     Segment segment = from.segment(segmentNumber);
     int offset = segment.offsets()[block];
     int length = segment.offsets()[block + 1] - offset;
-    if (file == null) {
-      bytes = segment.memory();
+    byte[] memory = segment.memory();
+    if (file == null || memory.length > 0) {
+      bytes = memory;
       blockStart = offset;
     } else {
       // If the read fails, nothing of the buffer may be used again.

@@ -56,9 +56,9 @@ final class FileRun extends BlockRun {
   }
 
   /** Reads past the mapping, so that a scan takes no page faults. */
-  void read(long position, byte[] into, int length) {
+  void read(long position, byte[] into, int offset, int length) {
     try {
-      file.read(position, into, 0, length);
+      file.read(position, into, offset, length);
     } catch (DamagedData | UncheckedIOException fault) {
       throw damaged(position, fault.toString());
     }

@@ -38,7 +38,7 @@ final class FileWindow {
       } else {
         int ahead =
             Math.max(length, Math.min(SCAN_BYTES, offsets[segment.blocks()] - offsets[block]));
-        file.read(position, emptied(ahead), ahead);
+        file.read(position, emptied(ahead), 0, ahead);
         size = ahead;
       }
       start = position;

@@ -122,6 +122,11 @@ public final class RowStore implements Store {
   }
 
   @Override
+  public void cache(List<Table> mostWantedFirst, long bytes) {
+    upkeep.useCache(new SegmentCache(mostWantedFirst, bytes));
+  }
+
+  @Override
   public long bytes() {
     return versions.bytes();
   }

@@ -1,6 +1,7 @@
 package feedshift.engine;
 
 import feedshift.runtime.Pacer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public interface Store extends AutoCloseable {
   default boolean isBehind() {
     return false;
   }
+
+  /** From now on, keeps up to this much of these tables in memory, if they are not there anyway. */
+  default void cache(List<Table> mostWantedFirst, long bytes) {}
 
   /** Memory and disk in use. */
   long bytes();

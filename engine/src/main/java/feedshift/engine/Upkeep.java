@@ -4,6 +4,7 @@ import feedshift.engine.MergeJob.Kind;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Pacer;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +29,9 @@ final class Upkeep {
   private final RunStack stack;
   private final MergePlanner planner;
   private final Loop timers;
+  private @Nullable SegmentCache cache;
+  private boolean refitWanted;
+  private boolean refitting;
   private boolean saveWanted;
   private boolean saveQueued;
   private boolean saving;
@@ -74,9 +78,16 @@ final class Upkeep {
       stack.append(run, position);
       file.release();
       saveWanted = true;
+      refitWanted = true;
     } else {
       stack.append(run, position);
     }
+    startWork();
+  }
+
+  synchronized void useCache(SegmentCache cache) {
+    this.cache = cache;
+    refitWanted = true;
     startWork();
   }
 
@@ -124,9 +135,42 @@ final class Upkeep {
       saveQueued = true;
       host.background().execute(() -> save(true));
     }
+    if (refitWanted && !refitting && cache != null) {
+      startRefit(cache);
+    }
     for (MergeJob job = planner.next(!diskResting); job != null; job = planner.next(!diskResting)) {
       launch(job);
     }
+  }
+
+  private void startRefit(SegmentCache fitted) {
+    refitWanted = false;
+    refitting = true;
+    List<FileRun> files =
+        stack.runs().stream().filter(FileRun.class::isInstance).map(FileRun.class::cast).toList();
+    files.forEach(FileRun::retain);
+    host.background()
+        .execute(() -> {
+          try {
+            Pacer pacer = options.pacers().get();
+            fitted.fit(
+                files,
+                () -> {
+                  folder.checkOpen();
+                  pacer.step();
+                });
+          } catch (DamagedData | CancellationException e) {
+            LOG.debug("The cache stays as it is, since the store has failed or closed", e);
+          } finally {
+            files.forEach(FileRun::release);
+            onWorker(true, this::endRefit);
+          }
+        });
+  }
+
+  private synchronized void endRefit() {
+    refitting = false;
+    startWork();
   }
 
   private void launch(MergeJob job) {
@@ -164,6 +208,7 @@ final class Upkeep {
     if (planner.end(job)) {
       stack.replace(job.inputs, merged);
       saveWanted |= job.kind != Kind.MEMORY;
+      refitWanted |= job.kind != Kind.MEMORY;
     }
     if (merged instanceof FileRun file) {
       file.release();

@@ -90,6 +90,7 @@ final class ChannelFile implements DiskFile {
     arena = owner;
     MemorySegment mapping =
         Io.get(() -> channel.map(FileChannel.MapMode.READ_ONLY, position, length, owner));
+    Linux.adviseRandomReads(mapping);
     mappings.add(mapping);
     return mapping;
   }

@@ -33,6 +33,8 @@ final class Linux {
 
   private static final int PRIO_PROCESS = 0;
   private static final int PR_SET_TIMERSLACK = 29;
+  private static final int MADV_RANDOM = 1;
+  private static final int PAGE_BYTES = 4096;
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
 
@@ -67,6 +69,12 @@ final class Linux {
   /** Stops the kernel from adding up to 50 microseconds to this thread's sleeps. */
   static void sharpenThreadTimers() {
     call("prctl", PR_SET_TIMERSLACK, 1L, 0L, 0L, 0L);
+  }
+
+  /** Stops a cold read of a mapping from fetching megabytes around it. */
+  static void adviseRandomReads(MemorySegment mapping) {
+    long intoPage = mapping.address() % PAGE_BYTES;
+    call("madvise", mapping.address() - intoPage, mapping.byteSize() + intoPage, MADV_RANDOM);
   }
 
   /** Drops the file's pages from the page cache, except mapped ones. A missing file has none. */

@@ -75,7 +75,7 @@ final class RowEngine implements Engine {
                     ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node))),
             0);
     directoryFile = host.disk().open("posts.directory");
-    reader = new ShardReader(new PostDirectory(1, directoryFile));
+    reader = new ShardReader(PostDirectory.open(1, directoryFile, 0));
     tables = reader.tables();
     store = open();
   }

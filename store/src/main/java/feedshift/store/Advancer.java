@@ -41,6 +41,7 @@ final class Advancer implements Step.Owner {
   private static final long ALL_CORES_EVENTS = 200_000;
 
   private static final int MOST_BUILDERS = 8;
+  private static final int CACHE_PERCENT = 42;
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Host host;
@@ -244,6 +245,12 @@ final class Advancer implements Step.Owner {
       copy.step = null;
       if (!copy.isLive && Arrays.equals(copy.positions, step.target.positions())) {
         copy.isLive = ++copy.replayRounds >= MOST_REPLAY_ROUNDS || gap <= LIVE_GAP_EVENTS;
+        if (copy.isLive) {
+          // Only now, since the replay needed this memory.
+          copy.store.cache(
+              copy.reader.tables().mostRead(),
+              host.heapBytes() * CACHE_PERCENT / 100 / copies.all().size());
+        }
       }
     }
     if (step.manner.isReplay()) {

@@ -18,7 +18,7 @@ final class ListStorage implements Storage {
 
   ListStorage(Host host, Layout layout) {
     this.host = host;
-    reader = new ShardReader(new PostDirectory(layout.streams(), null));
+    reader = new ShardReader(PostDirectory.inMemory(layout.streams()));
   }
 
   @Override

@@ -42,7 +42,8 @@ final class RowStorage implements Storage {
     folder = host.disk().folder("rows");
     folder.delete(SCRATCH);
     directoryFile = folder.open(DIRECTORY);
-    reader = new ShardReader(new PostDirectory(layout.streams(), directoryFile));
+    reader =
+        new ShardReader(PostDirectory.open(layout.streams(), directoryFile, host.heapBytes() / 20));
     folder.sync();
     int nodesPerCopy =
         layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();

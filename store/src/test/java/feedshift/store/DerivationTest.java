@@ -57,10 +57,10 @@ class DerivationTest {
     NaiveViews model = new NaiveViews(events);
     SimWorld world = new SimWorld(seed);
     Host host = world.host(0);
-    Node list = new Node(new PostDirectory(2, null), (tables, _) -> new ListStore(host, tables));
+    Node list = new Node(PostDirectory.inMemory(2), (tables, _) -> new ListStore(host, tables));
     Node row =
         new Node(
-            new PostDirectory(2, host.disk().open("directory")),
+            PostDirectory.open(2, host.disk().open("directory"), 0),
             (tables, shard) ->
                 RowStore.open(
                     host,
@@ -105,7 +105,7 @@ class DerivationTest {
         List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
     Set<List<Long>> digests = new HashSet<>();
     for (int count = 0; count <= events.size(); count++) {
-      Node node = new Node(new PostDirectory(2, null), (tables, _) -> new ListStore(host, tables));
+      Node node = new Node(PostDirectory.inMemory(2), (tables, _) -> new ListStore(host, tables));
       List<Long> sums = new ArrayList<>();
       for (int shard = 0; shard < SHARDS; shard++) {
         node.advance(shard, streams, new long[2], new long[] {count, 0});

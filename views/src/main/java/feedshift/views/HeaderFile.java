@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Headers by ordinal, in pages of fixed-size records with a checksum each. With a file, full pages
- * are mapped from it; without, they stay on the heap. One thread appends, and any thread reads the
- * ordinals that it has been handed.
+ * Headers by ordinal, in pages of fixed-size records with a checksum each. With a file, all but the
+ * newest pages are mapped from it; without, all stay on the heap. One thread appends, and any
+ * thread reads the ordinals that it has been handed.
  */
 final class HeaderFile {
   private static final int FORMAT = 1;
@@ -35,11 +35,13 @@ final class HeaderFile {
   /** The pages from the one that holds record {@code written} on. */
   private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
 
+  private final int cachedPages;
   private int size;
   private int written;
 
-  HeaderFile(@Nullable DiskFile file) {
+  HeaderFile(@Nullable DiskFile file, long cacheBytes) {
     this.file = file;
+    cachedPages = (int) (cacheBytes / PAGE_BYTES);
   }
 
   /** Passes on the file's records, and trims it at the first that is torn or damaged. */
@@ -157,7 +159,10 @@ final class HeaderFile {
 
   private void retirePage(DiskFile file) {
     unwritten.removeFirst();
-    setPage((written >>> PAGE_BITS) - 1, file.map(positionOf(written - PAGE_RECORDS), PAGE_BYTES));
+    int page = (written >>> PAGE_BITS) - 1 - cachedPages;
+    if (page >= 0) {
+      setPage(page, file.map(positionOf(page << PAGE_BITS), PAGE_BYTES));
+    }
   }
 
   private void setPage(int index, MemorySegment page) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every post and delete that a store node has heard of, numbered in order of arrival. Feeds hold
@@ -47,11 +46,20 @@ public final class PostDirectory implements FeedOrder {
   private final IntArrayList siblings = new IntArrayList();
   private final Header sibling = new Header();
 
-  /** Opens a directory that is kept in a file, or, given none, only in memory. */
-  public PostDirectory(int streams, @Nullable DiskFile file) {
+  /** A directory that is only in memory. */
+  public static PostDirectory inMemory(int streams) {
+    return new PostDirectory(streams, new HeaderFile(null, 0));
+  }
+
+  /** Opens a directory in a file. The newest posts, which most pages show, also stay in memory. */
+  public static PostDirectory open(int streams, DiskFile file, long cacheBytes) {
+    return new PostDirectory(streams, new HeaderFile(file, cacheBytes));
+  }
+
+  private PostDirectory(int streams, HeaderFile headers) {
     known = new long[streams];
     Arrays.setAll(parts, _ -> new AuthorIndex());
-    headers = new HeaderFile(file);
+    this.headers = headers;
     headers.load(header -> index(header, headers.size()));
   }
 

@@ -35,6 +35,19 @@ public final class Tables {
     return all;
   }
 
+  /**
+   * The tables that are worth caching, best first: a page or a post reads many cells of each. A
+   * page reads only one feed, so those can stay on disk.
+   */
+  public List<Table> mostRead() {
+    return List.of(
+        counters(Counters.Subject.RESTAURANT),
+        counters(Counters.Subject.USER),
+        counters(Counters.Subject.POST),
+        follows(),
+        posts());
+  }
+
   /** A row for each feed, as {@link FeedCells} describes. */
   public Table feed(FeedKind kind) {
     return all.get(kind.ordinal());

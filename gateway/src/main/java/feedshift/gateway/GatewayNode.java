@@ -49,7 +49,7 @@ public final class GatewayNode {
       node.log.start();
       node.status.poll();
       node.freshness.sample();
-      VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop));
+      VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop), host::node);
       loop.every(
           CUT_REFRESH,
           () -> {

@@ -31,7 +31,9 @@ import java.util.stream.IntStream;
  * host.
  */
 public final class GatewayRole {
-  private static final int MAX_LOOPS = 4;
+  /** Few loops, since only calls from one loop share packets, and the kernel needs cores too. */
+  private static final int CORES_PER_LOOP = 2;
+
   private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final int MAX_CONNECTIONS_PER_LOOP = 16 * 1024;
   private static final Duration SWEEP = Duration.ofSeconds(5);
@@ -45,7 +47,7 @@ public final class GatewayRole {
   /** Returns once the node's {@code url} is bound. */
   public static GatewayRole start(RealHost host, Layout layout) {
     List<NettyLoop> loops =
-        IntStream.range(0, Math.clamp(host.cores(), 1, MAX_LOOPS))
+        IntStream.range(0, Math.max(1, host.cores() / CORES_PER_LOOP))
             .mapToObj(i -> host.newLoop("gateway-" + i))
             .toList();
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();

@@ -40,7 +40,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     this.read = read;
     reads = read.reads;
     node = reads.node;
-    turn = reads.randomTurn();
+    turn = reads.turn();
   }
 
   void start() {

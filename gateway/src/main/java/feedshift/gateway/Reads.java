@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /** What the reads of one loop share. */
 final class Reads {
   private static final int MAX_OPEN = 4096;
+  private static final int TURN_BITS = 26;
 
   final GatewayNode node;
   final Loop loop;
@@ -19,13 +20,15 @@ final class Reads {
   final List<Route> partitions;
   final JsonOut scratch = new JsonOut();
 
+  private final int firstTurn;
   private int open;
 
   Reads(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
+    firstTurn = node.host().node();
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
-    cuts = new VisibleCuts(node, loop, timer);
+    cuts = new VisibleCuts(node, loop, timer, this::turn);
     ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
     feeds = new Replicas<>(node, loop, timer, StoreApi.FEED);
     gathers = new Replicas<>(node, loop, timer, StoreApi.GATHER);
@@ -48,8 +51,11 @@ final class Reads {
     open--;
   }
 
-  /** Picks which copy a call tries first. */
-  int randomTurn() {
-    return loop.random().nextInt(1 << 20);
+  /**
+   * Picks which copy a call tries first. The loop keeps to one for about 67 ms, so that the calls
+   * of concurrent reads go to the same nodes and share packets.
+   */
+  int turn() {
+    return (int) ((node.host().nanoTime() >> TURN_BITS) + firstTurn) & ((1 << 20) - 1);
   }
 }

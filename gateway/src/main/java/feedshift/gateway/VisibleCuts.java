@@ -9,6 +9,7 @@ import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * One loop's reads of the visible cut, a rising register on control's replicas. A read takes the
@@ -34,17 +35,18 @@ final class VisibleCuts {
   private final Loop loop;
   private final Replicas<VisibleQuery, Visible> replicas;
   private final Route control;
+  private final IntSupplier turns;
   private List<Reader> nextFetch = new ArrayList<>();
   private List<Reader> nextPoll = new ArrayList<>();
   private List<Showing> showings = new ArrayList<>();
   private int fetches;
-  private int turn;
   private boolean fetchPlanned;
 
   /** The highest cut that is being written back, or 0. */
   private long writingBack;
 
-  VisibleCuts(GatewayNode node, Loop loop, HedgeTimer timer) {
+  VisibleCuts(GatewayNode node, Loop loop, HedgeTimer timer, IntSupplier turns) {
+    this.turns = turns;
     this.node = node;
     this.loop = loop;
     replicas = new Replicas<>(node, loop, timer, ControlApi.VISIBLE);
@@ -109,7 +111,7 @@ final class VisibleCuts {
     HedgedCall.majority(
         replicas,
         control,
-        nextTurn(),
+        turns.getAsInt(),
         new VisibleQuery(node.safeCut().number(), null),
         answers -> {
           fetches--;
@@ -156,7 +158,7 @@ final class VisibleCuts {
     HedgedCall.majority(
         replicas,
         control,
-        nextTurn(),
+        turns.getAsInt(),
         new VisibleQuery(cut.number(), cut),
         _ -> madeSafe(cut),
         _ ->
@@ -186,10 +188,5 @@ final class VisibleCuts {
         whenSafe(showing.reader, showing.cut, showing.show);
       }
     }
-  }
-
-  private int nextTurn() {
-    turn = (turn + 1) % control.nodes().length;
-    return turn;
   }
 }

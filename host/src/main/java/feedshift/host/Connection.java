@@ -84,8 +84,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     transport.traffic().count(Integer.BYTES + length);
     if (established && !flushQueued) {
       flushQueued = true;
-      transport.threads().execute(channel.eventLoop(), flush);
+      planFlush(flush);
     }
+  }
+
+  void planFlush(Runnable task) {
+    transport.threads().execute(channel.eventLoop(), task);
   }
 
   final void close() {

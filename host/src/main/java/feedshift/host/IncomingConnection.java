@@ -8,6 +8,8 @@ import feedshift.runtime.Refused;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class IncomingConnection extends Connection {
   private final Server server;
   private final Handshake.Challenge challenge;
   private Handshake.@Nullable Caller caller;
+  private final List<Runnable> delayedSends = new ArrayList<>();
   private long lastSpoke = System.nanoTime();
 
   IncomingConnection(Transport transport, Channel channel, Server server) {
@@ -155,11 +158,19 @@ final class IncomingConnection extends Connection {
     }
     byte[] body = frame.toArray();
     Runnable sending = () -> send(body, body.length);
-    if (delayed) {
-      server.latency().after(() -> onThread(sending));
-    } else {
-      onThread(sending);
+    onThread(delayed ? () -> delay(sending) : sending);
+  }
+
+  /** Answers that are ready in the same turn wait out the latency together, and share a packet. */
+  private void delay(Runnable sending) {
+    if (delayedSends.isEmpty()) {
+      onThread(() -> {
+        List<Runnable> due = List.copyOf(delayedSends);
+        delayedSends.clear();
+        server.latency().after(() -> onThread(() -> due.forEach(Runnable::run)));
+      });
     }
+    delayedSends.add(sending);
   }
 
   private void onThread(Runnable task) {

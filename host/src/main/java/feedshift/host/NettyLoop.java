@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class NettyLoop implements Loop {
   private static final Duration SILENCE_TICK = Duration.ofMillis(400);
 
+  final Departures departures = new Departures(this, System::nanoTime);
+
   private final Transport transport;
   private final EventLoop eventLoop;
   private final long id;

@@ -59,6 +59,11 @@ final class OutgoingConnection extends Connection {
   }
 
   @Override
+  void planFlush(Runnable task) {
+    peer.departures().add(task);
+  }
+
+  @Override
   void onHandshakeFrame(ByteReader frame) {
     if (challenge == null) {
       challenge = Handshake.readChallenge(frame);

@@ -53,6 +53,10 @@ final class Peer {
     return null;
   }
 
+  Departures departures() {
+    return loop.departures;
+  }
+
   void keepWarm() {
     warm = true;
     connectIfIdle();

@@ -5,6 +5,7 @@ import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -49,7 +50,7 @@ final class LogClient {
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable onGivenUp) {
-    fetch(query, isWanted, onChanges, onGivenUp, 0);
+    fetch(query, isWanted, onChanges, onGivenUp, 0, 0);
   }
 
   private void fetch(
@@ -57,7 +58,8 @@ final class LogClient {
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable onGivenUp,
-      int failures) {
+      int failures,
+      int timeouts) {
     if (!isWanted.getAsBoolean()) {
       onGivenUp.run();
       return;
@@ -65,7 +67,8 @@ final class LogClient {
     int partition = query.partition();
     int[] choices = query.replay() ? replay : live;
     int choice = choices[partition];
-    int doublings = Math.min(failures / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
+    // Only timeouts suggest that more time would help. A long wait is costly if the call is lost.
+    int doublings = Math.min(timeouts / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
     Duration timeout =
         (query.replay() ? REPLAY_TIMEOUT : LIVE_TIMEOUT).multipliedBy(1L << doublings);
     loop.call(
@@ -74,11 +77,13 @@ final class LogClient {
         query,
         timeout,
         onChanges,
-        _ -> {
+        refusal -> {
+          int timedOut = refusal.reason() == Refused.Reason.TIMEOUT ? 1 : 0;
           choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
           loop.schedule(
               failures == 0 ? Duration.ZERO : RETRY_DELAY,
-              () -> fetch(query, isWanted, onChanges, onGivenUp, failures + 1));
+              () ->
+                  fetch(query, isWanted, onChanges, onGivenUp, failures + 1, timeouts + timedOut));
         });
   }
 }

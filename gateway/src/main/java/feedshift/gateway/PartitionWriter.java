@@ -129,7 +129,7 @@ final class PartitionWriter {
    */
   private void probe() {
     for (int replica : replicas) {
-      if (!answered || replica != finder.leader()) {
+      if (!answered || replica != flights.getFirst().node) {
         loop.call(
             replica,
             LogApi.APPEND,
@@ -145,16 +145,18 @@ final class PartitionWriter {
     answered = true;
     if (leader != finder.leader()) {
       finder.refusedBy(finder.leader(), new Refused(Refused.Reason.NOT_LEADER, "replaced", leader));
-      recallFlights();
-      flush();
     }
+    flights.reversed().stream()
+        .filter(flight -> flight.node != leader)
+        .toList()
+        .forEach(this::recall);
+    flush();
   }
 
-  /** Puts everything in flight back in line, in order. Late answers to it are ignored. */
-  private void recallFlights() {
-    while (!flights.isEmpty()) {
-      flights.removeLast().writes.reversed().forEach(waiting::addFirst);
-    }
+  /** Puts a flight's writes back at the head of the line. A late answer to it is ignored. */
+  private void recall(Flight flight) {
+    flights.remove(flight);
+    flight.writes.reversed().forEach(waiting::addFirst);
   }
 
   private Problem unknown(int status, String why) {
@@ -205,7 +207,8 @@ final class PartitionWriter {
         case DISK_FULL -> giveUp(unknown(503, lastRefusal));
         default -> {
           finder.refusedBy(node, refusal);
-          recallFlights();
+          // The other flights stay, since a node that is just taking the lead may accept them.
+          recall(this);
           flushPlanned = true;
           loop.schedule(
               refusal.leader() == finder.leader() ? PAUSE_WITH_HINT : PAUSE,

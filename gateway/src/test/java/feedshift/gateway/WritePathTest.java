@@ -72,6 +72,22 @@ class WritePathTest {
   }
 
   @Test
+  void oneRefusedAppendLeavesTheNextAlone() {
+    CompletableFuture<Boolean> refused = new CompletableFuture<>();
+    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    cluster.beforeAppend = () -> refused;
+    var first = sim.start("POST", "/v1/events", checkin(1, 1));
+    sim.world.runFor(Duration.ofMillis(10));
+    cluster.beforeAppend = () -> accepted;
+    var second = sim.start("POST", "/v1/events", checkin(1, 2));
+    sim.world.runFor(Duration.ofMillis(10));
+    refused.completeExceptionally(new Refused(Refused.Reason.NOT_READY, "not yet"));
+    accepted.complete(true);
+    assertThat(sim.await(second).number("/saved")).isOne();
+    assertThat(sim.await(first).number("/saved")).isOne();
+  }
+
+  @Test
   void aLeaderThatHoldsAnAppendIsNotLeft() {
     CompletableFuture<Boolean> held = new CompletableFuture<>();
     cluster.beforeAppend = () -> held;

@@ -54,6 +54,28 @@ class FoundFaultsTest {
   }
 
   @Test
+  void aRebuildSoonRepeatsACallThatWasLostAfterManyRefusals() {
+    Scenario.play(
+        4,
+        HEAP,
+        s -> {
+          s.runMillis(1000);
+          s.clients.excusing(() -> {
+            int[] list = s.east(Role.LIST);
+            s.cluster.kill(s.east(Role.LOG));
+            s.cluster.kill(list);
+            s.cluster.start(list);
+            s.runMillis(1000);
+            s.world.partition(list, s.east(Role.LOG));
+            s.cluster.start(s.east(Role.LOG));
+            s.runMillis(100);
+            s.world.heal();
+            s.cluster.awaitReady(Duration.ofSeconds(6));
+          });
+        });
+  }
+
+  @Test
   void aFrozenReplicaDoesNotHoldUpAQuietMirror() {
     Scenario.play(
         3,

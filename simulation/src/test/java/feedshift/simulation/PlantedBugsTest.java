@@ -2,15 +2,16 @@ package feedshift.simulation;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The checks can fail: each of these bugs is found by runs that pass without it. */
 @SuppressWarnings("JUnitMethodInvoked") // JUnit cannot run a test under another class loader
 class PlantedBugsTest {
-  static final class FixedSeeds implements Runnable {
+  static final class RandomRuns implements Runnable {
     @Override
     public void run() {
-      SeedsTest.fixedSeeds().forEach(Trial::random);
+      LongStream.range(0, 100).forEach(Trial::random);
     }
   }
 
@@ -37,19 +38,19 @@ class PlantedBugsTest {
 
   @Test
   void aBlindBackfill() {
-    assertThatThrownBy(() -> Plant.BLIND_BACKFILL.run(FixedSeeds.class))
+    assertThatThrownBy(() -> Plant.BLIND_BACKFILL.run(RandomRuns.class))
         .hasMessageFindingMatch("BROKEN|table posts");
   }
 
   @Test
   void noEpochCheck() {
-    assertThatThrownBy(() -> Plant.NO_EPOCH_CHECK.run(FixedSeeds.class))
+    assertThatThrownBy(() -> Plant.NO_EPOCH_CHECK.run(RandomRuns.class))
         .hasMessageContaining("answered under epoch");
   }
 
   @Test
   void aPositionSavedApartFromItsData() {
-    assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(FixedSeeds.class))
+    assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(RandomRuns.class))
         .hasMessageFindingMatch("BROKEN|verification failed");
   }
 

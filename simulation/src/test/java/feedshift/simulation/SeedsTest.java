@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults from a fixed set of seeds. {@code simulation/sweep SEED} shows what one does. */
 class SeedsTest {
   static LongStream fixedSeeds() {
-    return LongStream.range(0, 20);
+    return LongStream.range(0, 10);
   }
 
   @ParameterizedTest

@@ -68,9 +68,9 @@ final class CassandraServer implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 java.toString(),
-                "-Xms12g",
-                "-Xmx12g",
-                "-Xmn6g",
+                "-Xms6g",
+                "-Xmx6g",
+                "-Xmn3g",
                 "-XX:+UseParallelGC",
                 "-XX:+UseTransparentHugePages",
                 "-XX:+AlwaysPreTouch",

@@ -34,7 +34,9 @@ final class FeedshiftRun {
   }
 
   void run() {
+    long start = System.nanoTime();
     load();
+    figures.add("load_s", (System.nanoTime() - start) / 1e9);
     move(data.entries(0, firstLive));
     fanOut(data.entries(firstLive, data.posts.length));
     int node = cluster.layout().nodes(Dc.EAST, Role.ROW)[0];

@@ -35,6 +35,7 @@ public final class PeersCommand implements Callable<Integer> {
   private static final double LEAST_FRACTION = 0.0005;
   private static final double MOST_FRACTION = 0.05;
   private static final int LIVE_PERCENT = 20;
+  private static final int CLUSTER_MEMORY_GB = 16;
 
   @Option(
       names = "--fraction",
@@ -132,7 +133,7 @@ public final class PeersCommand implements Callable<Integer> {
       }
     }
     if (sides.contains(Side.FEEDSHIFT)) {
-      try (Cluster cluster = new Cluster(launcher, scratch, 32)) {
+      try (Cluster cluster = new Cluster(launcher, scratch, CLUSTER_MEMORY_GB)) {
         new FeedshiftRun(data, pages, firstLive, cluster).run();
       }
     }

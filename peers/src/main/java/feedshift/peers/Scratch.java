@@ -28,8 +28,11 @@ final class Scratch implements AutoCloseable {
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
-      stops.forEach(Runnable::run);
-      Folders.delete(folder);
+      try {
+        stops.forEach(Runnable::run);
+      } finally {
+        Folders.delete(folder);
+      }
     }
   }
 }

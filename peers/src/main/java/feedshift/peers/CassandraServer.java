@@ -55,7 +55,7 @@ final class CassandraServer implements AutoCloseable {
             resource("cassandra.yaml")
                     .replace("NATIVE_PORT", Integer.toString(port))
                     .replace("STORAGE_PORT", Integer.toString(storagePort))
-                + System.getProperty("yaml", "").replace(';', '\n'));
+                + System.getProperty("yaml", "").replace("=", ": "));
     Path logging =
         Files.writeString(
             folder.resolve("logback.xml"), resource("logback.xml").replace("WARN", "INFO"));

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Gives the row engine and RocksDB the same batches: half the posts in bulk, the rest live. */
+/** Gives the row engine and RocksDB the same batches: the history in bulk, then live posts. */
 final class EngineContest {
   /** What one 50 ms cut holds at box scale. */
   private static final int POSTS_PER_BATCH = 40;
@@ -23,13 +23,12 @@ final class EngineContest {
   private final Batch bulk;
   private final List<Batch> live;
 
-  EngineContest(Dataset data, Readers readers, Figures figures) {
+  EngineContest(Dataset data, Readers readers, Figures figures, int firstLive) {
     this.data = data;
     this.readers = readers;
     this.figures = figures;
-    int half = data.posts.length / 2;
-    bulk = Batch.split(data, 0, half, half).getFirst();
-    live = Batch.split(data, half, data.posts.length, POSTS_PER_BATCH);
+    bulk = Batch.split(data, 0, firstLive, firstLive).getFirst();
+    live = Batch.split(data, firstLive, data.posts.length, POSTS_PER_BATCH);
   }
 
   /** Runs each side in turn, and gives the four ratios against RocksDB's best setting for each. */

@@ -8,6 +8,9 @@ import java.util.function.Supplier;
 final class PeerRun {
   private static final int WRITERS = 8;
 
+  /** One read of Redis would serve this many replicas, as one read of Feedshift's log does. */
+  private static final int REPLICAS = 3;
+
   /** About 10 ms of posts at full scale. */
   static final int POSTS_PER_BATCH = 150;
 
@@ -89,7 +92,7 @@ final class PeerRun {
     figures.add("copy_cassandra_cpu_s", target.seconds());
     figures.add(
         "cassandra_backfill_per_cpu_s",
-        entries / (source.seconds() + copier.seconds() + target.seconds()));
+        entries / ((source.seconds() + copier.seconds()) / REPLICAS + target.seconds()));
   }
 
   private void fanOut(

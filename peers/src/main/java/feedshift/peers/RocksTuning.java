@@ -6,32 +6,23 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.MergeOperator;
 
 /** Settings of RocksDB. No one is best at everything, so each measure takes the best of them. */
 enum RocksTuning {
-  /** The least work for writes. */
-  UNIVERSAL(CompactionStyle.UNIVERSAL, CompressionType.NO_COMPRESSION),
-  /** The fewest files for a read to look in. */
-  LEVELED(CompactionStyle.LEVEL, CompressionType.NO_COMPRESSION),
+  /** The least work. */
+  PLAIN,
+  HASHED,
   /** The fewest bytes. */
-  ZSTD(CompactionStyle.LEVEL, CompressionType.ZSTD_COMPRESSION);
-
-  private final CompactionStyle compaction;
-  private final CompressionType compression;
-
-  RocksTuning(CompactionStyle compaction, CompressionType compression) {
-    this.compaction = compaction;
-    this.compression = compression;
-  }
+  ZSTD;
 
   ColumnFamilyOptions family(Cache cache, MergeOperator operator) {
-    return new ColumnFamilyOptions()
-        .setCompactionStyle(compaction)
-        .setCompressionType(compression)
+    ColumnFamilyOptions options = new ColumnFamilyOptions();
+ if (this == HASHED) { options.useCappedPrefixExtractor(17); options.setMemTableConfig(new org.rocksdb.HashLinkedListMemTableConfig().setBucketCount(1 << 19)); }
+ return options
+        .setCompressionType(this == ZSTD ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(64 << 20)
         .setMaxWriteBufferNumber(3)
         .setMergeOperator(operator)

@@ -24,6 +24,7 @@ memtable:
     default:
       class_name: TrieMemtable
 key_cache_size: 1024MiB
+row_cache_size: 2048MiB
 compaction_throughput: 0MiB/s
 # Idle workers spin, so few threads make the most of a CPU-second.
 native_transport_max_threads: 8

@@ -22,7 +22,7 @@ import java.util.Objects;
 /** The schema and clients of Cassandra: a partition for each feed, and one for each value. */
 final class Cassandra implements AutoCloseable {
   /** Statements in an unlogged batch. On one node a batch may span partitions at no cost. */
-  private static final int BATCH = Integer.getInteger("batch", 250);
+  private static final int BATCH = 1000;
 
   private final CqlSession session;
   private final PreparedStatement insertEntry;

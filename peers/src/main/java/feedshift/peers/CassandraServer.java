@@ -53,9 +53,8 @@ final class CassandraServer implements AutoCloseable {
         Files.writeString(
             folder.resolve("cassandra.yaml"),
             resource("cassandra.yaml")
-                    .replace("NATIVE_PORT", Integer.toString(port))
-                    .replace("STORAGE_PORT", Integer.toString(storagePort))
-                + System.getProperty("yaml", "").replace("=", ": "));
+                .replace("NATIVE_PORT", Integer.toString(port))
+                .replace("STORAGE_PORT", Integer.toString(storagePort)));
     Path logging =
         Files.writeString(
             folder.resolve("logback.xml"), resource("logback.xml").replace("WARN", "INFO"));
@@ -105,7 +104,7 @@ final class CassandraServer implements AutoCloseable {
 
   /** Flushes the tables, and waits until no compaction is due. */
   void settle() {
-    onTables("forceKeyspaceFlush");
+    flush();
     Tasks.await(
         "Cassandra's compactions",
         () -> {
@@ -131,11 +130,11 @@ final class CassandraServer implements AutoCloseable {
     });
   }
 
-  private void onTables(String operation) {
+  private void flush() {
     manage(beans -> {
       beans.invoke(
           new ObjectName("org.apache.cassandra.db:type=StorageService"),
-          operation,
+          "forceKeyspaceFlush",
           new Object[] {KEYSPACE, new String[0]},
           new String[] {String.class.getName(), String[].class.getName()});
       return true;

@@ -119,7 +119,8 @@ public final class PeersCommand implements Callable<Integer> {
     int firstLive = data.posts.length - data.posts.length / 100 * LIVE_PERCENT;
     if (sides.contains(Side.ENGINES)) {
       Map<String, Double> ratios =
-          new EngineContest(data, readers, figures, firstLive).run(scratch.resolve("engine"), repeats);
+          new EngineContest(data, readers, figures, firstLive)
+              .run(scratch.resolve("engine"), repeats);
       result.put("engine_vs_rocksdb", Figures.rounded(Collections.min(ratios.values())));
       ratios.forEach((measure, ratio) ->
           result.put("engine_" + measure + "_vs_rocksdb", Figures.rounded(ratio)));

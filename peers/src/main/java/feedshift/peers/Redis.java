@@ -43,7 +43,7 @@ final class Redis implements AutoCloseable {
                 "--latency-tracking",
                 "no",
                 "--zset-max-listpack-entries",
-                System.getProperty("lp", "512")),
+                "512"),
             folder.resolve("log"),
             scratch);
     server.awaitOutput("Ready to accept connections");

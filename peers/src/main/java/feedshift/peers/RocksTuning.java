@@ -8,21 +8,25 @@ import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.MergeOperator;
 
-/** Settings of RocksDB. No one is best at everything, so each measure takes the best of them. */
+/** Settings of RocksDB. Neither is best at everything, so each measure takes the better. */
 enum RocksTuning {
   /** The least work. */
   PLAIN,
-  HASHED,
   /** The fewest bytes. */
   ZSTD;
 
+  private static final int LONGEST_KEY = 17;
+
   ColumnFamilyOptions family(Cache cache, MergeOperator operator) {
-    ColumnFamilyOptions options = new ColumnFamilyOptions();
- if (this == HASHED) { options.useCappedPrefixExtractor(17); options.setMemTableConfig(new org.rocksdb.HashLinkedListMemTableConfig().setBucketCount(1 << 19)); }
- return options
-        .setCompressionType(this == ZSTD ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION)
+    // Every read is of one whole key, so a hashed memtable will do, and it is quicker to write.
+    return new ColumnFamilyOptions()
+        .useCappedPrefixExtractor(LONGEST_KEY)
+        .setMemTableConfig(new HashLinkedListMemTableConfig().setBucketCount(1 << 19))
+        .setCompressionType(
+            this == ZSTD ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(64 << 20)
         .setMaxWriteBufferNumber(3)
         .setMergeOperator(operator)

@@ -25,7 +25,7 @@ class EnginesTest {
 
   @Test
   void rocksDbGivesTheModelsPages() {
-    try (Engine engine = new RocksEngine(data, folder, RocksTuning.LEVELED)) {
+    try (Engine engine = new RocksEngine(data, folder, RocksTuning.PLAIN)) {
       loadAndRead(engine, data.posts.length);
     }
     assertThat(readers.checked()).isEqualTo(data.history.actives());

@@ -125,7 +125,7 @@ final class Slab {
   }
 
   private int firstSlot(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * slots.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
   }
 
   private long rowAt(int offset) {

@@ -60,6 +60,10 @@ final class ImportCommand implements Callable<Integer> {
     } finally {
       System.out.println(importer.summary());
     }
+    if (importer.sawNoEvent()) {
+      System.err.println(
+          "feedshift: warning: " + (standardInput ? "the input" : file) + " holds no events");
+    }
     return 0;
   }
 

@@ -61,6 +61,10 @@ final class Importer {
     throwIfIncomplete();
   }
 
+  synchronized boolean sawNoEvent() {
+    return saved + duplicates + conflicts == 0;
+  }
+
   synchronized String summary() {
     return String.format(Locale.ROOT, "%,d saved, %,d duplicates", saved, duplicates)
         + (conflicts == 0 ? "" : ", " + conflicts + " conflicts");
@@ -69,11 +73,12 @@ final class Importer {
   private synchronized Batch tally(Batch batch, int status, JsonNode answer) {
     if (status != 200 && status != 409) {
       String where =
-          answer.has("position")
-              ? "line " + batch.lines()[answer.path("position").asInt()]
+          answer.has("line")
+              ? "line "
+                  + batch.lines()[Math.min(answer.path("line").asInt(), batch.lines().length) - 1]
               : "lines " + batch.lines()[0] + " to " + batch.lines()[batch.lines().length - 1];
       // The gateway counts positions within the request, which would only mislead here.
-      String detail = Gateways.detail(answer).replaceFirst("^[Ee]vent \\d+[:,] ", "");
+      String detail = Gateways.detail(answer).replaceFirst("^event \\d+:? ", "");
       throw Failure.failed("%s: %s (status %d)".formatted(where, detail, status));
     }
     saved += answer.path("saved").asLong(0);

@@ -129,7 +129,7 @@ class TransferTest {
       answer(
           exchange,
           400,
-          "{\"position\":%d,\"detail\":\"event %d: actor is missing\"}".formatted(bad, bad));
+          "{\"line\":%d,\"detail\":\"event %d: actor is missing\"}".formatted(bad + 1, bad));
     } else {
       List<Integer> conflicts =
           IntStream.range(0, events.size())

@@ -8,6 +8,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -24,6 +25,11 @@ final class EventParser {
   private static final long MAX_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
   private static final int MAX_ECHOED_CHARS = 200;
   private static final char BYTE_ORDER_MARK = 0xfeff;
+
+  /** The end of Jackson's messages, where it names its own settings. */
+  private static final Pattern PARSER_ADVICE =
+      Pattern.compile("(: enable `| \\(not recognized as one| \\(start marker).*");
+
   private static final JsonFactory JSON = new JsonFactory();
   private static final EventType[] TYPES = EventType.values();
   private static final char[][] TYPE_NAMES =
@@ -35,6 +41,9 @@ final class EventParser {
 
   /** The member being read, to name in a problem. */
   private @Nullable String field;
+
+  /** The line on which the event being read begins, or 0 between events. */
+  private int line;
 
   private long id;
   private long actor;
@@ -72,7 +81,9 @@ final class EventParser {
         }
       } catch (JacksonException e) {
         if (utf8 || !(e instanceof UnexpectedEndOfInputException)) {
-          throw parser.invalid("is not valid JSON: " + shorten(e.getOriginalMessage()));
+          throw parser.invalid(
+              "is not valid JSON: "
+                  + shorten(PARSER_ADVICE.matcher(e.getOriginalMessage()).replaceFirst("")));
         }
       }
       if (!utf8) {
@@ -85,10 +96,16 @@ final class EventParser {
   private void readLines() {
     int lastLine = 0;
     while (json.nextToken() != null) {
-      if (json.currentTokenLocation().getLineNr() == lastLine) {
+      line = json.currentTokenLocation().getLineNr();
+      if (line == lastLine) {
         throw invalid("must start on a line of its own");
       }
+      if (json.currentToken() == JsonToken.START_ARRAY) {
+        throw invalid(
+            "is an array, but NDJSON has one event on each line: jq -c '.[]' converts it");
+      }
       readEvent();
+      line = 0;
       lastLine = json.currentTokenLocation().getLineNr();
     }
   }
@@ -204,7 +221,7 @@ final class EventParser {
   private long readId() {
     long value = json.currentToken() == JsonToken.VALUE_STRING ? digits() : wholeNumber();
     if (value == Decimals.INVALID) {
-      throw invalid(Decimals.NOT_AN_ID);
+      throw invalid(Decimals.NOT_AN_ID + pointHint());
     }
     return value;
   }
@@ -212,7 +229,8 @@ final class EventParser {
   private int readRating() {
     long value = wholeNumber();
     if (value < 1 || value > 5) {
-      throw invalid("must be an integer from 1 to 5");
+      boolean quoted = json.currentToken() == JsonToken.VALUE_STRING;
+      throw invalid("must be an integer from 1 to 5" + (quoted ? ", not a string" : pointHint()));
     }
     return (int) value;
   }
@@ -222,7 +240,7 @@ final class EventParser {
     long millis = spelled ? Rfc3339.toMillis(json.getString()) : wholeNumber();
     if (millis == (spelled ? Rfc3339.INVALID : Decimals.INVALID)) {
       throw invalid(
-          "must be Unix milliseconds as an integer, or an RFC 3339 string with an offset");
+          "must be Unix milliseconds as an integer, or an RFC 3339 string with an offset, as in 2026-01-31T18:00:00+05:30");
     }
     if (millis < YEAR_2000_MILLIS) {
       throw invalid("is before the year 2000: send milliseconds, not seconds");
@@ -269,6 +287,13 @@ final class EventParser {
     return json.currentToken() == JsonToken.VALUE_NUMBER_INT ? digits() : Decimals.INVALID;
   }
 
+  /** Tools that write 42.0 hold ids as doubles, which may have rounded them already. */
+  private String pointHint() {
+    return json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
+        ? ", with no decimal point or exponent"
+        : "";
+  }
+
   private long digits() {
     return Decimals.parse(
         json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
@@ -281,7 +306,8 @@ final class EventParser {
   private Problem invalid(@Nullable String name, String complaint) {
     String shown = name == null ? null : shorten(name);
     String subjectOfComplaint = "event " + batch.size() + (shown == null ? "" : ": " + shown);
-    return new Problem(400, subjectOfComplaint + " " + complaint, batch.size(), shown);
+    int blamedLine = line > 0 ? line : json.currentLocation().getLineNr();
+    return new Problem(400, subjectOfComplaint + " " + complaint, batch.size(), shown, blamedLine);
   }
 
   private static String shorten(String echo) {

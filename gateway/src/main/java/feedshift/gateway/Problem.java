@@ -10,6 +10,7 @@ final class Problem extends RuntimeException {
   private final String detail;
   private final int position;
   private final @Nullable String field;
+  private final int line;
 
   Problem(int status, String detail) {
     this(status, detail, -1, null);
@@ -17,7 +18,13 @@ final class Problem extends RuntimeException {
 
   /** A problem with the event at a position, counted from 0, or with no event if that is -1. */
   Problem(int status, String detail, int position, @Nullable String field) {
+    this(status, detail, position, field, 0);
+  }
+
+  /** Also names a line of the body, counted from 1. */
+  Problem(int status, String detail, int position, @Nullable String field, int line) {
     super(detail, null, false, false);
+    this.line = line;
     this.status = status;
     this.detail = detail;
     this.position = position;
@@ -51,6 +58,9 @@ final class Problem extends RuntimeException {
     json.name("status").number(status).name("detail").string(detail);
     if (position >= 0) {
       json.name("position").number(position);
+    }
+    if (line > 0) {
+      json.name("line").number(line);
     }
     if (field != null) {
       json.name("field").string(field);

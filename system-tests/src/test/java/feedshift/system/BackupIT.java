@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 @ExtendWith(SharedCluster.class)
 class BackupIT {
@@ -53,6 +54,20 @@ class BackupIT {
     cluster
         .command("import", Files.writeString(temp.resolve("bad.ndjson"), lines))
         .failed(1, "line 3", "rating");
+  }
+
+  @Test
+  void anImportExplainsFilesThatAreNotNdjson(Cluster cluster) throws IOException {
+    ObjectNode event = Events.checkin(Events.newId());
+    Path file = temp.resolve("events");
+    cluster
+        .command("import", Files.writeString(file, "\n" + event + event))
+        .failed(1, "line 2: must start on a line of its own");
+    cluster
+        .command("import", Files.writeString(file, "[" + event + "]"))
+        .failed(1, "line 1: is an array", "jq -c");
+    assertThat(cluster.command("import", Files.writeString(file, "")).succeeded().err())
+        .contains("holds no events");
   }
 
   private Path unpackArchive() throws IOException {

@@ -19,6 +19,7 @@ final class Cluster implements AutoCloseable {
 
   private final Path launcher;
   private final Path dir;
+  private boolean cut;
 
   Cluster(Path launcher, Path dir) {
     this.launcher = launcher;
@@ -62,8 +63,17 @@ final class Cluster implements AutoCloseable {
   }
 
   void awaitExit(String node) {
-    // An orphan may linger as a zombie, which has no command.
-    eventually(() -> assertThat(process(node).flatMap(p -> p.info().command())).isEmpty());
+    eventually(() -> assertThat(isRunning(node)).isFalse());
+  }
+
+  void partition() {
+    cut = true;
+    command("local", "partition").succeeded();
+  }
+
+  void heal() {
+    command("local", "heal").succeeded();
+    cut = false;
   }
 
   JsonNode file() {
@@ -140,13 +150,26 @@ final class Cluster implements AutoCloseable {
 
   /** Undoes whatever a test did to the nodes, the link or the move. */
   void restore() {
-    up().command("local", "heal").succeeded();
+    if (!file()
+        .path("nodes")
+        .valueStream()
+        .allMatch(node -> isRunning(node.path("name").asString()))) {
+      up();
+    }
+    if (cut) {
+      heal();
+    }
     rollBack();
   }
 
   @Override
   public void close() {
     down();
+  }
+
+  /** An orphan may linger as a zombie, which has no command. */
+  private boolean isRunning(String node) {
+    return process(node).flatMap(process -> process.info().command()).isPresent();
   }
 
   private Optional<ProcessHandle> process(String node) {

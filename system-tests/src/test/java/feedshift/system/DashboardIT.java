@@ -81,7 +81,7 @@ class DashboardIT {
     assertThat(text("#audit tr:first-child")).contains("rollback");
     assertThat(text("#audit tr:nth-child(3)")).contains("cutover");
 
-    cluster.command("local", "partition").succeeded();
+    cluster.partition();
     cluster.kill("east-row-2");
     eventually(
         () -> assertThat(text("#west .alert")).contains("No news from west", "last known state"));
@@ -90,7 +90,7 @@ class DashboardIT {
     eventually(() ->
         assertThat(text("#outcome"))
             .contains("east: verify is recorded", "west: verify was not sent"));
-    cluster.command("local", "heal").succeeded();
+    cluster.heal();
     awaitCount(".stale", 0);
 
     // All that the console may hold is the 403 and 503 answers that this test provoked.

@@ -78,7 +78,7 @@ class FaultsIT {
   void bothSidesOfAPartitionWorkAndThenAgree() {
     Gateway west = cluster.west();
     town.awaitIn(cluster);
-    cluster.command("local", "partition").succeeded();
+    cluster.partition();
     town.writeAndCheck(east);
     west.save(town.next(40));
     long user = newId();
@@ -91,7 +91,7 @@ class FaultsIT {
     west.withSession(session).get(path).problem(503);
     west.withSession(session).save(List.of(checkin(newId())));
 
-    cluster.command("local", "heal").succeeded();
+    cluster.heal();
 
     town.awaitIn(cluster);
     eventually(() -> {

@@ -114,6 +114,25 @@ class WritesIT {
     assertRefused(review(user, "fine").set(field, json(value)), field);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id": 42.0} | no decimal point or exponent
+          {"rating": "5"} | not a string
+          {"time": "2026-01-01T12:00:00+0530"} | +05:30
+          {"rating": NaN} | token 'NaN'
+          {"id": 1 | to separate Object entries
+          // a note | comment?
+          """)
+  void aBadLineIsNamedWithItsCause(String line, String cause) {
+    String body = checkin(user) + "\r\n\r\n" + line + "\r\n" + checkin(user);
+    JsonNode problem = east.write(NDJSON, body.getBytes(UTF_8)).problem(400);
+    assertThat(problem.path("line").asInt()).isEqualTo(3);
+    assertThat(problem.path("detail").asString()).startsWith("event 1").endsWith(cause);
+  }
+
   @Test
   void refusesWhatAnActorMayNotDo() {
     ObjectNode others = checkin(newId());

@@ -12,7 +12,8 @@ final class Filter {
   private Filter() {}
 
   static long hash(Table table, long row, long column) {
-    return table.readByRow() ? Bytes.mix(row) : Bytes.mix(row, column);
+    // Not the row's own hash: that picks its shard, so a store's rows would crowd a few lines.
+    return Bytes.mix(row, table.readByRow() ? 0 : column);
   }
 
   static long[] build(LongArrayList hashes) {

@@ -164,9 +164,9 @@ final class Advancer implements Step.Owner {
     if (scratch != null) {
       limits =
           new Spool.Limits(
-              heap / 6,
-              Math.max(heap / 32, scratch.freeBytes() * 3 / 5),
-              heap / 8 / threads,
+              heap / 12,
+              Math.max(heap / 32, scratch.freeBytes() * 2 / 3),
+              heap * 2 / 7 / threads,
               heap / 128);
     }
     Step step =

@@ -245,7 +245,7 @@ final class Advancer implements Step.Owner {
       copy.step = null;
       if (!copy.isLive && Arrays.equals(copy.positions, step.target.positions())) {
         copy.isLive = ++copy.replayRounds >= MOST_REPLAY_ROUNDS || gap <= LIVE_GAP_EVENTS;
-        if (copy.isLive) {
+        if (copy.isLive && !copy.isClosed()) {
           // Only now, since the replay needed this memory.
           copy.store.cache(
               copy.reader.tables().mostRead(),

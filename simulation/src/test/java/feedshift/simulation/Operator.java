@@ -201,7 +201,7 @@ final class Operator {
     return gateways[random.nextInt(gateways.length)];
   }
 
-  private static Http.Call call(String command, String body) {
+  static Http.Call call(String command, String body) {
     return new Http.Call(
         "POST", "/v1/admin/migration/" + command, "admin", null, body.getBytes(UTF_8));
   }

@@ -1,0 +1,142 @@
+package feedshift.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ClusterFile;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.host.Pem;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateParsingException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that edit a cluster file. None of them here calls a node. */
+class OperationsTest {
+  @TempDir Path dir;
+  private final StringWriter errors = new StringWriter();
+  private Path file;
+
+  @BeforeEach
+  void writeHosts() throws IOException {
+    file = dir.resolve("cluster.json");
+    Files.write(dir.resolve("hosts"), Plans.hosts(8, 1));
+  }
+
+  @Test
+  void aDeploymentHasTlsUnlessToldOtherwiseAndItsFilesArePrivate() throws IOException {
+    deploy();
+    assertThat(read().tls()).isNotNull();
+    assertThat(read().toString() + read().tls() + read().tokens())
+        .doesNotContain("PRIVATE", read().appToken());
+    assertThat(Files.readString(file))
+        .doesNotContain(Files.readAllLines(Certificates.keyFile(file)).get(2));
+    for (Path secret : List.of(file, Certificates.keyFile(file))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+          .isEqualTo("rw-------");
+    }
+    deploy("--force", "--no-tls");
+    assertThat(read().tls()).isNull();
+  }
+
+  @Test
+  void renewalKeepsTheAuthorityAndNeedsItsKey() throws IOException {
+    deploy();
+    ClusterConfig.Tls before = read().tls();
+    assertThat(run("tls", "renew")).isZero();
+    assertThat(read().tls().authority()).isEqualTo(before.authority());
+    assertThat(read().tls().key()).isNotEqualTo(before.key());
+
+    Files.delete(Certificates.keyFile(file));
+    assertRefused("authority-key", "tls", "renew");
+  }
+
+  @Test
+  void aSecondRotationWaitsForTheFirstToBeRetired() {
+    deploy();
+    ClusterConfig.Tokens first = read().tokens();
+    assertThat(run("tokens", "rotate")).isZero();
+    assertThat(read().previous()).isEqualTo(first);
+    assertThat(read().tokens()).isNotEqualTo(first);
+    assertRefused("retire", "tokens", "rotate");
+    assertThat(run("tokens", "retire")).isZero();
+    assertThat(read().previous()).isNull();
+  }
+
+  @Test
+  void aNewGatewayGetsTheSchemeAndAPlaceInTheCertificate() throws CertificateParsingException {
+    deploy("--https");
+    assertThat(run("nodes", "add", "g9", "west", "2", "gateway,row", "host=192.0.2.9")).isZero();
+    Node added = read().nodes().getLast();
+    assertThat(added.url()).isEqualTo("https://192.0.2.9:8400");
+    assertThat(added.dataDir()).isEqualTo("/var/lib/feedshift/g9");
+    assertThat(Pem.certificate(read().gatewayTls().certificate()).getSubjectAlternativeNames())
+        .anyMatch(name -> name.contains("192.0.2.9"));
+  }
+
+  @Test
+  void aReplacementKeepsItsNumberAndNeverItsAddress() {
+    deploy();
+    Node before = read().nodes().get(3);
+    for (String host : List.of(before.host(), "elsewhere")) {
+      Node after = NodeChanges.move(read(), before.name(), host).nodes().get(3);
+      assertThat(after.name()).isEqualTo(before.name());
+      assertThat(after.host()).isEqualTo(host);
+      assertThat(after.host() + after.port()).isNotEqualTo(before.host() + before.port());
+    }
+  }
+
+  @Test
+  void changesThatRunningNodesCannotFollowAreRefused() {
+    deploy();
+    Layout layout = new Layout(read());
+    assertRefused("only row nodes and gateways", "nodes", "add", "l9", "east", "1", "log");
+    assertRefused("two nodes are named", "nodes", "add", layout.nameOf(0), "east", "1");
+    assertRefused(
+        "needs at least 3", "nodes", "drain", layout.nameOf(layout.nodes(Dc.EAST, Role.ROW)[0]));
+    assertRefused("only row nodes", "nodes", "drain", layout.nameOf(layout.listNode(Dc.EAST, 0)));
+    assertRefused("no node is named", "nodes", "drain", "nobody");
+  }
+
+  private void deploy(String... flags) {
+    assertThat(
+            execute(
+                Stream.concat(
+                    Stream.of("deploy", dir.resolve("hosts").toString(), "--out", file.toString()),
+                    Stream.of(flags))))
+        .isZero();
+  }
+
+  private void assertRefused(String cause, String... arguments) {
+    ClusterConfig before = read();
+    errors.getBuffer().setLength(0);
+    assertThat(run(arguments)).isEqualTo(Failure.USAGE);
+    assertThat(errors.toString()).contains(cause);
+    assertThat(read()).isEqualTo(before);
+  }
+
+  private int run(String... arguments) {
+    return execute(Stream.concat(Stream.of(arguments), Stream.of("--config", file.toString())));
+  }
+
+  private int execute(Stream<String> arguments) {
+    return Main.commandLine()
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments.toArray(String[]::new));
+  }
+
+  private ClusterConfig read() {
+    return ClusterFile.read(file);
+  }
+}

@@ -1,0 +1,232 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.harness.history.Fault.Reach;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Nodes come and go under traffic. A drained node that is let back in stands for a new one. */
+class ChangingMachinesTest {
+  private static final long HEAP = 256 << 10;
+  private static final int ROW_NODES = 6;
+
+  /** No fault is recorded, so every call must be answered in time. */
+  @Test
+  void growingAndChangingEveryRowNodeDelaysNoCall() {
+    Trial.play(
+        1,
+        _ -> wide(),
+        trial -> {
+          int[] rows = trial.cluster.nodes(EAST, Role.ROW);
+          trial.clients.setRate(150);
+          rebalanceWithout(trial, rows[3], rows[4], rows[5]);
+          trial.operator.reach("start", "moved");
+          trial.operator.reach("finish", "finished");
+          assertThat(settledHolders(trial)).isEqualTo(names(trial, rows[0], rows[1], rows[2]));
+
+          rebalanceWithout(trial, rows[0], rows[1], rows[2]);
+          assertThat(settledHolders(trial)).isEqualTo(names(trial, rows[3], rows[4], rows[5]));
+          trial.world.runFor(Duration.ofSeconds(1));
+          assertThat(trial.world.disk(rows[0]).files()).isEmpty();
+
+          rebalanceWithout(trial);
+          assertThat(settledHolders(trial)).isEqualTo(names(trial, rows));
+          trial.operator.verify(EAST);
+        });
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("feedshift.rebalance.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void rebalancesSurviveRandomFaultsAndCommands(long seed) {
+    Trial.play(
+        seed,
+        _ -> wide(),
+        trial -> {
+          Random random = new Random(seed);
+          List<Integer> rows =
+              new ArrayList<>(IntStream.of(trial.cluster.nodes(EAST, Role.ROW)).boxed().toList());
+          Runnable drainSome =
+              () -> {
+                Collections.shuffle(rows, random);
+                drain(
+                    trial, rows.stream().limit(random.nextInt(4)).mapToInt(node -> node).toArray());
+              };
+          trial.clients.setRate(40);
+          trial.operator.reach("start", "moved");
+          if (random.nextBoolean()) {
+            trial.operator.startMeddling();
+          }
+          Nemesis nemesis = new Nemesis(trial.cluster, trial.operator::someState);
+          trial.clients.excusing(() -> {
+            nemesis.start();
+            for (int change = 0; change < 4; change++) {
+              drainSome.run();
+              int[] gateways = trial.cluster.nodes(EAST, Role.GATEWAY);
+              trial.cluster.send(
+                  gateways[random.nextInt(gateways.length)],
+                  Operator.call("rebalance", "{}"),
+                  _ -> {});
+              trial.world.runFor(Duration.ofMillis(random.nextInt(4000)));
+            }
+            nemesis.stop();
+          });
+          trial.operator.stopMeddling();
+          trial.operator.command(EAST, "rebalance");
+          trial.operator.reach("resume");
+          trial.operator.reach("start", "moved", "finished");
+          trial.operator.reach("finish", "finished");
+          assertThat(settledHolders(trial))
+              .isEqualTo(names(trial, trial.cluster.nodes(EAST, Role.ROW)));
+          trial.operator.verify(EAST);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void anEmptyNodeTakesADeadOnesPlace(Role role) {
+    Scenario.play(
+        2,
+        HEAP,
+        s -> {
+          s.operator.reach("start", "moved");
+          int dead = s.east(role)[0];
+          s.clients.excusing(
+              Reach.MINORITY,
+              () -> {
+                s.cluster.kill(dead);
+                s.runMillis(4000);
+                s.world.disk(dead).wipe();
+                s.cluster.start(dead);
+              });
+          s.operator.verify(EAST);
+          s.operator.reach("rollback", "idle");
+        });
+  }
+
+  /**
+   * The restart rule keeps the survivors waiting, and an empty third member is all that they need.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"LOG", "CONTROL"})
+  void anEmptyNodeHealsAGroupThatLostOneMemberAndRestartedOthers(Role role) {
+    for (int dead = 0; dead < Layout.RAFT_REPLICAS; dead++) {
+      for (int restarted = 1; restarted <= 2; restarted++) {
+        loseAndRestart(role, dead, restarted);
+      }
+    }
+  }
+
+  private static void loseAndRestart(Role role, int deadPlace, int restarted) {
+    Scenario.play(
+        deadPlace,
+        HEAP,
+        s -> {
+          int[] group = s.east(role);
+          int[] others =
+              IntStream.rangeClosed(1, restarted)
+                  .map(i -> group[(deadPlace + i) % group.length])
+                  .toArray();
+          s.runMillis(1500);
+          s.clients.excusing(() -> {
+            s.cluster.kill(group[deadPlace]);
+            s.runMillis(2000);
+            Arrays.stream(others).forEach(s.world::powerLoss);
+            s.cluster.start(others);
+            s.runMillis(3000);
+            assertThat(s.cluster.isReady(others[0])).isFalse();
+            s.world.disk(group[deadPlace]).wipe();
+            s.cluster.start(group[deadPlace]);
+          });
+          s.operator.reach("start", "moved");
+        });
+  }
+
+  @Test
+  void everyNodeRestartsInTurn() {
+    Scenario.play(
+        3,
+        HEAP,
+        s -> {
+          s.operator.reach("start", "moved");
+          for (int node : s.cluster.nodes(EAST)) {
+            s.clients.excusing(
+                Reach.MINORITY,
+                () -> {
+                  s.cluster.kill(node);
+                  s.runMillis(500);
+                  s.cluster.start(node);
+                });
+          }
+          s.operator.verify(EAST);
+        });
+  }
+
+  private static Shape wide() {
+    Shape plain = Shape.plain(HEAP);
+    return new Shape(
+        plain.partitions(),
+        plain.shards(),
+        plain.logNodes(),
+        ROW_NODES,
+        plain.listNodes(),
+        false,
+        plain.cores(),
+        HEAP,
+        plain.cutIntervalMs(),
+        plain.roundTrip(),
+        plain.workerDelay(),
+        plain.backgroundDelay());
+  }
+
+  private static void drain(Trial trial, int... nodes) {
+    Layout layout = trial.cluster.layout;
+    layout.update(layout.config().withDrained(List.copyOf(names(trial, nodes))));
+  }
+
+  private static void rebalanceWithout(Trial trial, int... drained) {
+    drain(trial, drained);
+    trial.operator.command(EAST, "rebalance");
+  }
+
+  private static Set<String> settledHolders(Trial trial) {
+    trial.operator.await(
+        EAST,
+        shards -> shards.valueStream().noneMatch(shard -> shard.get("relocating").asBoolean()));
+    Set<String> holders = new TreeSet<>();
+    for (int shard = 0; shard < trial.cluster.layout.shards(); shard++) {
+      trial
+          .operator
+          .shard(EAST, shard)
+          .get("holders")
+          .valueStream()
+          .map(JsonNode::asString)
+          .forEach(holders::add);
+    }
+    return holders;
+  }
+
+  private static Set<String> names(Trial trial, int... nodes) {
+    return new TreeSet<>(Arrays.stream(nodes).mapToObj(trial.cluster::name).toList());
+  }
+}

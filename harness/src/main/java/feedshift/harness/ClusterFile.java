@@ -30,6 +30,10 @@ public record ClusterFile(String appToken, String adminToken, List<ClusterFile.N
       if (cluster.nodes == null || cluster.gateways(0).isEmpty() || cluster.gateways(1).isEmpty()) {
         throw new RunFailed(file + " needs a gateway in each data center");
       }
+      if (cluster.nodes.stream()
+          .anyMatch(node -> node.url() != null && node.url().startsWith("https:"))) {
+        throw new RunFailed("the load generator speaks only plain HTTP; deploy without --https");
+      }
       return cluster;
     } catch (JacksonException e) {
       throw new RunFailed(file + " is not a cluster file", e);

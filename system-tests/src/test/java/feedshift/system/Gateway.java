@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /** One gateway, and the headers to call it with. */
-record Gateway(URI url, Map<String, String> headers) {
+record Gateway(HttpClient client, URI url, Map<String, String> headers) {
   static final String JSON = "application/json";
   static final String NDJSON = "application/x-ndjson";
 
@@ -28,10 +28,14 @@ record Gateway(URI url, Map<String, String> headers) {
 
   private static OpenApi openApi;
 
+  Gateway(URI url, Map<String, String> headers) {
+    this(HTTP, url, headers);
+  }
+
   Gateway with(String header, String value) {
     Map<String, String> more = new TreeMap<>(headers);
     more.put(header, value);
-    return new Gateway(url, more);
+    return new Gateway(client, url, more);
   }
 
   Gateway withToken(String token) {
@@ -43,7 +47,7 @@ record Gateway(URI url, Map<String, String> headers) {
   }
 
   Gateway anonymous() {
-    return new Gateway(url, Map.of());
+    return new Gateway(client, url, Map.of());
   }
 
   Answer get(String path) {
@@ -85,12 +89,13 @@ record Gateway(URI url, Map<String, String> headers) {
     headers.forEach(request::header);
     try {
       HttpResponse<String> response =
-          HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
       if (openApi == null) {
         HttpRequest fetch = HttpRequest.newBuilder(url.resolve("/openapi.json")).build();
         openApi =
-            new OpenApi(Events.json(HTTP.send(fetch, HttpResponse.BodyHandlers.ofString()).body()));
+            new OpenApi(
+                Events.json(client.send(fetch, HttpResponse.BodyHandlers.ofString()).body()));
       }
       openApi.check(method, path, answer);
       return answer;

@@ -1,0 +1,132 @@
+# Prometheus alert rules. They expect a job named feedshift, with the labels of `feedshift nodes targets`.
+groups:
+  - name: feedshift-promises
+    rules:
+      - alert: FeedshiftSlowPages
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (dc, le) (rate(feedshift_gateway_request_seconds_bucket{kind="page"}[1m]))) > 0.03
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Page p99 in {{ $labels.dc }} is above 30 ms."
+          runbook: docs/runbook.md#slow-pages-or-writes
+      - alert: FeedshiftReadsFail
+        expr: >-
+          sum by (dc) (rate(feedshift_gateway_requests_total{kind=~"page|post|counters", status=~"5.."}[1m]))
+          / sum by (dc) (rate(feedshift_gateway_requests_total{kind=~"page|post|counters"}[1m])) > 0.001
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "More than 0.1% of reads fail in {{ $labels.dc }}."
+          runbook: docs/runbook.md#reads-or-writes-fail
+      - alert: FeedshiftWritesFail
+        expr: >-
+          sum by (dc) (rate(feedshift_gateway_requests_total{kind="write", status=~"429|5.."}[1m]))
+          / sum by (dc) (rate(feedshift_gateway_requests_total{kind="write"}[1m])) > 0.001
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "More than 0.1% of writes have to be sent again in {{ $labels.dc }}."
+          runbook: docs/runbook.md#reads-or-writes-fail
+      - alert: FeedshiftEventsShowLate
+        expr: max by (dc) (feedshift_control_visible_lag_seconds) > 1.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Saved events in {{ $labels.dc }} wait over half of their 3 s to be visible."
+          runbook: docs/runbook.md#slow-pages-or-writes
+      - alert: FeedshiftMirrorBehind
+        expr: >-
+          max by (home, partition) (feedshift_log_position offset 1m)
+          > min by (home, partition) (max by (dc, home, partition) (feedshift_log_position))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The other data center lacks events that {{ $labels.home }} saved over a minute ago."
+          runbook: docs/runbook.md#the-link-between-the-data-centers-is-cut
+      - alert: FeedshiftCopiesDiffer
+        expr: max by (dc) (feedshift_control_shard_conditions{condition="differing"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Verification found copies that differ in {{ $labels.dc }}."
+          runbook: docs/runbook.md#copies-differ
+      - alert: FeedshiftShardUnserved
+        expr: max by (dc) (feedshift_control_shard_conditions{condition="unserved"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shards in {{ $labels.dc }} have no live copy in their serving store."
+          runbook: docs/runbook.md#a-list-node-is-lost
+      - alert: FeedshiftNoLeader
+        expr: max by (dc, group) (feedshift_raft_leading) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Raft group {{ $labels.group }} in {{ $labels.dc }} has no leader."
+          runbook: docs/runbook.md#a-raft-group-has-no-leader
+  - name: feedshift-margins
+    rules:
+      - alert: FeedshiftNodeDown
+        expr: up{job="feedshift"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftNodeNotReady
+        expr: feedshift_node_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has not caught up."
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftNodeKeepsRestarting
+        expr: changes(feedshift_node_start_time_seconds[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps restarting."
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftRaftGroupShort
+        expr: sum by (dc, group) (feedshift_raft_current) < 3
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "One more fault stops Raft group {{ $labels.group }} in {{ $labels.dc }}."
+          runbook: docs/runbook.md#a-raft-group-has-no-leader
+      - alert: FeedshiftRowCopiesShort
+        expr: max by (dc) (feedshift_control_shard_conditions{condition="degraded"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards in {{ $labels.dc }} lack a live row copy."
+          runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftMoveHeldBack
+        expr: feedshift_control_pace <= 0.1 and feedshift_control_leading == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The throttle in {{ $labels.dc }} stays at its floor."
+          runbook: docs/runbook.md#the-move-stands-still
+      - alert: FeedshiftDiskFilling
+        expr: >-
+          feedshift_node_disk_free_bytes < 2 * 2^30
+          or predict_linear(feedshift_node_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is nearly full, or will be in four hours."
+          runbook: docs/runbook.md#a-disk-is-full
+      - alert: FeedshiftHeapFilling
+        expr: feedshift_node_heap_live_bytes / feedshift_node_heap_limit_bytes > 0.85
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} keeps over 85% of its heap in use."
+          runbook: docs/runbook.md#a-heap-is-full
+      - alert: FeedshiftCertificateEnding
+        expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate ends within 30 days."
+          runbook: docs/runbook.md#a-certificate-or-token-must-change

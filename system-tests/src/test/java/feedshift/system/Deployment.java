@@ -1,0 +1,197 @@
+package feedshift.system;
+
+import static feedshift.system.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster made by {@code deploy --https}, whose machines are processes on loopback. */
+final class Deployment implements AutoCloseable {
+  static final String HOST = "127.0.0.1";
+  static final String MACHINE = "host=" + HOST + " memory=1";
+
+  private static final int PORTS = 16;
+  private static final int HTTP_OFFSET = 1000;
+  private static final int METRICS_OFFSET = 2000;
+
+  private final Path dir;
+  private final Map<String, Process> processes = new TreeMap<>();
+  private final HttpClient https;
+
+  Deployment(Path dir) throws IOException, GeneralSecurityException {
+    this.dir = dir;
+    List<String> names =
+        Cluster.DCS.stream()
+            .flatMap(dc -> IntStream.rangeClosed(1, 4).mapToObj(i -> dc + i))
+            .toList();
+    Path hosts =
+        Files.write(
+            dir.resolve("hosts"),
+            names.stream()
+                .map(name -> name + " " + name.replaceAll("\\d", "") + " 1 " + MACHINE)
+                .toList());
+    int port =
+        IntStream.iterate(17_000, first -> first < 18_000, first -> first + PORTS)
+            .filter(Deployment::isFreeFrom)
+            .findFirst()
+            .orElseThrow();
+    Shell.feedshift(
+            "deploy",
+            hosts,
+            "--out",
+            path(),
+            "--https",
+            "--port",
+            port,
+            "--http-port",
+            port + HTTP_OFFSET,
+            "--data-dir",
+            dir,
+            "--heap-percent",
+            "list=45")
+        .succeeded();
+    https = trusting(command("tls", "authority").succeeded().out());
+    try {
+      for (String name : names) {
+        start(name, "--new-cluster");
+      }
+      awaitReady();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  Shell.Result command(Object... arguments) {
+    return Shell.feedshift(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", path())).toArray());
+  }
+
+  void start(String name, String... flags) throws IOException {
+    ProcessBuilder node =
+        new ProcessBuilder(
+            Shell.LAUNCHER.toString(),
+            "node",
+            "--config",
+            path().toString(),
+            "--name",
+            name,
+            "--metrics");
+    node.command().addAll(List.of(flags));
+    processes.put(
+        name,
+        node.redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(name).toFile()))
+            .start());
+  }
+
+  void kill(String name) {
+    processes.get(name).destroyForcibly().onExit().join();
+  }
+
+  void awaitReady() {
+    eventually(() ->
+        assertThat(command("nodes", "list").succeeded().out().lines().skip(1))
+            .allMatch(line -> line.contains(" ready")));
+  }
+
+  Path dataDir(String name) {
+    return dir.resolve(name);
+  }
+
+  JsonNode file() {
+    return JsonMapper.shared().readTree(path());
+  }
+
+  /** The first gateway, with the token that the file now has. */
+  Gateway gateway() {
+    return new Gateway(https, URI.create(file().findValue("url").asString()), Map.of())
+        .withToken(file().path("app_token").asString());
+  }
+
+  /** What Prometheus would scrape from all nodes. */
+  String metrics() throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (JsonNode group : Events.json(command("nodes", "targets").succeeded().out())) {
+      try (InputStream in =
+          URI.create("http://" + group.path("targets").get(0).asString() + "/metrics")
+              .toURL()
+              .openStream()) {
+        all.append(new String(in.readAllBytes(), UTF_8));
+      }
+    }
+    return all.toString();
+  }
+
+  String logs() throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (String name : processes.keySet()) {
+      all.append(Files.readString(log(name)));
+    }
+    return all.toString();
+  }
+
+  @Override
+  public void close() {
+    processes.keySet().forEach(this::kill);
+  }
+
+  private Path path() {
+    return dir.resolve("cluster.json");
+  }
+
+  private Path log(String name) {
+    return dir.resolve(name + ".log");
+  }
+
+  private static boolean isFreeFrom(int first) {
+    return IntStream.range(first, first + PORTS)
+        .flatMap(port -> IntStream.of(port, port + HTTP_OFFSET, port + METRICS_OFFSET))
+        .allMatch(Deployment::isFree);
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static HttpClient trusting(String authority)
+      throws GeneralSecurityException, IOException {
+    KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+    anchors.load(null, null);
+    anchors.setCertificateEntry(
+        "cluster",
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(authority.getBytes(UTF_8))));
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(anchors);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(context).build();
+  }
+}

@@ -1,0 +1,113 @@
+package feedshift.system;
+
+import static feedshift.system.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of docs/deploying.md and the runbook, on a cluster with TLS. */
+@ExtendWith(SharedCluster.class)
+class DeploymentIT {
+  private static final String METRIC = "(feedshift_[a-z_]+)";
+
+  private final Town town = new Town();
+
+  @Test
+  void aDeployedClusterChangesItsSecretsAndMachinesWhileItRuns(Cluster shared, @TempDir Path dir)
+      throws Exception {
+    shared.down(); // a small machine has room for one cluster
+    try (Deployment cluster = new Deployment(dir)) {
+      town.writeAndCheck(cluster.gateway());
+      cluster.command("migrate", "start", "--wait").succeeded();
+      String oldToken = cluster.file().path("app_token").asString();
+      rotateSecrets(cluster);
+      moveShardsToANewNode(cluster);
+      replaceANodeWhileAnotherRestarts(cluster);
+      cluster.command("migrate", "rollback", "--wait").succeeded();
+      town.writeAndCheck(cluster.gateway());
+
+      checkAlertsAndDocs(cluster.metrics());
+      assertThat(cluster.logs())
+          .doesNotContain(
+              oldToken,
+              cluster.file().path("admin_token").asString(),
+              cluster.file().path("secret").asString(),
+              "PRIVATE KEY");
+    } finally {
+      shared.up();
+    }
+  }
+
+  private void rotateSecrets(Deployment cluster) {
+    Gateway withOldToken = cluster.gateway();
+    cluster.command("tls", "renew").succeeded();
+    cluster.command("tokens", "rotate").succeeded();
+    eventually(() -> cluster.gateway().get("/v1/users/1/feed").ok());
+    town.writeAndCheck(withOldToken);
+    cluster.command("tokens", "retire").succeeded();
+    eventually(() -> withOldToken.get("/v1/users/1/feed").problem(401));
+  }
+
+  private void moveShardsToANewNode(Deployment cluster) throws IOException {
+    cluster.command("nodes", "add", "east5", "east", 1, Deployment.MACHINE).succeeded();
+    cluster.command("nodes", "drain", "east4").succeeded();
+    cluster.command("nodes", "rebalance").failed(1, "east5");
+    cluster.start("east5");
+    cluster.awaitReady();
+    cluster.command("nodes", "rebalance", "--wait").succeeded();
+    assertThat(cluster.command("nodes", "list").succeeded().out())
+        .containsPattern("east4 .* 0/0 +drained")
+        .containsPattern("east5 .*/16");
+    town.writeAndCheck(cluster.gateway());
+  }
+
+  private void replaceANodeWhileAnotherRestarts(Deployment cluster) throws IOException {
+    cluster
+        .command("nodes", "replace", "east3", "--host", Deployment.HOST)
+        .failed(1, "still answers");
+    cluster.kill("east3");
+    cluster.kill("east4");
+    cluster.start("east4");
+    Shell.run("rm", "-rf", cluster.dataDir("east3")).succeeded();
+    cluster.command("nodes", "replace", "east3", "--host", Deployment.HOST).succeeded();
+    cluster.start("east3");
+    cluster.awaitReady();
+    town.writeAndCheck(cluster.gateway());
+  }
+
+  private static void checkAlertsAndDocs(String scraped) throws IOException {
+    String alerts = Files.readString(Shell.PACKAGED.resolve("deploy/alerts.yml"));
+    assertThat(find("(?m)^" + METRIC, scraped)).containsAll(find(METRIC, alerts));
+    assertThat(scraped).contains(find("((?:kind|condition)=\"\\w+\")", alerts));
+    assertThat(find(METRIC, Files.readString(Shell.PACKAGED.resolve("docs/metrics.md"))))
+        .containsAll(find("# TYPE " + METRIC, scraped));
+    List<String> sections =
+        find("(?m)^#+ (.*)", Files.readString(Shell.PACKAGED.resolve("docs/runbook.md"))).stream()
+            .map(title -> title.toLowerCase(Locale.ROOT).replace(' ', '-'))
+            .toList();
+    assertThat(sections).containsAll(find("runbook\\.md#(\\S+)", alerts));
+    assertThat(Shell.PACKAGED.resolve("deploy/feedshift@.service")).exists();
+  }
+
+  private static Set<String> find(String pattern, String text) {
+    Set<String> found =
+        Pattern.compile(pattern)
+            .matcher(text)
+            .results()
+            .map(match -> match.group(1))
+            .collect(Collectors.toCollection(TreeSet::new));
+    assertThat(found).as(pattern).isNotEmpty();
+    return found;
+  }
+}

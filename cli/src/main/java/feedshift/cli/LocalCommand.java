@@ -61,10 +61,7 @@ final class LocalCommand {
     }
 
     ClusterConfig applyTo(ClusterConfig config) {
-      if (!LocalPlan.isLocal(config)) {
-        throw Failure.usage(
-            "this cluster file was not made by local up; start its nodes with feedshift node");
-      }
+      requireLocal(config);
       unchanged("shards", shards, config.shards());
       unchanged("partitions", partitions, config.partitions());
       return memoryGb == null ? config : LocalPlan.resized(config, memoryGb);
@@ -103,7 +100,11 @@ final class LocalCommand {
 
   @Command(description = "Stops every node and keeps the data.")
   void down(@Mixin Target target) throws IOException {
-    int stopped = open(target).down();
+    // Stopping comes first, since it must work even if the cluster file is damaged.
+    int stopped = new LocalCluster(LocalFolder.existing(target)).down();
+    if (stopped == 0) {
+      requireLocal(target.read());
+    }
     System.out.println(
         stopped == 0
             ? "Nothing was running."
@@ -162,6 +163,15 @@ final class LocalCommand {
   }
 
   private static LocalCluster open(Target target) throws IOException {
-    return new LocalCluster(LocalFolder.existing(target));
+    LocalFolder folder = LocalFolder.existing(target);
+    requireLocal(target.read());
+    return new LocalCluster(folder);
+  }
+
+  private static void requireLocal(ClusterConfig config) {
+    if (!LocalPlan.isLocal(config)) {
+      throw Failure.usage(
+          "this cluster file was not made by local up; use feedshift node and feedshift nodes");
+    }
   }
 }

@@ -111,11 +111,20 @@ final class MigrateCommand {
             Map.of(),
             shard -> !shard.isWorking() && (shard.detail().isEmpty() || shard.hasMismatch()));
     failIfAny(wish, statuses, Shard::hasMismatch);
+    noteIdle(statuses, "verify");
+    if (wish.wait
+        && statuses.values().stream()
+            .flatMap(status -> status.shards().stream())
+            .allMatch(shard -> shard.isIn("idle"))) {
+      throw Failure.failed("nothing was verified");
+    }
   }
 
   @Command(description = "Hands ready shards to the row store.")
   void cutover(@Mixin Wish wish) throws InterruptedException {
-    run(wish, "cutover", Map.of(), shard -> isOnRowStore(shard) || shard.isIn("idle"));
+    noteIdle(
+        run(wish, "cutover", Map.of(), shard -> isOnRowStore(shard) || shard.isIn("idle")),
+        "cut over");
   }
 
   @Command(description = "Returns shards to the list store, from any state.")
@@ -136,6 +145,17 @@ final class MigrateCommand {
                       + ShardList.format(freed)
                       + "; a rollback must now rebuild them from the log first");
         });
+  }
+
+  private static void noteIdle(Map<Dc, MigrationStatus> statuses, String step) {
+    statuses.forEach((dc, status) -> {
+      BitSet idle = status.numbersOf(shard -> shard.isIn("idle"));
+      if (!idle.isEmpty()) {
+        System.err.printf(
+            "%s: shards %s have no row copies to %s; run migrate start first%n",
+            dc, ShardList.format(idle), step);
+      }
+    });
   }
 
   private static boolean isOnRowStore(Shard shard) {

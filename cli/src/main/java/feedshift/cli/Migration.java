@@ -97,7 +97,7 @@ final class Migration {
         }
         progress.show(
             statuses.entrySet().stream()
-                .map(dc -> dc.getKey() + ": " + dc.getValue().summary())
+                .map(dc -> dc.getKey() + ": " + dc.getValue().summary() + dc.getValue().holdUp())
                 .collect(Collectors.joining("; ")));
       }
     }

@@ -87,17 +87,28 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
         : states + " (" + (int) (100 * replayed.getAsDouble()) + "%)";
   }
 
+  /** Why the first waiting shard waits, as the end of a sentence, or empty. */
+  String holdUp() {
+    return shards.stream()
+        .map(shard ->
+            shard.paused() && shard.isWorking() ? "waiting for migrate resume" : shard.detail())
+        .filter(reason -> !reason.isEmpty())
+        .findFirst()
+        .map(reason -> ", " + reason)
+        .orElse("");
+  }
+
   /** A table in which shards that look alike share a line. */
   String table(Dc dc) {
     StringBuilder out =
         new StringBuilder(
             String.format(
                 Locale.ROOT,
-                "%s: %s%n  page p99 %.1f ms, ack p99 %.1f ms, lag %d ms, pace %.0f%%",
+                "%s: %s%n  page p99 %s, ack p99 %s, lag %d ms, pace %.0f%%",
                 dc,
                 summary(),
-                json.path("page_p99_ms").asDouble(0),
-                json.path("ack_p99_ms").asDouble(0),
+                latency("page_p99_ms"),
+                latency("ack_p99_ms"),
                 json.path("lag_ms").asLong(0),
                 100 * json.path("pace").asDouble(1)));
     String heldBy = json.path("pace_held_by").asString("");
@@ -129,5 +140,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     addLine.accept("shards", "serving  epoch  state");
     alike.forEach((line, numbers) -> addLine.accept(ShardList.format(numbers), line));
     return out.toString();
+  }
+
+  private String latency(String field) {
+    double millis = json.path(field).asDouble(0);
+    return millis == 0 ? "(no traffic)" : String.format(Locale.ROOT, "%.1f ms", millis);
   }
 }

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -73,6 +75,26 @@ class MistakesIT {
             temp.resolve("cluster.json"),
             changed(cluster, json -> json.put("admin_token", "x".repeat(43))));
     Shell.feedshift("migrate", "status", "--config", file).failed(1, "token");
+  }
+
+  @Test
+  void verifyingBeforeTheMoveIsNoSuccess(Cluster cluster) {
+    cluster
+        .command("migrate", "verify", "--wait")
+        .failed(1, "run migrate start first", "nothing was verified");
+  }
+
+  @Test
+  void aDeployedClusterIsNotReportedAsStopped() throws IOException {
+    String hosts =
+        IntStream.range(0, 8)
+            .mapToObj(i -> "n" + i + (i < 4 ? " east" : " west") + " 1 host=127.0.0.1\n")
+            .collect(Collectors.joining());
+    Path file = temp.resolve("cluster.json");
+    Shell.feedshift("deploy", Files.writeString(temp.resolve("hosts"), hosts), "--out", file)
+        .succeeded();
+    Shell.feedshift("local", "status", "--config", file).failed(2, "not made by local up");
+    Shell.feedshift("local", "down", "--config", file).failed(2, "not made by local up");
   }
 
   @Test

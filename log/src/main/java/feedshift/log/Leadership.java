@@ -48,6 +48,7 @@ final class Leadership {
   private final Lane homeLane;
   private final Lane mirrorLane;
   private final Throttle imports;
+  private final ImportPace importPace;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
   /** The log's end, with the entries in flight. Raft numbers those, so the index is not kept. */
@@ -76,6 +77,7 @@ final class Leadership {
     homeLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
     imports = new Throttle(partition.host(), loop, this::appendWaiting);
+    importPace = new ImportPace(partition.host().nanoTime());
     control = new ControlLink(partition, loop, recent);
     mirror =
         new Mirror(partition, loop, partition.mirroredPosition(tail.place()), this::appendWaiting);
@@ -159,8 +161,10 @@ final class Leadership {
       bytes += request.events().bytes().length;
       events += request.events().count();
       if (request.isBulk()) {
-        imports.importAppended(
-            request.events().bytes().length, control.lagMillis(), control.remoteLagMillis());
+        imports.pause(
+            request.events().bytes().length
+                * importPace.nanosPerByte(
+                    partition.host().nanoTime(), control.lagMillis(), control.remoteLagMillis()));
       }
     }
     LogEntry.Builder entry = new LogEntry.Builder(partition.home(), tail, bytes);

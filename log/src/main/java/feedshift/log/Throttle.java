@@ -15,14 +15,8 @@ final class Throttle {
   /** A lagging index slows ingest as much as this lag of the stores. */
   private static final long INDEX_BEHIND_LAG_MILLIS = 700;
 
-  /** However far the other data center trails, an import goes on. */
-  private static final long MOST_REMOTE_LAG_MILLIS = 1100;
-
   /** For each millisecond of lag too many, about half a millisecond for each MiB. */
   private static final double PAUSE_NANOS_PER_BYTE = 0.5;
-
-  /** An import's pause grows with the square of the lag too many, in these units. */
-  private static final double IMPORT_STEP_MILLIS = 200;
 
   private static final long MAX_PAUSE_NANOS = 500_000_000;
 
@@ -51,14 +45,6 @@ final class Throttle {
     pause(PAUSE_NANOS_PER_BYTE * excess * bytes);
   }
 
-  void importAppended(int bytes, long lagMillis, long remoteLagMillis) {
-    long excess =
-        Math.max(lagMillis, Math.min(remoteLagMillis, MOST_REMOTE_LAG_MILLIS)) - SLOW_LAG_MILLIS;
-    if (excess > 0) {
-      pause(PAUSE_NANOS_PER_BYTE * excess * (1 + excess / IMPORT_STEP_MILLIS) * bytes);
-    }
-  }
-
   /** Whether the next entry has to wait. If so, {@code onResume} runs when the pause is over. */
   boolean isPaused() {
     long left = resumeAt - host.nanoTime();
@@ -74,7 +60,7 @@ final class Throttle {
     return left >= MIN_PAUSE_NANOS;
   }
 
-  private void pause(double nanos) {
+  void pause(double nanos) {
     long now = host.nanoTime();
     resumeAt = now + Math.max(0, resumeAt - now) + Math.clamp((long) nanos, 0, MAX_PAUSE_NANOS);
   }

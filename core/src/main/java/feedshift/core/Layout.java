@@ -48,7 +48,7 @@ public final class Layout {
 
   /** Whether this node's file has the node, which another may have learned of first. */
   public boolean knows(int node) {
-    return node < config.nodes().size();
+    return node >= 0 && node < config.nodes().size();
   }
 
   /** Also for a node that this node's file does not have yet. */

@@ -1,5 +1,6 @@
 package feedshift.host;
 
+import feedshift.core.Layout;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
@@ -7,6 +8,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,12 @@ final class IncomingConnection extends Connection {
 
   /** A caller whose ping is stuck behind a long upload still hears from this end this often. */
   private static final long LONGEST_QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * Bounds what one nearby caller has in flight. Otherwise a replay's megabyte answers fill the
+   * machine's outgoing queue, and every small answer waits behind them.
+   */
+  private static final int NEARBY_SEND_BUFFER_BYTES = 64 << 10;
 
   private final Server server;
   private final Handshake.Challenge challenge;
@@ -67,6 +75,11 @@ final class IncomingConnection extends Connection {
       throw new DamagedData("its cluster file puts the caller at another address");
     }
     caller = proven;
+    Layout layout = transport.layout();
+    if (layout.knows(proven.from())
+        && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, NEARBY_SEND_BUFFER_BYTES);
+    }
     Runnable welcome =
         () -> {
           sendHandshake(transport.handshake().welcome(challenge, proven));

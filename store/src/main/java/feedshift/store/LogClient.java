@@ -16,6 +16,7 @@ final class LogClient {
   private static final Duration LIVE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration RETURN_EVERY = Duration.ofSeconds(20);
   private static final int MOST_TIMEOUT_DOUBLINGS = 3;
 
   /** Up to this many store nodes ask the same replica, which then derives each range only once. */
@@ -36,10 +37,16 @@ final class LogClient {
     Arrays.setAll(replicas, partition -> layout.logReplicas(dc, partition));
     live = new int[layout.partitions()];
     replay = new int[layout.partitions()];
-    // Both start on followers, to spare the preferred leader, which acknowledges writes.
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
-    Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
-    Arrays.fill(replay, isLarge ? 1 + node % 2 : 2);
+    // Both go to followers, to spare the preferred leader, which acknowledges writes. Nodes that
+    // failed over come back, or the load would stay uneven and they would share no scans.
+    Runnable prefer =
+        () -> {
+          Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
+          Arrays.fill(replay, isLarge ? 1 + node % 2 : 2);
+        };
+    prefer.run();
+    loop.execute(() -> loop.every(RETURN_EVERY, prefer));
   }
 
   /**

@@ -240,12 +240,18 @@ final class Advancer implements Step.Owner {
 
   @Override
   public void ended(Step step) {
-    long gap = Objects.requireNonNull(cuts.newest()).events() - step.target.events();
+    long newest = Objects.requireNonNull(cuts.newest()).events();
+    long liveGap = Math.min(LIVE_GAP_EVENTS, host.heapBytes() / 64);
     for (Copy copy : step.copies) {
       copy.step = null;
-      if (!copy.isLive && Arrays.equals(copy.positions, step.target.positions())) {
-        copy.isLive = ++copy.replayRounds >= MOST_REPLAY_ROUNDS || gap <= LIVE_GAP_EVENTS;
-        if (copy.isLive && !copy.isClosed()) {
+      if (!copy.isLive && !copy.isClosed()) {
+        boolean endsRound = Arrays.equals(copy.positions, step.target.positions());
+        // Even after stopping short, or a slow chase could keep other copies from their replay.
+        boolean isNear =
+            newest - Arrays.stream(copy.positions).sum() <= liveGap
+                && (endsRound || !isPaused(copy));
+        copy.isLive = (endsRound && ++copy.replayRounds >= MOST_REPLAY_ROUNDS) || isNear;
+        if (copy.isLive) {
           // Only now, since the replay needed this memory.
           copy.store.cache(
               copy.reader.tables().mostRead(),

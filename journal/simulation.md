@@ -9,7 +9,7 @@ needed. I expected to hunt for nondeterminism and found none: 40 seeds gave the 
 separate JVMs.
 
 **Tiny heaps, not large loads.** A run has about a thousand events, which reaches none of the
-product's real thresholds. I could have added test switches or rewritten constants. Instead five
+product's real thresholds. I could have added test switches or rewritten constants. Instead six
 fixed sizes now shrink with the heap, and are unchanged from 64 MiB up. With 16 KiB, segments roll,
 indexes flush and replays spill. 1,000 seeds take 58 s on 10 cores. The post directory's page size
 stays fixed, so one scenario covers its mapped pages with 20,000 posts.
@@ -31,6 +31,8 @@ I added runs that lose only one node or the link and excuse much less. One of th
 | 5 | 3407 | A quiet mirror took turns among the remote replicas, so a dead one held it up for 1.2 s again and again. Remote cuts did the same. | A second call scouts, and the source changes only to one that shows news. |
 | 6 | 102280, 104319, 104805 | Quick refusals doubled a replay's timeout up to 40 s. One lost call then kept a store down that long. | Only timeouts double it. |
 | 7 | 104061 | One refused append also recalled the one behind it, which had been accepted, and fix 1 turned that into a 503. I read this from the log lines and then reproduced it in a gateway test. | Only the refused append is resent. |
+| 8 | 152, 276, 549 | A row node divided by zero when a rollback freed its last copy during a replay. The fixed seeds caught it minutes after the cache was added. | A freed copy gets no cache. |
+| 9 | 205195 | On a 16 KiB heap with slow threads, replays kept stopping just short of a moving cut, never turned live, and shared the node's one replay slot for 30 s. The seed no longer takes that path, so the fix is not confirmed on it. | A replay that is near the newest cut turns live even if it stopped short. |
 
 Fix 2 has a price. While any partition has lost its majority for 3 s, every read in that data center
 gets 503, because a gateway cannot know what that partition acknowledged last. I considered having

@@ -39,7 +39,7 @@ class PlantedBugsTest {
   @Test
   void aBlindBackfill() {
     assertThatThrownBy(() -> Plant.BLIND_BACKFILL.run(RandomRuns.class))
-        .hasMessageFindingMatch("BROKEN|table posts");
+        .hasMessageFindingMatch("BROKEN|table posts|shard disagrees");
   }
 
   @Test

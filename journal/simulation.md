@@ -49,3 +49,11 @@ random command was still on its way, and landed after the final one.
 I expected the planted "acknowledge before the sync" to show as a lost event. In the run I looked
 at, the same entry was torn on all three replicas, and the log refused to start instead. The test
 accepts either.
+
+## Long runs
+
+| seeds | result |
+| --- | --- |
+| from 100000, stopped after about 7,000 | 4 failed: faults 6 and 7 |
+| 200000 to 209999 | 1 failed: fault 9 |
+| 300000 to 309999, after the fix of fault 9 | all passed, with 164,331 faults and 8,128,374 answers checked, in under 6 minutes on 10 cores |

@@ -1,0 +1,93 @@
+# Measuring against the peers
+
+The goal was ratios that someone who likes Redis, Cassandra or RocksDB would accept. So each doubt
+went the peer's way, and every page that any side returned was compared with a model.
+[docs/peers.md](../docs/peers.md) has the method and the current figures.
+
+Every run here shared its eight cores with other work. The machine's load was between 45 and 480 in the
+trials, and the same setting moved by 30% and more between runs, so small differences below mean little.
+Rates are per CPU-second.
+
+## Making the peers quicker
+
+**RocksDB.** I did not try a key for each entry: packed feeds need one put or merge for a feed and one
+get for a page, which can only be less work on feeds of this length.
+
+| 20.6M entries | bulk | fan-out | pages | bytes |
+| --- | --- | --- | --- | --- |
+| half live: universal compaction, two runs | 14.5M, 15.0M | 255,000, 281,000 | 1,200 | 41.3 |
+| half live: leveled | 15.2M | 279,000 | 1,260 | 41.3 |
+| half live: leveled, Zstandard | 4.8M | 211,000 | 1,780 | 30.1 |
+| half live: the row engine, cold and then warm | 11.3M, 46.9M | 969,000, 1,880,000 | 3,840, 4,160 | 11.6 |
+| a fifth live: leveled, skip-list memtable | 12.2M | 219,000 | 1,230 | 40.6 |
+| a fifth live: leveled, hashed memtable (kept) | 21.4M | 320,000 | 1,660 | 40.8 |
+| a fifth live: the row engine, cold | 15.7M | 811,000 | 2,610 | 11.3 |
+
+I expected universal compaction to win on writes. It did not, and I dropped it. The first of these runs
+was killed when the machine ran out of memory, which is why the comparison's heaps now have limits.
+
+**Redis and Cassandra**, on 10.3M entries, both settings at the same time:
+
+| | first | second |
+| --- | --- | --- |
+| Redis: feeds as | listpacks (kept) | skip lists |
+| Redis: pages | 12,000 | 7,970 |
+| Redis: fan-out | 132,000 | 159,000 |
+| Cassandra: batch, row cache | 250, none | 1,000, 2 GiB (kept) |
+| the copy | 134,000 | 137,000 |
+| Cassandra: fan-out | 72,700 | 78,100 |
+| Cassandra: pages | 430 | 517 |
+| Cassandra: pages with post rows only | 887 | 974 |
+
+My first formula charged the copy all of Redis and the copier, while it spread our log nodes over three
+replicas. That flattered us by a fifth, so both sides now spread their source over three.
+I did not try writing SSTables offline and importing them.
+
+A first run on 4.1M entries gave the row engine 0.19 of RocksDB's bulk rate. The load is too short there to
+pay for the JIT compiler, whose time the meter counts.
+
+## Our side
+
+| 20.6M entries | move | fan-out | pages | with the gateway |
+| --- | --- | --- | --- | --- |
+| while the machine ran out of memory | 1.24M | 73,900 | failed: the row node went silent | |
+| under a profiler | 1.53M | 335,000 | 2,870, 2,800, 2,900 | 1,630, 1,570, 1,610 |
+| without the wait for the last flush | 1.27M | 429,000 | see below | |
+
+The profile of a row node:
+
+- **Move:** 31% is the JIT compiler. The rest is spread: feed rows 11%, counter sums 8%, the post
+  directory 6%, digests 6%.
+- **Fan-out:** 46% is the JIT compiler, since six seconds of traffic is all it gets. Merges take 19%,
+  half of that in reading the directory to compare entries, and finding followers takes 14%.
+- **Pages:** gets take 61%, sending the answer 17%, and the feed row only 8%. Within the gets, copying
+  a block out of the mapping takes 19%, the block index 14%, and the filters 14%. Checksums take 2%.
+
+Those three steps compute almost nothing, so I took them for cache misses, one after another, for each
+run that holds the key. I tried a prefetch that takes each step for all of a shard's keys at once.
+Alternating on one process:
+
+| | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| with prefetch | 4,560 | 3,970 | 4,840 | 4,860 | 4,060 |
+| without | 4,050 | 3,600 | 4,640 | 4,280 | 3,360 |
+
+It won every pair, by 12% on average; I had guessed 35%. A shard has only about a dozen of a page's keys.
+It is not in the product: it adds a second pass to every gather and closes little of the gap to Redis.
+Redis finds a key with one hash lookup, and has a post's likes beside its body. To match it, a row node
+would need fewer lookups, not quicker ones: one cell for a post and its counters, or a cache of summed counters.
+
+## The first whole run
+
+Its figures are in docs/peers.md. RocksDB's losing setting on each measure, three runs each: with Zstandard,
+4.4M, 4.8M and 5.0M in bulk and 343,000, 316,000 and 343,000 in fan-out; with no compression, 1,830, 2,170 and
+1,880 pages, and 40.8 bytes. The copy took 3.0 s of Redis, 12.4 s of the copier and 84 s of Cassandra.
+
+The move had become dearer than in the trials above. In between, stores had begun to rehearse reads
+before a cutover, which is the likely cause; I did not isolate it.
+
+| CPU-seconds | entries moved | log | row | list | rate |
+| --- | --- | --- | --- | --- | --- |
+| trial, under a profiler | 16.5M | 7.0 | 21.6 | 3.8 | 1.53M |
+| the whole run | 16.4M | 10.0 | 39.1 | 11.2 | 815,000 |
+| again | 16.4M | 10.1 | 41.4 | 12.3 | 770,000 |

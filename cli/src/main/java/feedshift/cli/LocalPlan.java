@@ -65,7 +65,7 @@ final class LocalPlan {
             Objects.requireNonNullElse(partitions, SMALL_MACHINE ? 2 : 4),
             Objects.requireNonNullElse(shards, 16),
             3,
-            50,
+            SMALL_MACHINE ? 100 : 50,
             DeployPlanner.INJECTED_LIST_MICROS,
             DeployPlanner.INJECTED_ROW_MICROS,
             nodes);

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The decisions of one term of leadership. It touches no clock, network or disk. */
 final class Controller {
+  private static final long TRAILING_LAG_MILLIS = 100;
+  private static final long LONGEST_CUT_GAP_MILLIS = 400;
+
   private final Ledger ledger;
   private final CutTimes times;
   private final Fleet fleet;
@@ -32,10 +35,12 @@ final class Controller {
   private final Throttle throttle = new Throttle();
   private final String[] waitsFor;
   private long lagMillis;
+  private long lastCutAt;
   private @Nullable Plan plan;
 
   Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
     this.ledger = ledger;
+    lastCutAt = now;
     times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
     fleet = new Fleet(layout, dc, times, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), now);
@@ -64,6 +69,7 @@ final class Controller {
   }
 
   void cutCommitted(long now) {
+    lastCutAt = now;
     times.committed(ledger.newest().number(), now);
   }
 
@@ -173,13 +179,21 @@ final class Controller {
     long[] positions = planner.next(now, lagMillis);
     boolean needed =
         newest.number() == 0
-            || !Arrays.equals(positions, newest.positions())
+            || (!Arrays.equals(positions, newest.positions()) && now - lastCutAt >= cutGapMillis())
             || Arrays.stream(shards)
                 .anyMatch(
                     shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
     return IntStream.range(0, needed ? positions.length : 0)
         .mapToObj(stream -> positions[stream] - newest.positions()[stream])
         .toList();
+  }
+
+  /**
+   * A store pays for each cut as well as for each event. So stores that fall behind get fewer and
+   * larger cuts, or a slow machine would never catch up, however light its traffic.
+   */
+  private long cutGapMillis() {
+    return lagMillis < TRAILING_LAG_MILLIS ? 0 : Math.min(lagMillis / 2, LONGEST_CUT_GAP_MILLIS);
   }
 
   void endThrottlePeriod(long now) {

@@ -11,6 +11,7 @@ import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.ShardStatus;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.ControlApi.StoreOrders;
+import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
@@ -39,6 +40,12 @@ final class Bench {
   long now;
   long visible;
   int pageMicros = 5000;
+
+  /** What each cut costs the list store, however small; 0 if it keeps up. */
+  long listMillisPerCut;
+
+  private long listCut;
+  private long listCutAt;
 
   Bench() {
     for (int node = Layouts.LIST; node <= Layouts.ROW_C; node++) {
@@ -116,11 +123,19 @@ final class Bench {
   private void step(List<Command> commands) {
     now += STEP_MILLIS;
     controller.planner().report(new LogReport(0, new LogApi.Place(now, 0)));
-    ledger.apply(Decision.decode(controller.decide(commands, visible, now, now).encode()));
-    controller.cutCommitted(now);
+    Decision decision = Decision.decode(controller.decide(commands, visible, now, now).encode());
+    ledger.apply(decision);
+    if (decision.makesCut()) {
+      controller.cutCommitted(now);
+    }
+    if (now - listCutAt >= listMillisPerCut && listCut < ledger.newest().number()) {
+      listCut = listMillisPerCut == 0 ? ledger.newest().number() : listCut + 1;
+      listCutAt = now;
+    }
     for (FakeStore store : stores.values()) {
       if (!frozen.contains(store.node)) {
-        store.obey(new StoreOrders(List.of(ledger.newest()), visible, controller.plan(), 1), now);
+        Cut cut = store.node == Layouts.LIST ? ledger.cut(listCut) : ledger.newest();
+        store.obey(new StoreOrders(List.of(cut), visible, controller.plan(), 1), now);
         controller.heard(store.node, store.report(), now);
       }
     }

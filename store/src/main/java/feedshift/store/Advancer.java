@@ -144,14 +144,7 @@ final class Advancer implements Step.Owner {
       long events =
           Objects.requireNonNull(cuts.newest()).events() - Arrays.stream(first.positions).sum();
       manner =
-          new Step.Manner(
-              false,
-              host.workers(),
-              Math.clamp(
-                  Math.ceilDiv(events, EVENTS_PER_BUILDER),
-                  1,
-                  events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads),
-              null);
+          new Step.Manner(false, host.workers(), liveBuilders(events, threads, group.size()), null);
     } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
       manner = new Step.Manner(true, host.workers(), threads, null);
@@ -190,6 +183,17 @@ final class Advancer implements Step.Owner {
           target.events());
     }
     step.start();
+  }
+
+  private int liveBuilders(long events, int threads, int copies) {
+    if (host.cores() == 1) {
+      // A lone worker takes the copies in turn anyway, and need not wait for the loop between them.
+      return copies;
+    }
+    return Math.clamp(
+        Math.ceilDiv(events, EVENTS_PER_BUILDER),
+        1,
+        events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads);
   }
 
   private boolean serves(Copy copy, Cut cut) {

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * runs on the appender's thread, a bounded amount in each call.
  */
 public final class ListStore implements Store {
-  /** What a call may fold besides its share of the appends, so that any backlog drains. */
-  private static final long LEAST_FOLD_BYTES = 128 << 10;
+  /**
+   * What a call may fold besides its share of the appends, so that any backlog drains. Every shard
+   * pays it in every cut, so it has to be a small part of the time between cuts.
+   */
+  private static final long LEAST_FOLD_BYTES = 16 << 10;
 
   private static final int FOLDED_PER_APPENDED_BYTE = 4;
   private static final long SMALL_HEAP_BYTES = 2L << 30;

@@ -14,7 +14,10 @@ final class FeedWriter {
   /** Past this many, the changed rows are not worth remembering. */
   private static final int MOST_LISTED_ROWS = 1 << 15;
 
-  private final FeedOrder order;
+  private static final int FEW_TIES = 8;
+  private static final int TIE_FIELDS = 4;
+
+  private final PostDirectory directory;
   private final CellSink out;
   private final Pacer pacer;
   private final LongArrayList keys = new LongArrayList();
@@ -22,8 +25,8 @@ final class FeedWriter {
   private final ByteWriter cell = new ByteWriter();
   private final LongArrayList rows = new LongArrayList();
 
-  FeedWriter(FeedOrder order, CellSink out, Pacer pacer) {
-    this.order = order;
+  FeedWriter(PostDirectory directory, CellSink out, Pacer pacer) {
+    this.directory = directory;
     this.out = out;
     this.pacer = pacer;
   }
@@ -59,11 +62,7 @@ final class FeedWriter {
       entries.add(SortKey.entry(sorted[i]));
       if (i == 0 || !SortKey.sameStep(sorted[i], sorted[i - 1])) {
         if (entries.size() - tieStart > 1) {
-          IntArrays.quickSort(
-              entries.elements(),
-              tieStart,
-              entries.size(),
-              (a, b) -> order.compare(FeedCells.ordinal(a), FeedCells.ordinal(b)));
+          sortTies(tieStart);
         }
         tieStart = entries.size();
       }
@@ -71,6 +70,32 @@ final class FeedWriter {
     FeedCells.write(row, entries, cell, out);
     if (rows.size() <= MOST_LISTED_ROWS) {
       rows.add(row);
+    }
+  }
+
+  /** Sorts the entries from a place on. Many read their headers once, not in each comparison. */
+  private void sortTies(int from) {
+    int count = entries.size() - from;
+    if (count <= FEW_TIES) {
+      IntArrays.quickSort(
+          entries.elements(),
+          from,
+          entries.size(),
+          (a, b) -> directory.compare(FeedCells.ordinal(a), FeedCells.ordinal(b)));
+      return;
+    }
+    Records ties = new Records(TIE_FIELDS, count);
+    Header header = new Header();
+    for (int i = 0; i < count; i++) {
+      int entry = entries.getInt(from + i);
+      directory.read(FeedCells.ordinal(entry), header);
+      ties.add(Long.MAX_VALUE - header.time, Long.MAX_VALUE - header.id);
+      ties.set(i, 2, Long.MAX_VALUE - header.author);
+      ties.set(i, 3, Integer.toUnsignedLong(Integer.rotateLeft(entry, 1)));
+    }
+    ties.sort(TIE_FIELDS, pacer);
+    for (int i = 0; i < count; i++) {
+      entries.set(from + i, Integer.rotateRight((int) ties.get(i, 3), 1));
     }
   }
 }

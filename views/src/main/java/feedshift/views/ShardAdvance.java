@@ -98,7 +98,7 @@ public final class ShardAdvance {
   private void writeFeeds(
       RunBuilder run, FeedKind kind, Records deliveries, FeedWriter.Expander expander) {
     changedFeeds[kind.ordinal()] =
-        new FeedWriter(tables.order(), run.table(tables.feed(kind)), pacer)
+        new FeedWriter(posts.directory, run.table(tables.feed(kind)), pacer)
             .write(deliveries, expander);
   }
 

@@ -16,6 +16,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     mixinStandardHelpOptions = true,
     sortOptions = false,
+    subcommands = CallsCommand.class,
     description =
         "Loads a history, moves it under live traffic, checks the answers, and prints the figures as JSON.")
 public final class BenchCommand implements Callable<Integer> {

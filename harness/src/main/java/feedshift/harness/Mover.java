@@ -48,9 +48,27 @@ final class Mover {
     command("rollback", "{}", shard -> isIn(shard, "idle"));
   }
 
+  /** Verifies moved shards, which say in their detail that they are at it, or what differs. */
+  void verify() {
+    command(
+        "verify",
+        "{}",
+        shard -> {
+          String detail = shard.path("detail").asString("");
+          if (detail.contains(" differs from ")) {
+            throw new WrongAnswer("verification", detail);
+          }
+          return detail.isEmpty();
+        });
+  }
+
+  void freeLists() {
+    command("finish", "{}", shard -> isIn(shard, "finished"));
+  }
+
   /** Leaves the row store alone, with none of its files in the page cache. */
   void finish() {
-    command("finish", "{}", shard -> isIn(shard, "finished"));
+    freeLists();
     admin.onNodes("stop", roles -> roles.equals(List.of("list")));
     admin.onNodes("evict", roles -> roles.contains("row"));
   }

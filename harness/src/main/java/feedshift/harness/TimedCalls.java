@@ -1,0 +1,223 @@
+package feedshift.harness;
+
+import static feedshift.harness.Extremes.EPOCH;
+import static feedshift.harness.Extremes.FAN;
+import static feedshift.harness.Extremes.FEW_POSTS;
+import static feedshift.harness.Extremes.PROLIFIC;
+import static feedshift.harness.Extremes.QUIET;
+import static feedshift.harness.Extremes.READER;
+import static feedshift.harness.Extremes.TIED;
+import static feedshift.harness.Extremes.WORDY;
+import static feedshift.harness.Extremes.expect;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Times an app's calls on the {@link Extremes}, one at a time, in one data center. */
+final class TimedCalls {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int PAGE = 50;
+  private static final int LARGEST_PAGE = 200;
+  private static final String HOME = "/v1/users/" + READER + "/feed";
+
+  private final Client client;
+  private final String token;
+  private final Extremes data;
+  private final Timings timings;
+  private long savedEvents;
+  private long likes;
+  private long followEvents;
+
+  /** The place before the prolific author's oldest {@link #PAGE} posts or more. */
+  private String deepCursor = "";
+
+  private long deepId;
+
+  TimedCalls(Rig rig, Extremes data, Timings timings) {
+    client = rig.newClient(0);
+    token = rig.cluster().adminToken();
+    this.data = data;
+    this.timings = timings;
+  }
+
+  long savedEvents() {
+    return savedEvents;
+  }
+
+  void load() {
+    data.history().forEachOrdered(this::save);
+    change("follow", QUIET);
+  }
+
+  /** Reads the whole of the large feed, since only that gives a cursor to its end. */
+  void walkLargeFeed() {
+    changeAndRead("follow", PROLIFIC);
+    timings.once(
+        "read the large feed to its end, 200 a page",
+        () -> {
+          String query = "";
+          for (long id = data.posts(); id >= LARGEST_PAGE; id -= LARGEST_PAGE) {
+            deepCursor = query;
+            deepId = id;
+            JsonNode page = get(HOME + "?limit=" + LARGEST_PAGE + query).json();
+            data.checkPage(page, PROLIFIC, id, LARGEST_PAGE);
+            query = "&cursor=" + page.path("next").asString();
+          }
+        });
+    changeAndRead("unfollow", PROLIFIC);
+  }
+
+  void timeReads(String store) {
+    timePage(store + "page of a small feed", HOME + "?", QUIET, FEW_POSTS, PAGE);
+
+    timings.once(
+        store + "follow the large author, until read", () -> changeAndRead("follow", PROLIFIC));
+    timePage(store + "page of the large feed", HOME + "?", PROLIFIC, data.posts(), PAGE);
+    timePage(
+        store + "200 entries of the large feed", HOME + "?", PROLIFIC, data.posts(), LARGEST_PAGE);
+    timePage(
+        store + "last page of the large feed", HOME + "?" + deepCursor, PROLIFIC, deepId, PAGE);
+    timings.once(
+        store + "unfollow the large author, until read", () -> changeAndRead("unfollow", PROLIFIC));
+    timePage(store + "page after the unfollow", HOME + "?", QUIET, FEW_POSTS, PAGE);
+
+    timings.once(store + "follow the tied author, until read", () -> changeAndRead("follow", TIED));
+    String second = HOME + "?cursor=" + get(HOME).json().path("next").asString();
+    timePage(store + "second page of tied posts", second, TIED, data.posts() - PAGE, PAGE);
+    timings.once(
+        store + "unfollow the tied author, until read", () -> changeAndRead("unfollow", TIED));
+
+    timePage(
+        store + "the large author's posts",
+        "/v1/users/" + PROLIFIC + "/posts?",
+        PROLIFIC,
+        data.posts(),
+        PAGE);
+    timePage(
+        store + "the large restaurant's feed",
+        "/v1/restaurants/" + PROLIFIC + "/feed?",
+        PROLIFIC,
+        data.posts(),
+        PAGE);
+    String wordy = "/v1/users/" + WORDY + "/posts";
+    timePage(store + "page of long texts", wordy + "?", WORDY, FEW_POSTS, PAGE);
+    timePage(store + "200 long texts", wordy + "?", WORDY, FEW_POSTS, LARGEST_PAGE);
+    timeGet(store + "one long post", wordy + "/7", entry -> data.checkEntry(entry, WORDY, 7));
+    timeCounters(store);
+  }
+
+  void timeWritesAndStatus() {
+    timeLikes("write one event", 1);
+    timeLikes("write a batch of events", 1000 * data.factor());
+    for (String path : List.of("/healthz", "/readyz")) {
+      timeGet(path, path, body -> expect(body.size(), 1, "fields of " + path));
+    }
+    timings.median("/metrics", () -> get("/metrics"), Answer::ok);
+    timeGet(
+        "the move's status",
+        "/v1/admin/migration",
+        status -> expect(status.at("/shards/0/shard").asLong(-1), 0, "the first shard"));
+    timeGet(
+        "the list of nodes",
+        "/v1/admin/nodes",
+        list ->
+            expect(
+                list.path("nodes")
+                    .valueStream()
+                    .filter(node -> !node.path("up").asBoolean(false))
+                    .count(),
+                0,
+                "nodes that are down"));
+  }
+
+  /** What must be right after each operation. */
+  void checkPages() {
+    for (long author : List.of(PROLIFIC, TIED, WORDY)) {
+      data.checkPage(
+          get("/v1/users/" + author + "/posts").json(), author, data.postsOf(author), PAGE);
+    }
+    data.checkPage(get(HOME).json(), QUIET, FEW_POSTS, PAGE);
+  }
+
+  private void timeCounters(String store) {
+    Consumer<JsonNode> checkins =
+        counters -> expect(counters.path("checkins").asLong(-1), data.posts(), "check-ins");
+    timeGet(store + "a user's counters", "/v1/users/" + PROLIFIC + "/counters", checkins);
+    timeGet(
+        store + "a restaurant's counters", "/v1/restaurants/" + PROLIFIC + "/counters", checkins);
+    timeGet(
+        store + "a post's counters",
+        "/v1/users/" + PROLIFIC + "/posts/1/counters?viewer=" + FAN,
+        counters -> expect(counters.path("likes").asLong(-1), likes, "likes"));
+    int subjects = 50 * data.factor();
+    String posts =
+        IntStream.rangeClosed(1, subjects)
+            .mapToObj(id -> PROLIFIC + ":" + id)
+            .collect(Collectors.joining(","));
+    timeGet(
+        store + "a batch of counters",
+        "/v1/counters?posts=" + posts,
+        all -> {
+          expect(all.path("posts").size(), subjects, "subjects");
+          expect(
+              all.path("posts")
+                  .valueStream()
+                  .mapToLong(post -> post.path("likes").asLong(-1))
+                  .sum(),
+              likes,
+              "likes");
+        });
+  }
+
+  private void timeLikes(String name, int events) {
+    String post = "\"post\":{\"author\":" + PROLIFIC + ",\"id\":1}";
+    timings.median(
+        name,
+        () -> {
+          StringBuilder lines = new StringBuilder();
+          for (int i = 0; i < events; i++) {
+            lines.append(Extremes.event(FAN, ++likes, EPOCH, "like", post));
+          }
+          return save(lines.toString());
+        },
+        Answer::ok);
+  }
+
+  private void timePage(String name, String path, long author, long firstId, int limit) {
+    timeGet(name, path + "&limit=" + limit, page -> data.checkPage(page, author, firstId, limit));
+  }
+
+  private void timeGet(String name, String path, Consumer<JsonNode> check) {
+    timings.median(name, () -> get(path), answer -> check.accept(answer.json()));
+  }
+
+  /** A reader sees their own follow, so the very next page has to show it. */
+  private void changeAndRead(String type, long author) {
+    change(type, author);
+    long first = type.equals("follow") ? author : QUIET;
+    data.checkPage(get(HOME).json(), first, data.postsOf(first), PAGE);
+  }
+
+  private void change(String type, long author) {
+    followEvents++;
+    save(Extremes.event(READER, followEvents, EPOCH + followEvents, type, "\"user\":" + author));
+  }
+
+  private Answer save(String lines) {
+    Answer answer =
+        client.insist(Request.events(lines.getBytes(StandardCharsets.UTF_8), token, TIMEOUT));
+    int events = (int) lines.lines().count();
+    answer.checkSaved(events);
+    savedEvents += events;
+    return answer;
+  }
+
+  private Answer get(String path) {
+    return client.insist(Request.get(path, token, TIMEOUT)).ok();
+  }
+}

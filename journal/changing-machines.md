@@ -47,3 +47,5 @@ last status would otherwise find nobody.
 - `chaos --minutes 3 --faults drain,drain,drain,restart_in_turn,kill,wipe,freeze` made 5 drains and 2 rolling
   restarts of the log nodes: 70,349 answers checked, none wrong. A rolling restart held writes for at most 0.8 s, and
   14 had to be sent again, because a stopping leader does not hand over first.
+- With 8.2M entries, TLS and no traffic, growing from three row nodes to six took 7.5 s, and draining the first three
+  6.6 s, each from launching the command. I have no figure for page latency during a large rebalance.

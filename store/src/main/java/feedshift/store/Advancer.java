@@ -211,6 +211,14 @@ final class Advancer implements Step.Owner {
   }
 
   @Override
+  public void fetched(Step step) {
+    Cut next = step.manner.isReplay() ? null : cuts.following(step.target);
+    if (next != null) {
+      step.fetchOnTo(next);
+    }
+  }
+
+  @Override
   public void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds) {
     if (copy.isClosed()) {
       return;

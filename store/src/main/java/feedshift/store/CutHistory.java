@@ -62,6 +62,11 @@ final class CutHistory {
     return null;
   }
 
+  /** The next cut, if it is known and a copy will not skip it. */
+  @Nullable Cut following(Cut cut) {
+    return cut.number() + 1 >= visible ? cuts.get(cut.number() + 1) : null;
+  }
+
   private static boolean holds(Cut cut, long[] positions) {
     for (int stream = 0; stream < positions.length; stream++) {
       if (cut.positions()[stream] < positions[stream]) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches changes from a partition's replicas, trying one after another until one answers. */
 final class LogClient {
@@ -22,6 +23,25 @@ final class LogClient {
   /** Up to this many store nodes ask the same replica, which then derives each range only once. */
   private static final int NODES_FOR_ONE_REPLICA = 32;
 
+  /** A fetch that began before any step wanted it. */
+  private static final class Early {
+    final LogApi.ChangesQuery query;
+    LogApi.@Nullable Changes changes;
+    Consumer<LogApi.Changes> onChanges = arrived -> changes = arrived;
+    Runnable onGivenUp = () -> {};
+    BooleanSupplier isWanted = () -> true;
+
+    Early(LogApi.ChangesQuery query) {
+      this.query = query;
+    }
+
+    boolean answers(LogApi.ChangesQuery other) {
+      return query.from().equals(other.from())
+          && query.to().equals(other.to())
+          && Arrays.equals(query.shards(), other.shards());
+    }
+  }
+
   private final Loop loop;
   private final int[][] replicas;
 
@@ -30,6 +50,9 @@ final class LogClient {
 
   private final int[] replay;
 
+  /** At most one for each partition. */
+  private final @Nullable Early[] early;
+
   LogClient(Loop loop, Layout layout, int node) {
     this.loop = loop;
     Dc dc = layout.node(node).dc();
@@ -37,6 +60,7 @@ final class LogClient {
     Arrays.setAll(replicas, partition -> layout.logReplicas(dc, partition));
     live = new int[layout.partitions()];
     replay = new int[layout.partitions()];
+    early = new Early[layout.partitions()];
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
     // Both go to followers, to spare the preferred leader, which acknowledges writes. Nodes that
     // failed over come back, or the load would stay uneven and they would share no scans.
@@ -57,7 +81,35 @@ final class LogClient {
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable onGivenUp) {
-    fetch(query, isWanted, onChanges, onGivenUp, 0, 0);
+    Early begun = early[query.partition()];
+    if (begun == null || !begun.answers(query)) {
+      fetch(query, isWanted, onChanges, onGivenUp, 0, 0);
+      return;
+    }
+    early[query.partition()] = null;
+    begun.isWanted = isWanted;
+    begun.onChanges = onChanges;
+    begun.onGivenUp = onGivenUp;
+    if (begun.changes != null) {
+      onChanges.accept(begun.changes);
+    }
+  }
+
+  /** Starts on what will probably be fetched next, in place of the partition's last such guess. */
+  void fetchEarly(LogApi.ChangesQuery query) {
+    Early begun = new Early(query);
+    Early replaced = early[query.partition()];
+    if (replaced != null) {
+      replaced.isWanted = () -> false;
+    }
+    early[query.partition()] = begun;
+    fetch(
+        query,
+        () -> begun.isWanted.getAsBoolean(),
+        changes -> begun.onChanges.accept(changes),
+        () -> begun.onGivenUp.run(),
+        0,
+        0);
   }
 
   private void fetch(

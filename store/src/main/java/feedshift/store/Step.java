@@ -38,6 +38,9 @@ final class Step {
   interface Owner {
     boolean isPaused(Copy copy);
 
+    /** The step has all that it is going to fetch. */
+    void fetched(Step step);
+
     /** The copy's store now holds the positions. */
     void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds);
 
@@ -158,6 +161,17 @@ final class Step {
     }
   }
 
+  /** Fetches for the step after this one, while this one builds. */
+  void fetchOnTo(Cut next) {
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      LogApi.Place start = LogApi.Place.of(target.positions(), partition);
+      LogApi.Place end = LogApi.Place.of(next.positions(), partition);
+      if (!start.equals(end) && Arrays.equals(reached, target.positions())) {
+        log.fetchEarly(new LogApi.ChangesQuery(partition, start, end, shards, false));
+      }
+    }
+  }
+
   private void keep(int partition, LogApi.Changes changes, long began) {
     Supplier<Boolean> keeper =
         () -> {
@@ -199,6 +213,7 @@ final class Step {
       end();
       return;
     }
+    owner.fetched(this);
     loop.offload(
         manner.threads(),
         () ->

@@ -91,3 +91,7 @@ before a cutover, which is the likely cause; I did not isolate it.
 | trial, under a profiler | 16.5M | 7.0 | 21.6 | 3.8 | 1.53M |
 | the whole run | 16.4M | 10.0 | 39.1 | 11.2 | 815,000 |
 | again | 16.4M | 10.1 | 41.4 | 12.3 | 770,000 |
+| three times the data | about 49M | 11.1 | 53.1 | 5.3 | 2.13M |
+
+Three times the data cost 15% more CPU, so at the default size the move's ratio mostly measures fixed costs.
+That last run gave 617,000 in fan-out, 2,720 pages, and 1,490 with the gateway.

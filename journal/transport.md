@@ -71,3 +71,4 @@ A throwaway script pinned two processes to one core. One spun. The other slept 1
 Both low priorities got 67% of the core when it was free that much. `SCHED_IDLE` alone removed the
 3 ms stalls, so background threads use it. The price: on a saturated core they crawl, so they must
 not hold a lock that a loop needs. New threads inherit the policy, so pools start theirs at once.
+Their floor is in small-machines.md.

@@ -1,0 +1,37 @@
+# Everything else that users call
+
+The benchmark's feeds are short and its posts spread out. `bench calls` tries the opposite. All runs
+were on 8 cores of a shared machine whose load stood between 40 and 80, so only large gaps count.
+
+## Suspects from reading the code
+
+**Removals.** An unfollow writes a removal for each of the author's posts, and a read passed each
+removal and its entry with two looks at the post directory. But a removal and its entry add up to
+nothing wherever they belong in the order. So the reader now drops such pairs by comparing the four
+bytes, and reads a header only when it needs one. This went in before the first run, so I have no
+figure for the old way. What is left is linear, at 1.5 ms (list) and 10 ms (row) for a million.
+
+Skipping in logarithmic time would be wrong: two runs can agree at both ends of a stretch and differ
+inside it. The cure for the rest is a merge that a read asks for. I did not build it, since it
+would rewrite a whole shard for one feed.
+
+**Ties.** Entries within four seconds were sorted by comparing headers, read anew each time.
+
+## Run 1: 20,000 and 200,000 posts
+
+Every answer was right. The 1x half ran under heavier load, and its reads were slower than the 10x
+half's. The worst gap was the ties, and a follow holds up the data center's next cut.
+
+| until the next page shows it, ms | 200,000 posts, run 1 | 1,000,000 posts, run 2 |
+| --- | --- | --- |
+| follow, a post a second: list, row | 95, 207 | 449, 545 |
+| follow, all tied: list, row | 362, 476 | 186, 414 |
+| unfollow, all tied: list, row | 406, 748 | 129, 207 |
+
+Between the runs, ties of more than eight began to read each header once and use the radix sort.
+
+## Run 2: 100,000 and 1,000,000 posts
+
+The full table is in docs/call-costs.md. Only `verify` grew more than tenfold, from 0.55 s to 10.0 s.
+With run 1 (0.42 s at 20,000 and 2.2 s at 200,000), the larger sizes lie on one line, at 10 to 11 µs a
+post, and 0.55 s is the odd one out. I did not profile it.

@@ -54,6 +54,27 @@ class DiskFaultsTest {
   }
 
   @Test
+  void damageThatNobodyReadsIsFoundAndRepaired() {
+    group.write(300, 1000);
+    group.awaitHealthy();
+    String oldest = group.segments(1).getFirst();
+    byte[] intact = contentOf(1, oldest);
+    world.disk(1).damage(oldest, 3000, 10);
+    assertThat(contentOf(1, oldest)).isNotEqualTo(intact);
+
+    world.runFor(Scrub.FIRST_DELAY.plusSeconds(10));
+    assertThat(contentOf(1, oldest)).isEqualTo(intact);
+  }
+
+  private byte[] contentOf(int node, String segment) {
+    try (DiskFile file = world.disk(node).folder("raft").open(segment.replace("raft/", ""))) {
+      byte[] bytes = new byte[(int) file.size()];
+      file.read(0, bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  @Test
   void lostSegmentFilesAreCopiedBack() {
     group.write(300, 1000);
     world.kill(1);

@@ -9,6 +9,7 @@ import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -38,7 +39,11 @@ final class RecordCodec {
           in -> constants[in.getIndex(constants.length)]);
     }
     if (raw.isSealed()) {
-      return forSealed(List.of(raw.getPermittedSubclasses()));
+      // By name, since the JDK promises no order.
+      return forSealed(
+          Arrays.stream(raw.getPermittedSubclasses())
+              .sorted(Comparator.comparing(Class::getName))
+              .toList());
     }
     return switch (raw.getSimpleName()) {
       case "boolean" ->

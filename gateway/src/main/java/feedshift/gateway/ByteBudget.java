@@ -2,15 +2,15 @@ package feedshift.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes that requests hold at once. Thread-safe. */
+/** Bounds the bytes that requests, or answers, hold at once. Thread-safe. */
 final class ByteBudget {
-  private static final int SMALL_BYTES = 64 * 1024;
+  static final int SMALL_BYTES = 64 * 1024;
 
   private final long limit;
   private final AtomicLong used = new AtomicLong();
 
-  ByteBudget(long heapBytes) {
-    limit = Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES);
+  ByteBudget(long limit) {
+    this.limit = limit;
   }
 
   /**
@@ -22,6 +22,15 @@ final class ByteBudget {
       return true;
     }
     giveBack(more);
+    return false;
+  }
+
+  /** Takes any amount while there is room at all, so that even the largest page can be sent. */
+  boolean tryOverdraw(long bytes) {
+    if (used.getAndAdd(bytes) < limit) {
+      return true;
+    }
+    giveBack(bytes);
     return false;
   }
 

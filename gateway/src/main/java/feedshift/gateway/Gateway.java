@@ -90,7 +90,8 @@ public final class Gateway {
   /** Why a request's body is not worth receiving, or null. */
   @Nullable Problem screen(Request head, long declaredBytes) {
     try {
-      if (declaredBytes != 0 && head.uri().startsWith("/v1/")) {
+      // On any path, or strangers could use up the memory for bodies.
+      if (declaredBytes != 0) {
         access.isAdmin(head);
       }
     } catch (Problem problem) {

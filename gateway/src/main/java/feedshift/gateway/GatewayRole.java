@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +35,7 @@ public final class GatewayRole {
 
   private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final int MAX_CONNECTIONS_PER_LOOP = 16 * 1024;
-  private static final Duration SWEEP = Duration.ofSeconds(5);
+  private static final int SWEEPS_PER_UPLOAD = 12;
 
   private final GatewayNode node;
 
@@ -46,16 +45,20 @@ public final class GatewayRole {
 
   /** Returns once the node's {@code url} is bound. */
   public static GatewayRole start(RealHost host, Layout layout) {
+    return start(host, layout, HttpLimits.forHeap(host.heapBytes()));
+  }
+
+  static GatewayRole start(RealHost host, Layout layout, HttpLimits limits) {
     List<NettyLoop> loops =
         IntStream.range(0, Math.max(1, host.cores() / CORES_PER_LOOP))
             .mapToObj(i -> host.newLoop("gateway-" + i))
             .toList();
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
     GatewayNode node = GatewayNode.start(host, shared, layout);
-    ByteBudget budget = new ByteBudget(host.heapBytes());
+
     List<Server> servers =
         loops.stream()
-            .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), budget))
+            .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), limits))
             .toList();
     AdminRelay.serve(host, layout, loops.getFirst(), servers.getFirst().gateway);
     ClusterConfig.Node self = layout.node(host.node());
@@ -127,28 +130,29 @@ public final class GatewayRole {
     private final Host host;
     private final NettyLoop loop;
     private final Gateway gateway;
-    private final ByteBudget budget;
+    private final HttpLimits limits;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
 
-    Server(Host host, NettyLoop loop, Gateway gateway, ByteBudget budget) {
+    Server(Host host, NettyLoop loop, Gateway gateway, HttpLimits limits) {
       this.host = host;
       this.loop = loop;
       this.gateway = gateway;
-      this.budget = budget;
+      this.limits = limits;
       loop.execute(() ->
           loop.every(
-              SWEEP, () -> List.copyOf(connections).forEach(HttpConnection::closeIfOverdue)));
+              limits.upload().dividedBy(SWEEPS_PER_UPLOAD),
+              () -> List.copyOf(connections).forEach(HttpConnection::closeIfOverdue)));
     }
 
     void adopt(SocketChannel channel) {
       channel.config().setAllowHalfClosure(true);
-      HttpConnection connection = new HttpConnection(channel, gateway, host, budget);
-      HttpDecoderConfig limits =
+      HttpConnection connection = new HttpConnection(channel, gateway, host, limits);
+      HttpDecoderConfig sizes =
           new HttpDecoderConfig()
               .setMaxInitialLineLength(MAX_LINE_BYTES)
               .setMaxHeaderSize(MAX_LINE_BYTES)
               .setMaxChunkSize(64 * 1024);
-      channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+      channel.pipeline().addLast(new HttpServerCodec(sizes), connection);
       loop.eventLoop()
           .register(channel)
           .addListener(registered -> {

@@ -38,14 +38,14 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
-  private static final Duration UPLOAD_LIMIT = Duration.ofSeconds(60);
-  private static final Duration DOWNLOAD_LIMIT = Duration.ofMinutes(5);
+
   private static final Duration LINGER_LIMIT = Duration.ofSeconds(10);
   private static final byte[] NO_BODY = {};
 
   private final SocketChannel channel;
   private final Gateway gateway;
   private final Host host;
+  private final HttpLimits limits;
   private final RequestBody body;
   private final String client;
   private final ArrayDeque<HttpObject> unread = new ArrayDeque<>();
@@ -61,12 +61,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean inputEnded;
   private long deadlineNanos;
+  private int unsentBytes;
 
-  HttpConnection(SocketChannel channel, Gateway gateway, Host host, ByteBudget budget) {
+  HttpConnection(SocketChannel channel, Gateway gateway, Host host, HttpLimits limits) {
     this.channel = channel;
     this.gateway = gateway;
     this.host = host;
-    body = new RequestBody(budget);
+    this.limits = limits;
+    body = new RequestBody(limits.bodies());
     client = channel.remoteAddress() == null ? "unknown" : channel.remoteAddress().getHostString();
     allow(IDLE_LIMIT);
   }
@@ -150,22 +152,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         receiving = null;
         busy = true;
         allow(IDLE_LIMIT);
-        gateway.handle(request.withBody(body.take()), this::send);
+        gateway.handle(request.withBody(body.take()), response -> sendIfRoom(request, response));
       }
     }
   }
 
   private void begin(HttpRequest head) {
     Request request =
-        new Request(head.method().name(), head.uri(), head.headers()::get, NO_BODY, client);
+        new Request(
+            head.method().name(),
+            HttpRules.originForm(head.uri()),
+            head.headers()::get,
+            NO_BODY,
+            client);
     receiving = request;
     keepAlive = HttpUtil.isKeepAlive(head);
     headOnly = request.method().equals("HEAD");
-    allow(UPLOAD_LIMIT);
+    allow(limits.upload());
     if (head.decoderResult().isFailure()) {
       return;
     }
     oldProtocol = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    Problem broken = HttpRules.check(head);
+    if (broken != null) {
+      keepAlive = false;
+      refuse(request, broken);
+      return;
+    }
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
     Problem problem =
         gateway.screen(
@@ -194,6 +207,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     gateway.refuse(request, problem, this::send);
   }
 
+  /** A page can take megabytes, which stay here for as long as its client does not read. */
+  private void sendIfRoom(Request request, Response response) {
+    int bytes = response.body().remaining();
+    if (bytes <= ByteBudget.SMALL_BYTES) {
+      send(response);
+    } else if (limits.answers().tryOverdraw(bytes)) {
+      unsentBytes = bytes;
+      send(response);
+    } else {
+      refuse(request, new Problem(503, "too many large answers wait for their clients"));
+    }
+  }
+
   private void send(Response response) {
     body.release();
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
@@ -210,6 +236,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       keepAlive &= !oldProtocol;
     }
     response.headers().forEach(head.headers()::add);
+    HttpRules.complete(head, host.wallMillis());
     if (!keepAlive || oldProtocol) {
       head.headers().set("Connection", keepAlive ? "keep-alive" : "close");
     }
@@ -234,9 +261,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void write(HttpObject part, Runnable onSent) {
-    allow(DOWNLOAD_LIMIT);
+    allow(limits.download());
     ChannelFuture sent = channel.writeAndFlush(part);
     sent.addListener(_ -> {
+      if (unsentBytes > 0) {
+        limits.answers().giveBack(unsentBytes);
+        unsentBytes = 0;
+      }
       if (sent.isSuccess()) {
         onSent.run();
       } else {

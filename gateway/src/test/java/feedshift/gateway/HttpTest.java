@@ -1,22 +1,16 @@
 package feedshift.gateway;
 
-import static feedshift.gateway.Fixtures.NODES;
 import static feedshift.gateway.Fixtures.checkin;
 import static feedshift.gateway.Fixtures.event;
 import static feedshift.gateway.Fixtures.json;
-import static feedshift.gateway.Fixtures.layout;
 import static feedshift.gateway.Fixtures.onPost;
 import static feedshift.gateway.Fixtures.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.Layout;
-import feedshift.host.RealHost;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +18,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -40,46 +33,27 @@ import org.junit.jupiter.api.io.TempDir;
 class HttpTest {
   private static final String HEADERS =
       " HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer app\r\nContent-Type: application/json\r\n";
-  private static final FakeCluster CLUSTER = new FakeCluster();
-  private static final List<RealHost> HOSTS = new ArrayList<>();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private static int port;
+  private static ServedGateway gateway;
 
   @BeforeAll
   @Timeout(60)
   static void start(@TempDir Path folder) throws Exception {
-    List<ServerSocket> free = new ArrayList<>();
-    while (free.size() <= NODES) {
-      free.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    port = free.getLast().getLocalPort();
-    Layout layout =
-        layout(
-            node -> free.get(node).getLocalPort(), "http://127.0.0.1:" + port, folder.toString());
-    for (int node = 0; node < NODES; node++) {
-      free.get(node).close();
-      HOSTS.add(new RealHost(layout, node));
-      CLUSTER.serveOn(HOSTS.getLast());
-    }
-    free.getLast().close();
-    GatewayRole role = GatewayRole.start(HOSTS.getFirst(), layout);
-    while (!role.isReady()) {
-      Thread.sleep(10);
-    }
+    gateway = new ServedGateway(folder, HttpLimits.forHeap(1 << 30));
   }
 
   @AfterAll
   static void stop() {
     CLIENT.close();
-    HOSTS.forEach(RealHost::close);
+    gateway.close();
   }
 
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     String event = checkin(11, 1);
     String answers =
-        exchange(
+        gateway.exchange(
             "POST /v1/events"
                 + HEADERS
                 + "Content-Length: "
@@ -136,11 +110,76 @@ class HttpTest {
     assertThat(send(write.POST(BodyPublishers.ofString("[]"))).statusCode()).isEqualTo(400);
     assertThat(
             statuses(
-                exchange(
+                gateway.exchange(
                     "POST /v1/events"
                         + HEADERS
                         + "Expect: 100-continue\r\nContent-Length: 9000000\r\n\r\n")))
         .containsExactly("413");
+  }
+
+  @Test
+  void answersAreDatedAndNotCached() throws Exception {
+    var headers = send(request("/v1/users/1/posts/404")).headers();
+    assertThat(headers.firstValue("Date").orElseThrow())
+        .matches("\\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT");
+    assertThat(headers.firstValue("Cache-Control")).contains("no-store");
+  }
+
+  @Test
+  void aWholeUrlIsATarget() throws IOException {
+    assertThat(statuses(gateway.exchange("GET http://x:1/v1/counters?users=1" + HEADERS + "\r\n")))
+        .containsExactly("200");
+  }
+
+  @Test
+  void aRequestNeedsOneHostFromVersionOnePointOne() throws IOException {
+    assertThat(statuses(gateway.exchange("GET /healthz HTTP/1.1\r\n\r\n"))).containsExactly("400");
+    assertThat(statuses(gateway.exchange("GET /healthz" + HEADERS + "Host: y\r\n\r\n")))
+        .containsExactly("400");
+    assertThat(statuses(gateway.exchange("GET /healthz HTTP/1.0\r\n\r\n"))).containsExactly("200");
+  }
+
+  @Test
+  void aBodyOfUnclearLengthEndsTheConnection() throws IOException {
+    for (String framing :
+        List.of(
+            "Transfer-Encoding: gzip",
+            "Transfer-Encoding: gzip, chunked",
+            "Transfer-Encoding: chunked, gzip",
+            "Transfer-Encoding: chunked\r\nContent-Length: 5",
+            "Content-Length: 5\r\nContent-Length: 4",
+            "Content-Length: +5")) {
+      assertThat(
+              statuses(
+                  gateway.exchange(
+                      "GET /healthz"
+                          + HEADERS
+                          + framing
+                          + "\r\n\r\n0\r\n\r\nGET /healthz"
+                          + HEADERS
+                          + "\r\n")))
+          .as(framing)
+          .singleElement()
+          .isIn("400", "501");
+    }
+  }
+
+  @Test
+  void continueDoesNotConfuseLaterAnswers() throws IOException {
+    String event = checkin(16, 1);
+    String answers =
+        gateway.exchange(
+            "POST /v1/events"
+                + HEADERS
+                + "Expect: 100-continue\r\nContent-Length: "
+                + event.length()
+                + "\r\n\r\n"
+                + event
+                + "HEAD /readyz"
+                + HEADERS
+                + "\r\n");
+    assertThat(statuses(answers)).containsExactly("100", "200", "200");
+    assertThat(answers).contains("\"saved\":1").endsWith("\r\n\r\n");
   }
 
   @Test
@@ -166,19 +205,19 @@ class HttpTest {
     assertThat(parse(send(request("/v1/counters?posts=" + posts)).body()).get("posts"))
         .hasSize(500);
     assertThat(send(request("/v1/counters?users=1&posts=" + posts)).statusCode()).isEqualTo(400);
-    assertThat(exchange("GET /" + "a".repeat(40_000) + HEADERS + "\r\n"))
+    assertThat(gateway.exchange("GET /" + "a".repeat(40_000) + HEADERS + "\r\n"))
         .startsWith("HTTP/1.1 414")
         .contains("application/problem+json", Session.HEADER);
-    assertThat(statuses(exchange("not http\r\n\r\n"))).containsExactly("400");
+    assertThat(statuses(gateway.exchange("not http\r\n\r\n"))).containsExactly("400");
   }
 
   @Test
   void anUnfinishedRequestSavesNothingAndHoldsNobodyUp() throws Exception {
     String unfinished =
         "POST /v1/events" + HEADERS + "Content-Length: 8000000\r\n\r\n" + checkin(13, 1);
-    try (Socket slow = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    try (Socket slow = gateway.connect()) {
       slow.getOutputStream().write(unfinished.getBytes(UTF_8));
-      assertThat(statuses(exchange(unfinished))).doesNotContain("200");
+      assertThat(statuses(gateway.exchange(unfinished))).doesNotContain("200");
       assertThat(send(request("/v1/users/13/posts/1?viewer=13")).statusCode()).isEqualTo(404);
     }
   }
@@ -189,7 +228,7 @@ class HttpTest {
     send(write.POST(BodyPublishers.ofString(checkin(14, 1) + "\n" + onPost(15, 2, "like", 14, 1))));
     var export =
         CLIENT.sendAsync(request("/v1/admin/export").build(), HttpResponse.BodyHandlers.ofString());
-    CLUSTER.show();
+    gateway.cluster.show();
     String lines = export.get().body();
     assertThat(lines).contains("\"actor\":\"14\"", "\"actor\":\"15\"");
     assertThat(parse(send(write.POST(BodyPublishers.ofString(lines))).body()))
@@ -197,22 +236,12 @@ class HttpTest {
   }
 
   private static HttpRequest.Builder request(String path) {
-    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.port + path))
         .header("Authorization", "Bearer admin");
   }
 
   private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
     return CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
-  }
-
-  /** Sends raw text, ends the output, and reads until the gateway closes the connection. */
-  private static String exchange(String text) throws IOException {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(text.getBytes(UTF_8));
-      socket.shutdownOutput();
-      return new String(socket.getInputStream().readAllBytes(), UTF_8);
-    }
   }
 
   private static List<String> statuses(String answers) {

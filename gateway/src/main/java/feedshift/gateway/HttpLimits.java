@@ -1,0 +1,20 @@
+package feedshift.gateway;
+
+import java.time.Duration;
+
+/**
+ * What slow clients can hold of a gateway, over all its connections.
+ *
+ * @param upload the time from a request's headers to the end of its body
+ * @param download the time to take an answer, or one chunk of it
+ */
+record HttpLimits(ByteBudget bodies, ByteBudget answers, Duration upload, Duration download) {
+  static HttpLimits forHeap(long heapBytes) {
+    long bytes = Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES);
+    return new HttpLimits(
+        new ByteBudget(bytes),
+        new ByteBudget(bytes),
+        Duration.ofSeconds(60),
+        Duration.ofMinutes(5));
+  }
+}

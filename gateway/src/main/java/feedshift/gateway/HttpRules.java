@@ -1,0 +1,53 @@
+package feedshift.gateway;
+
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Date;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What RFC 9110 and RFC 9112 ask of a server, and Netty's codec leaves to it. */
+final class HttpRules {
+  private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?#]*");
+
+  private record Second(long number, String text) {}
+
+  private static volatile Second lastDated = new Second(-1, "");
+
+  private HttpRules() {}
+
+  /** The path and query of a target, which a proxy may send as a whole URL. */
+  static String originForm(String target) {
+    return target.startsWith("/") ? target : SCHEME_AND_AUTHORITY.matcher(target).replaceFirst("");
+  }
+
+  /** Why a request must be refused and its connection closed, or null. */
+  static @Nullable Problem check(HttpRequest head) {
+    int hosts = head.headers().getAll(HttpHeaderNames.HOST).size();
+    if (hosts > 1 || (hosts == 0 && !head.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
+      return new Problem(400, "send one Host header");
+    }
+    List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
+    return codings.isEmpty() || String.join(",", codings).equalsIgnoreCase("chunked")
+        ? null
+        : new Problem(400, "the only Transfer-Encoding is chunked");
+  }
+
+  /** Adds the headers that every answer has. A cached answer could take its reader backward. */
+  @SuppressWarnings("JavaUtilDate")
+  static void complete(HttpResponse head, long wallMillis) {
+    Second second = lastDated;
+    if (second.number() != wallMillis / 1000) {
+      second = new Second(wallMillis / 1000, DateFormatter.format(new Date(wallMillis)));
+      lastDated = second;
+    }
+    head.headers().add("Date", second.text());
+    if (!head.headers().contains(HttpHeaderNames.CACHE_CONTROL)) {
+      head.headers().add("Cache-Control", "no-store");
+    }
+  }
+}

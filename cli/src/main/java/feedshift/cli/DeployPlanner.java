@@ -101,17 +101,18 @@ final class DeployPlanner {
                     MOST_NODES_IN_A_COPY));
     List<Machine> machines = assign(unassigned, copies);
     return new ClusterConfig(
-        ClusterConfig.FORMAT,
-        Secrets.next(),
-        Secrets.next(),
-        Secrets.next(),
-        partitions != null ? partitions : choosePartitions(machines),
-        shards != null ? shards : chooseShards(machines, copies),
-        copies,
-        cutMs != null ? cutMs : chooseCutMs(machines),
-        injectLatency ? INJECTED_LIST_MICROS : 0,
-        injectLatency ? INJECTED_ROW_MICROS : 0,
-        nodes(machines));
+            ClusterConfig.FORMAT,
+            Secrets.next(),
+            Secrets.next(),
+            Secrets.next(),
+            partitions != null ? partitions : choosePartitions(machines),
+            shards != null ? shards : chooseShards(machines, copies),
+            copies,
+            cutMs != null ? cutMs : chooseCutMs(machines),
+            injectLatency ? INJECTED_LIST_MICROS : 0,
+            injectLatency ? INJECTED_ROW_MICROS : 0,
+            nodes(machines))
+        .withId(Secrets.next());
   }
 
   private static List<Machine> assign(List<Machine> machines, int copies) {

@@ -58,17 +58,18 @@ final class LocalPlan {
     }
     ClusterConfig config =
         new ClusterConfig(
-            ClusterConfig.FORMAT,
-            Secrets.next(),
-            Secrets.next(),
-            Secrets.next(),
-            Objects.requireNonNullElse(partitions, SMALL_MACHINE ? 2 : 4),
-            Objects.requireNonNullElse(shards, 16),
-            3,
-            SMALL_MACHINE ? 100 : 50,
-            DeployPlanner.INJECTED_LIST_MICROS,
-            DeployPlanner.INJECTED_ROW_MICROS,
-            nodes);
+                ClusterConfig.FORMAT,
+                Secrets.next(),
+                Secrets.next(),
+                Secrets.next(),
+                Objects.requireNonNullElse(partitions, SMALL_MACHINE ? 2 : 4),
+                Objects.requireNonNullElse(shards, 16),
+                3,
+                SMALL_MACHINE ? 100 : 50,
+                DeployPlanner.INJECTED_LIST_MICROS,
+                DeployPlanner.INJECTED_ROW_MICROS,
+                nodes)
+            .withId(Secrets.next());
     return resized(config, memoryGb == null ? defaultMemoryGb() : memoryGb);
   }
 

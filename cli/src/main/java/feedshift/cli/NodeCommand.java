@@ -8,6 +8,7 @@ import feedshift.core.Role;
 import feedshift.gateway.GatewayRole;
 import feedshift.host.RealHost;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,12 +64,18 @@ final class NodeCommand implements Callable<Integer> {
         node.port(),
         ProcessHandle.current().pid());
     RealHost host = new RealHost(layout, number);
+    AtomicBoolean isRunning = new AtomicBoolean();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
                 () -> {
                   log.info("Stopping {}", node.name());
                   host.close();
+                  if (isRunning.get()) {
+                    // A stop that was asked for is a success, but the JVM would report 128 plus the
+                    // signal.
+                    Runtime.getRuntime().halt(0);
+                  }
                 },
                 "stop"));
     if (flags.newCluster) {
@@ -83,12 +90,17 @@ final class NodeCommand implements Callable<Integer> {
       host.serveMetrics(metricsPort(node), isReady);
     }
     ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host);
-    for (boolean wasReady = false; ; Thread.sleep(250)) {
-      watch.poll();
-      if (isReady.getAsBoolean() != wasReady) {
-        wasReady = !wasReady;
-        log.info("{} is {}", node.name(), wasReady ? "ready" : "no longer ready");
+    isRunning.set(true);
+    try {
+      for (boolean wasReady = false; ; Thread.sleep(250)) {
+        watch.poll();
+        if (isReady.getAsBoolean() != wasReady) {
+          wasReady = !wasReady;
+          log.info("{} is {}", node.name(), wasReady ? "ready" : "no longer ready");
+        }
       }
+    } finally {
+      isRunning.set(false);
     }
   }
 

@@ -25,6 +25,7 @@ public final class Roles {
    * Starts the roles that the layout gives this node, except a gateway, which needs real sockets.
    */
   public static Roles start(Host host, Layout layout) {
+    FolderLabel.claim(host.disk(), layout, host.node());
     ClusterConfig.Node node = layout.node(host.node());
     List<BooleanSupplier> readiness = new ArrayList<>();
     if (usesRaft(node)) {

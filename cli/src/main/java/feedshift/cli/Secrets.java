@@ -3,7 +3,7 @@ package feedshift.cli;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Fresh tokens for a new cluster. */
+/** Fresh tokens, and the id, for a new cluster. */
 final class Secrets {
   private static final SecureRandom RANDOM = new SecureRandom();
 

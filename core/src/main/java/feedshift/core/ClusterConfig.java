@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster file, which every node reads. A node's number is its place in {@code nodes}.
  *
+ * @param id tells this cluster's data folders from any other's; fixed for the cluster's life
  * @param secret proves to a node that a peer belongs to the cluster
  * @param partitions log partitions in each data center; fixed for the cluster's life
  * @param shards shards in each data center; fixed for the cluster's life
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
     int format,
+    String id,
     String appToken,
     String adminToken,
     String secret,
@@ -38,9 +40,10 @@ public record ClusterConfig(
 
   public ClusterConfig {
     drained = drained == null ? List.of() : drained; // a file may leave it out
+    id = id == null ? "" : id;
   }
 
-  /** A cluster without TLS. */
+  /** A cluster without an id and without TLS. */
   public ClusterConfig(
       int format,
       String appToken,
@@ -55,6 +58,7 @@ public record ClusterConfig(
       List<Node> nodes) {
     this(
         format,
+        "",
         appToken,
         adminToken,
         secret,
@@ -119,6 +123,7 @@ public record ClusterConfig(
   public ClusterConfig withTokens(Tokens tokens, @Nullable Tokens previous) {
     return new ClusterConfig(
         format,
+        id,
         tokens.appToken(),
         tokens.adminToken(),
         secret,
@@ -138,6 +143,7 @@ public record ClusterConfig(
   public ClusterConfig withTls(@Nullable Tls tls, @Nullable Tls gatewayTls) {
     return new ClusterConfig(
         format,
+        id,
         appToken,
         adminToken,
         secret,
@@ -154,9 +160,35 @@ public record ClusterConfig(
         gatewayTls);
   }
 
+  public ClusterConfig withId(String id) {
+    return new ClusterConfig(
+        format,
+        id,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        drained,
+        previous,
+        tls,
+        gatewayTls);
+  }
+
+  /** The numbers that place data, on which all nodes and all stored files must agree. */
+  public String shape() {
+    return "partitions " + partitions + ", shards " + shards + ", row_copies " + rowCopies;
+  }
+
   public ClusterConfig withDrained(List<String> drained) {
     return new ClusterConfig(
         format,
+        id,
         appToken,
         adminToken,
         secret,
@@ -183,6 +215,7 @@ public record ClusterConfig(
   public ClusterConfig withNodes(List<Node> nodes) {
     return new ClusterConfig(
         format,
+        id,
         appToken,
         adminToken,
         secret,

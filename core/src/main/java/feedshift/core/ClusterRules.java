@@ -95,11 +95,9 @@ final class ClusterRules {
     require(
         before.gatewayTls() == null || after.gatewayTls() != null,
         "gateway_tls cannot be removed while nodes run");
+    require(before.id().equals(after.id()), "id cannot change");
     require(
-        before.partitions() == after.partitions()
-            && before.shards() == after.shards()
-            && before.rowCopies() == after.rowCopies(),
-        "partitions, shards and row_copies cannot change");
+        before.shape().equals(after.shape()), "partitions, shards and row_copies cannot change");
     require(
         after.nodes().size() >= before.nodes().size(),
         "a node cannot leave the list, since its place is its number");

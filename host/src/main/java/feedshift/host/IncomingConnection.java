@@ -74,8 +74,11 @@ final class IncomingConnection extends Connection {
     if (transport.isDisplaced(proven)) {
       throw new DamagedData("its cluster file puts the caller at another address");
     }
-    caller = proven;
     Layout layout = transport.layout();
+    if (!proven.shape().equals(layout.config().shape())) {
+      throw new DamagedData("its cluster file has " + layout.config().shape());
+    }
+    caller = proven;
     if (layout.knows(proven.from())
         && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, NEARBY_SEND_BUFFER_BYTES);

@@ -102,6 +102,7 @@ final class Peer {
             transport.ownPlace(),
             node,
             loop.id(),
+            transport.layout().config().shape(),
             transport.handshake().newNonce());
     try {
       connection = new OutgoingConnection(transport, this, calls, caller);

@@ -8,6 +8,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
+import feedshift.runtime.NewerFormat;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class RealHost implements Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
   private static final int CRASH_EXIT_CODE = 70;
+  private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
 
   private final int node;
@@ -199,10 +201,15 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   private static void logAndHalt(Throwable cause) {
+    boolean isTooOld = cause instanceof NewerFormat;
     try {
-      LOG.error("The node stops, because it can no longer trust its memory", cause);
+      if (isTooOld) {
+        LOG.error("The node stops: {}", cause.getMessage());
+      } else {
+        LOG.error("The node stops, because it can no longer trust its memory", cause);
+      }
     } finally {
-      Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+      Runtime.getRuntime().halt(isTooOld ? TOO_OLD_EXIT_CODE : CRASH_EXIT_CODE);
     }
   }
 }

@@ -56,7 +56,7 @@ class FramingTest {
   void aProofHoldsOnlyUnchangedAndForItsOwnChallenge() {
     Handshake handshake = new Handshake("secret");
     var challenge = new Handshake.Challenge(handshake.newNonce());
-    var caller = new Handshake.Caller(1, 0, 2, 3, handshake.newNonce());
+    var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
     byte[] hello = handshake.hello(challenge, caller).toArray();
     assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from()).isEqualTo(1);
 

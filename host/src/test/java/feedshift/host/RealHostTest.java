@@ -163,6 +163,14 @@ class RealHostTest {
   }
 
   @Test
+  void aNodeWithOtherShardsIsRefused() {
+    cluster.shards = 2;
+    cluster.start(ROW);
+    assertThat(refusal(call(loop, ROW, ECHO, new Blob(0), PATIENCE)))
+        .hasMessageContaining("its cluster file has partitions 1, shards 2");
+  }
+
+  @Test
   void aWrongSecretIsRefused() {
     cluster.secret = "another secret";
     cluster.start(ROW);

@@ -44,6 +44,7 @@ final class TestCluster implements AutoCloseable {
   final List<Throwable> crashes = new CopyOnWriteArrayList<>();
   final List<ClusterConfig.Node> nodes = new ArrayList<>();
   private final List<AutoCloseable> opened = new ArrayList<>();
+  int shards = 1;
   String secret = "the cluster's secret";
   int rowLatencyMicros;
   ClusterConfig.@Nullable Tls tls;
@@ -73,7 +74,17 @@ final class TestCluster implements AutoCloseable {
   Layout layout() {
     return new Layout(
         new ClusterConfig(
-                1, "app", "admin", secret, 1, 1, 3, 20, 0, rowLatencyMicros, List.copyOf(nodes))
+                1,
+                "app",
+                "admin",
+                secret,
+                1,
+                shards,
+                3,
+                20,
+                0,
+                rowLatencyMicros,
+                List.copyOf(nodes))
             .withTls(tls, null));
   }
 

@@ -134,17 +134,19 @@ final class MigrateCommand {
 
   @Command(description = "Frees the list copies of shards that are on the row store.")
   void finish(@Mixin Wish wish) throws InterruptedException {
-    run(wish, "finish", Map.of(), shard -> !shard.isIn("moved"))
-        .forEach((dc, status) -> {
-          BitSet freed = status.numbersOf(MigrateCommand::isOnRowStore);
-          System.err.println(
-              freed.isEmpty()
-                  ? dc + ": nothing is freed, since none of these shards is on the row store"
-                  : dc
-                      + ": frees the list copies of shards "
-                      + ShardList.format(freed)
-                      + "; a rollback must now rebuild them from the log first");
-        });
+    Map<Dc, MigrationStatus> statuses =
+        run(wish, "finish", Map.of(), shard -> !shard.isIn("moved") || shard.hasMismatch());
+    failIfAny(wish, statuses, Shard::hasMismatch);
+    statuses.forEach((dc, status) -> {
+      BitSet freed = status.numbersOf(MigrateCommand::isOnRowStore);
+      System.err.println(
+          freed.isEmpty()
+              ? dc + ": nothing is freed, since none of these shards is on the row store"
+              : dc
+                  + ": frees the list copies of shards "
+                  + ShardList.format(freed)
+                  + "; a rollback must now rebuild them from the log first");
+    });
   }
 
   private static void noteIdle(Map<Dc, MigrationStatus> statuses, String step) {

@@ -22,14 +22,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       double progress,
       boolean paused,
       boolean relocating,
+      boolean hasMismatch,
       String detail) {
     boolean isIn(String... states) {
       return List.of(states).contains(state);
-    }
-
-    /** A shard on the row store keeps its state while it is verified, so only its detail tells. */
-    boolean hasMismatch() {
-      return detail.contains(" differs from ");
     }
 
     boolean isWorking() {
@@ -51,6 +47,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("progress").asDouble(0),
                     shard.path("paused").asBoolean(false),
                     shard.path("relocating").asBoolean(false),
+                    !shard.path("mismatch").asString("").isEmpty(),
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());

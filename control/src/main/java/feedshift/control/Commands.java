@@ -48,8 +48,8 @@ final class Commands {
       return shard;
     }
     return switch (shard.phase()) {
-      case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().at(0));
-      case MOVED, FINISHED -> shard.with(shard.check().at(0));
+      case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().afresh());
+      case MOVED, FINISHED -> shard.with(shard.check().afresh());
       default -> shard;
     };
   }

@@ -235,7 +235,11 @@ final class Controller {
     Shard shard = ledger.shard(number);
     // A pause must not stop the repair of a copy that serves.
     boolean paused = shard.wish().paused() && !shard.isOnRowStore();
-    return new ShardPlan(fleet.nodes(number, shard.holders()), paused, shard.check().cut());
+    return new ShardPlan(
+        fleet.nodes(number, shard.holders()),
+        fleet.nodes(number, shard.barred()),
+        paused,
+        shard.check().cut());
   }
 
   Status status(Cut visible, long now) {
@@ -253,6 +257,7 @@ final class Controller {
         throttle.heldBy(),
         throttle.pageP99Micros(),
         throttle.ackP99Micros(),
+        fleet.posts(),
         ledger.audit());
   }
 
@@ -273,10 +278,11 @@ final class Controller {
         shard.wish().paused(),
         progress(number, shard),
         fleet.nodes(number, shard.holders()),
-        fleet.nodes(number, shard.holders() & fleet.live(number)),
+        fleet.nodes(number, shard.readable() & fleet.live(number)),
         fleet.nodes(number, fleet.all() & Shard.ROWS),
         !shard.seats().isSettled(),
         shard.check().entries(),
+        shard.check().fault(),
         detail);
   }
 

@@ -61,6 +61,7 @@ final class Fleet {
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
   private long followedPlan = -1;
+  private long posts;
   private long now;
 
   Fleet(Layout layout, Dc dc, CutTimes times, long now) {
@@ -133,6 +134,7 @@ final class Fleet {
       copy.report = null;
     }
     member.heard = true;
+    posts = Math.max(posts, report.posts());
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
     member.freeDisk = report.freeDiskBytes();
@@ -252,6 +254,10 @@ final class Fleet {
     }
     Arrays.sort(lags, 0, count);
     return count == 0 ? 0 : lags[count * 9 / 10];
+  }
+
+  long posts() {
+    return posts;
   }
 
   List<NodeStatus> nodeStatuses() {

@@ -27,7 +27,7 @@ record Health(long visibleLagMillis, int unserved, int degraded, int differing, 
         IntStream.range(0, ledger.shards().size())
             .filter(number ->
                 test.test(
-                    ledger.shard(number), ledger.shard(number).holders() & fleet.live(number)))
+                    ledger.shard(number), ledger.shard(number).readable() & fleet.live(number)))
             .count();
   }
 }

@@ -19,7 +19,8 @@ import feedshift.control.Shard.Phase;
  * READY         -> VERIFYING     a row copy that missed the verification is live
  * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
  *                                wished, one is live, and the list copy is lost. Epoch + 1
- * MOVED         -> FINISHED      wished, and the epoch is visible; the list copy is freed
+ * MOVED         -> FINISHED      wished, the epoch is visible, and no mismatch is open; the list
+ *                                copy is freed
  * MOVED, FINISHED -> ROLLING_BACK  rollback; the list node becomes a holder
  * ROLLING_BACK  -> ROLLING_BACK  the list copy is live. Epoch + 1
  * ROLLING_BACK  -> MOVED         start or cutover, before that change of epoch
@@ -115,8 +116,10 @@ final class Move {
 
   /** Looks after a shard that the row store serves. */
   private Step tend(int number, Shard shard) {
-    if (shard.phase() == Phase.MOVED && shard.wish().goal() == Goal.FINISHED) {
-      if ((Shard.ROWS & shard.holders() & fleet.live(number)) == 0) {
+    // While copies differ, or may, the list copy could be the right one.
+    boolean isInDoubt = shard.check().wanted() || !shard.check().fault().isEmpty();
+    if (shard.phase() == Phase.MOVED && shard.wish().goal() == Goal.FINISHED && !isInDoubt) {
+      if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
         return new Step(shard, "the list copy stays until a row copy is live");
       }
       if (oldEpochIsOver(shard)) {

@@ -73,6 +73,11 @@ public record Shard(
       return new Check(true, newCut, verified, entries, fault);
     }
 
+    /** A verification that the operator asks for, whose verdict replaces the last. */
+    Check afresh() {
+      return new Check(true, 0, verified, entries, "");
+    }
+
     Check withVerified(int copies) {
       return new Check(wanted, cut, copies, entries, fault);
     }
@@ -95,6 +100,15 @@ public record Shard(
 
   boolean isOnRowStore() {
     return storeOf(epoch) == ROWS;
+  }
+
+  /** The row copies that must answer no reads until a verification has passed them. */
+  int barred() {
+    return isOnRowStore() || phase == Phase.ROLLING_BACK ? holders & ROWS & ~check.verified() : 0;
+  }
+
+  int readable() {
+    return holders & ~barred();
   }
 
   /** The state that operators see, which never runs ahead of the visible cut. */

@@ -124,11 +124,14 @@ final class Verifier {
     if (!shard.isOnRowStore()) {
       return Step.to(shard.in(Phase.FAILED).with(new Check(false, 0, 0, common.entries(), fault)));
     }
-    boolean outvotedRow =
-        odd != Shard.LIST && Integer.bitCount(odd) == 1 && Integer.bitCount(agreed) > 1;
-    int freed = outvotedRow ? odd : 0;
-    // Copies that stay count as looked at, or the same mismatch would be found again without end.
-    int verified = (shard.check().verified() | copies) & ~freed;
+    boolean hasMajority = Integer.bitCount(agreed) > Integer.bitCount(odd);
+    int freed = hasMajority ? odd & Shard.ROWS : 0;
+    // An outvoted list copy stays, since a fault of the row store would be in all of its copies.
+    // Without a majority any copy may be wrong, so none is read, and they are compared again.
+    int verified =
+        hasMajority
+            ? (shard.check().verified() | copies) & ~freed
+            : shard.check().verified() & ~copies;
     return Step.to(
         shard
             .heldBy(shard.holders() & ~freed)

@@ -31,7 +31,7 @@ final class VisibleTarget {
     long target = ledger.newest().number();
     for (int number = 0; number < passedOver.length; number++) {
       Shard shard = ledger.shard(number);
-      long limit = limit(number, shard.holders() & Shard.storeOf(shard.epoch()), overdue);
+      long limit = limit(number, shard.readable() & Shard.storeOf(shard.epoch()), overdue);
       target = Math.min(target, limit);
     }
     return target;

@@ -28,6 +28,7 @@ final class FakeStore {
 
   final int node;
   long freeDisk = 1L << 40;
+  long posts;
   private final TreeMap<Integer, Copy> copies = new TreeMap<>();
   private Plan plan = new Plan(-1, List.of());
   private long knownCut = -1;
@@ -58,7 +59,7 @@ final class FakeStore {
     List<CopyReport> reports = new ArrayList<>();
     copies.forEach((shard, copy) ->
         reports.add(new CopyReport(shard, copy.applied, 0.5, copy.digestCut, copy.digest, 77)));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk);
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk, posts);
   }
 
   void obey(StoreOrders orders, long now) {

@@ -135,6 +135,62 @@ class MoveTest {
   }
 
   @Test
+  void aCopyThatMissedVerificationIsNotReadUntilItHasPassed() {
+    bench.frozen.add(ROW_C);
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.frozen.clear();
+    bench.runUntil(() -> bench.store(ROW_C).serves(0));
+    assertThat(barred(bench, 0)).containsExactly(ROW_C);
+    assertThat(bench.shard(0).live()).doesNotContain(ROW_C);
+
+    bench.runUntil(() -> barred(bench, 0).length == 0);
+    assertThat(bench.shard(0).live()).contains(ROW_C);
+  }
+
+  @Test
+  void aMismatchKeepsTheListCopy() {
+    Bench moved = benchIn(ShardState.MOVED);
+    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> moved.store(node).damage(2));
+    moved.command(Action.VERIFY);
+    moved.command(Action.FINISH);
+    moved.run(5000);
+
+    assertThat(moved.shard(1).state()).isEqualTo(ShardState.FINISHED);
+    assertThat(moved.shard(2).state()).isEqualTo(ShardState.MOVED);
+    assertThat(moved.shard(2).mismatch()).contains("differs");
+    assertThat(moved.store(LIST).serves(2)).isTrue();
+  }
+
+  @Test
+  void copiesThatDifferOneAgainstOneAreNotReadUntilAThirdDecides() {
+    Bench done = benchIn(ShardState.FINISHED);
+    done.frozen.add(ROW_C);
+    done.run(4000);
+    done.store(ROW_A).damage(2);
+    done.command(Action.VERIFY);
+    done.run(2000);
+    assertThat(barred(done, 2)).containsExactly(ROW_A, ROW_B);
+
+    done.frozen.clear();
+    done.runUntil(() -> !done.store(ROW_A).holds(2));
+    done.runUntil(() -> done.shard(2).mismatch().isEmpty());
+    assertThat(done.shard(2).live()).containsExactly(ROW_A, ROW_B, ROW_C);
+  }
+
+  @Test
+  void theStatusHasTheFullestPostDirectory() {
+    bench.store(ROW_B).posts = 7;
+    bench.store(LIST).posts = 9;
+    bench.run(100);
+    assertThat(bench.status().posts()).isEqualTo(9);
+  }
+
+  private static int[] barred(Bench bench, int shard) {
+    return bench.controller.plan().shards().get(shard).barred();
+  }
+
+  @Test
   void deadRowNodeDoesNotBlockAndIsVerifiedWhenItReturns() {
     bench.frozen.add(ROW_C);
     bench.command(Action.START);

@@ -58,9 +58,10 @@ public final class ControlApi {
    *
    * @param knownCut the newest cut that it has been told of, or -1
    * @param knownPlan the version of the plan that it follows, or -1
+   * @param posts the posts and deletes in its post directory
    */
   public record StoreReport(
-      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes) {}
+      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes, long posts) {}
 
   /**
    * One copy of a shard.
@@ -91,10 +92,11 @@ public final class ControlApi {
    * One shard's copies.
    *
    * @param holders the list and row nodes that should hold a copy; any other frees its own
+   * @param barred the holders that must answer no reads, since no verification vouches for them
    * @param paused row copies that are still replaying make no progress
    * @param verifyCut if above 0, every copy pins this cut and reports its digest
    */
-  public record ShardPlan(int[] holders, boolean paused, long verifyCut) {}
+  public record ShardPlan(int[] holders, int[] barred, boolean paused, long verifyCut) {}
 
   /** A gateway reports its latencies and gets the state of the data center. */
   public static final Method<GatewayReport, Status> STATUS =
@@ -135,10 +137,11 @@ public final class ControlApi {
    *
    * @param epoch the epoch at the visible cut; the state never runs ahead of it
    * @param holders the nodes that should hold a copy, in the plan's order
-   * @param live the holders, of either store, that keep up with the cuts
+   * @param live the holders, of either store, that keep up with the cuts and are not barred
    * @param rows the row nodes to read from, copy by copy, whether or not they hold the shard yet
    * @param relocating whether a rebalance has yet to bring its row copies to their nodes
    * @param entries home-feed entries at the last verification
+   * @param mismatch how its copies differed at the last verification, or empty
    * @param detail why it failed or what it waits for, or empty
    */
   public record ShardStatus(
@@ -151,6 +154,7 @@ public final class ControlApi {
       int[] rows,
       boolean relocating,
       long entries,
+      String mismatch,
       String detail) {}
 
   /** A node that reports to control, and how long ago it last did. */
@@ -164,6 +168,7 @@ public final class ControlApi {
    *
    * @param version rises with every committed control record
    * @param paceHeldBy what holds the throttle back, or empty
+   * @param posts the most posts and deletes that a store node has reported
    * @param audit the latest commands, oldest first
    */
   public record Status(
@@ -177,6 +182,7 @@ public final class ControlApi {
       String paceHeldBy,
       long pageP99Micros,
       long ackP99Micros,
+      long posts,
       List<AuditEntry> audit) {}
 
   /** Records an operator's wish, and answers once it is committed. */

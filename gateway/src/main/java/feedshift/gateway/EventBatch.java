@@ -1,11 +1,14 @@
 package feedshift.gateway;
 
 import feedshift.core.Event;
+import feedshift.core.EventType;
 import feedshift.core.Layout;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One request's events, split by partition in their order. */
@@ -17,6 +20,7 @@ final class EventBatch {
   private final @Nullable Part[] byPartition;
   private final List<Part> parts = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
+  private final Set<EventType> types = EnumSet.noneOf(EventType.class);
   private int size;
   private long soleActor = Session.NOBODY;
 
@@ -40,10 +44,15 @@ final class EventBatch {
     part.events().putSized(scratch.array(), 0, scratch.size());
     soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
     part.positions().add(size++);
+    types.add(event.type());
   }
 
   int size() {
     return size;
+  }
+
+  Set<EventType> types() {
+    return types;
   }
 
   List<Part> parts() {

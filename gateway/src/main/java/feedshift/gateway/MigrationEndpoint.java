@@ -150,6 +150,7 @@ final class MigrationEndpoint {
     writeNames(json.name("live"), status.live());
     writeNames(json.name("rows"), status.rows());
     json.name("relocating").bool(status.relocating());
+    json.name("mismatch").string(status.mismatch());
     json.endObject();
   }
 

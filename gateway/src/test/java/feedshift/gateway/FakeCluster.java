@@ -41,6 +41,7 @@ final class FakeCluster {
 
   int leader = 2;
   int oldestCut;
+  long posts;
   long ownWritesWaitFor;
   long twinOffset = Long.MAX_VALUE;
 
@@ -148,6 +149,7 @@ final class FakeCluster {
                     new int[] {5, 6, 7},
                     false,
                     9,
+                    "",
                     ""))
             .toList();
     return new ControlApi.Status(
@@ -161,6 +163,7 @@ final class FakeCluster {
         "",
         1500,
         0,
+        posts,
         List.of());
   }
 

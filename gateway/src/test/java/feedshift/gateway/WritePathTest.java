@@ -40,6 +40,22 @@ class WritePathTest {
   }
 
   @Test
+  void aFullClusterRefusesPostsAndThenDeletes() {
+    cluster.posts = WriteEndpoint.MOST_POSTS;
+    sim.world.runFor(Duration.ofSeconds(1));
+    Reply refused = sim.write(checkin(1, 1));
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.json().toString()).contains("two billion posts");
+    assertThat(cluster.streams).allMatch(List::isEmpty);
+    assertThat(sim.write(Fixtures.onPost(1, 2, "delete", 1, 1)).status()).isEqualTo(200);
+
+    cluster.posts = WriteEndpoint.MOST_POSTS_AND_DELETES;
+    sim.world.runFor(Duration.ofSeconds(1));
+    assertThat(sim.write(Fixtures.onPost(1, 3, "delete", 1, 9)).status()).isEqualTo(503);
+    assertThat(sim.write(Fixtures.onPost(1, 4, "like", 1, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
   void anInvalidEventSavesNothing() {
     assertThat(sim.write(checkin(1, 1), "{}").number("/position")).isOne();
     assertThat(cluster.streams).allMatch(List::isEmpty);

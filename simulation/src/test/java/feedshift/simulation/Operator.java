@@ -188,7 +188,7 @@ final class Operator {
     JsonNode shards = reply.json().get("shards");
     for (JsonNode shard : shards) {
       if (shard.get("state").asString().equals("failed")
-          || shard.get("detail").asString().contains("differs")) {
+          || !shard.get("mismatch").asString().isEmpty()) {
         throw new AssertionError("verification failed in " + dc + ": " + shard);
       }
     }

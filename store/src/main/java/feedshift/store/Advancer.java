@@ -8,6 +8,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.views.DirectoryFull;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
@@ -239,13 +240,18 @@ final class Advancer implements Step.Owner {
     switch (failure) {
       case DamagedData damage -> copies.damaged(copy, damage);
       case UncheckedIOException full -> waitForDisk(full);
+      case DirectoryFull full -> waitFor("a release that holds more posts", full);
       default -> host.crash(failure);
     }
   }
 
   void waitForDisk(UncheckedIOException failure) {
+    waitFor("the disk", failure);
+  }
+
+  private void waitFor(String what, RuntimeException failure) {
     if (host.nanoTime() - resumeAt >= 0) {
-      LOG.warn("waiting for the disk: {}", failure.getMessage());
+      LOG.warn("waiting for {}: {}", what, failure.getMessage());
     }
     resumeAt = host.nanoTime() + FULL_DISK_WAIT_NANOS;
   }

@@ -42,6 +42,11 @@ final class Copies {
     return byShard.get(shard);
   }
 
+  /** The posts and deletes in the directory. */
+  int posts() {
+    return storage == null ? 0 : storage.reader().directory().size();
+  }
+
   List<Copy> all() {
     return all;
   }

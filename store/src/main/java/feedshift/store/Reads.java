@@ -14,6 +14,7 @@ import feedshift.views.ShardReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,7 @@ final class Reads {
   private final Role role;
   private final Copies copies;
   private final List<Waiting> waiting = new ArrayList<>();
+  private volatile BitSet barred = new BitSet();
 
   Reads(Host host, Loop loop, Layout layout, Role role, Copies copies) {
     this.host = host;
@@ -76,6 +78,11 @@ final class Reads {
   private static <R> CompletableFuture<R> notForOthers() {
     return CompletableFuture.failedFuture(
         new Refused(Refused.Reason.FAILED, "a node rehearses only with itself"));
+  }
+
+  /** Refuses reads of these shards from now on. The set must not change afterwards. */
+  void bar(BitSet shards) {
+    barred = shards;
   }
 
   /** Tries the reads that wait for a cut again. */
@@ -117,7 +124,9 @@ final class Reads {
               reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
       long validThrough = query.cut();
       for (Version later : shard.later) {
-        if (later.cut().epochs()[shard.copy.shard] != query.epoch()
+        // Between two versions that skip cuts, an entry may have come and gone.
+        if (later.cut().number() != validThrough + 1
+            || later.cut().epochs()[shard.copy.shard] != query.epoch()
             || later.mayHaveChanged(query.kind(), query.subject())) {
           break;
         }
@@ -212,6 +221,9 @@ final class Reads {
     List<Version> window = copy == null ? List.of() : copy.window();
     if (copy == null || window.isEmpty()) {
       throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
+    }
+    if (barred.get(shard)) {
+      throw new Refused(Refused.Reason.NOT_READY, "shard " + shard + " is not verified here");
     }
     if (cut > window.getLast().cut().number()) {
       throw NOT_YET;

@@ -42,9 +42,16 @@ final class RowStorage implements Storage {
     folder = host.disk().folder("rows");
     folder.delete(SCRATCH);
     directoryFile = folder.open(DIRECTORY);
-    reader =
-        new ShardReader(PostDirectory.open(layout.streams(), directoryFile, host.heapBytes() / 20));
-    folder.sync();
+    try {
+      reader =
+          new ShardReader(
+              PostDirectory.open(layout.streams(), directoryFile, host.heapBytes() / 20));
+      folder.sync();
+    } catch (RuntimeException e) {
+      // On a full disk, this is tried again many times a second.
+      directoryFile.close();
+      throw e;
+    }
     int nodesPerCopy =
         layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
     memoryPerShard = host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);

@@ -151,7 +151,11 @@ public final class StoreRole {
         leader,
         ControlApi.FOLLOW,
         new ControlApi.StoreReport(
-            cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes),
+            cuts.newestNumber(),
+            plan == null ? -1 : plan.version(),
+            reports,
+            freeDiskBytes,
+            copies.posts()),
         FOLLOW_TIMEOUT,
         orders -> {
           isCalling &= call != calls;
@@ -181,12 +185,18 @@ public final class StoreRole {
     ControlApi.Plan news = orders.plan();
     if (news != null && (plan == null || news.version() > plan.version())) {
       plan = news;
+      BitSet barred = new BitSet();
       for (int shard = 0; shard < news.shards().size(); shard++) {
-        wanted.set(
-            shard, Arrays.stream(planOf(shard).holders()).anyMatch(node -> node == host.node()));
+        wanted.set(shard, isAmong(planOf(shard).holders()));
+        barred.set(shard, isAmong(planOf(shard).barred()));
       }
+      reads.bar(barred);
     }
     work();
+  }
+
+  private boolean isAmong(int[] nodes) {
+    return Arrays.stream(nodes).anyMatch(node -> node == host.node());
   }
 
   private void registerGauge(Layout layout, String name, String help, ToLongFunction<Copy> value) {

@@ -24,6 +24,10 @@ final class HeaderFile {
   private static final int PAGE_RECORDS = 1 << PAGE_BITS;
   private static final int PAGE_BYTES = PAGE_RECORDS * RECORD_BYTES;
   private static final int OFFSET_BITS = 48;
+
+  /** Linux gives a process 65,530 mappings by default, and a full file has twice as many pages. */
+  private static final int MOST_PAGES_PER_MAPPING = 16;
+
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final ValueLayout.OfInt INT =
@@ -36,6 +40,7 @@ final class HeaderFile {
   private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
 
   private final int cachedPages;
+  private int mappedPages;
   private int size;
   private int written;
 
@@ -65,6 +70,8 @@ final class HeaderFile {
       retirePage(file);
     }
     file.truncate(positionOf(size));
+    // Or a power loss could bring trimmed records back, behind new ones.
+    file.sync();
   }
 
   private static void checkPreamble(DiskFile file) {
@@ -88,7 +95,7 @@ final class HeaderFile {
 
   int append(Header header) {
     if (size == Integer.MAX_VALUE) {
-      throw new IllegalStateException("a store node holds at most 2^31 - 1 posts and deletes");
+      throw new DirectoryFull();
     }
     byte[] page =
         size >>> PAGE_BITS == (written >>> PAGE_BITS) + unwritten.size()
@@ -159,9 +166,13 @@ final class HeaderFile {
 
   private void retirePage(DiskFile file) {
     unwritten.removeFirst();
-    int page = (written >>> PAGE_BITS) - 1 - cachedPages;
-    if (page >= 0) {
-      setPage(page, file.map(positionOf(page << PAGE_BITS), PAGE_BYTES));
+    int count = Math.clamp(mappedPages / 4, 1, MOST_PAGES_PER_MAPPING);
+    if (mappedPages + count <= (written >>> PAGE_BITS) - cachedPages) {
+      MemorySegment mapping =
+          file.map(positionOf(mappedPages << PAGE_BITS), (long) count * PAGE_BYTES);
+      for (long page = 0; page < count; page++) {
+        setPage(mappedPages++, mapping.asSlice(page * PAGE_BYTES, PAGE_BYTES));
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class PostDirectory implements FeedOrder {
 
   private final IntArrayList siblings = new IntArrayList();
   private final Header sibling = new Header();
+  private volatile int size;
 
   /** A directory that is only in memory. */
   public static PostDirectory inMemory(int streams) {
@@ -61,10 +62,12 @@ public final class PostDirectory implements FeedOrder {
     Arrays.setAll(parts, _ -> new AuthorIndex());
     this.headers = headers;
     headers.load(header -> index(header, headers.size()));
+    size = headers.size();
   }
 
-  public synchronized int size() {
-    return headers.size();
+  /** The records that have been written. It takes no lock, which a replay may hold for long. */
+  public int size() {
+    return size;
   }
 
   /**
@@ -75,6 +78,9 @@ public final class PostDirectory implements FeedOrder {
     Header header = new Header();
     for (ByteReader in = new ByteReader(bytes); in.hasRemaining(); ) {
       header.read(in);
+      if (header.delete && followsDelete(header)) {
+        continue;
+      }
       if (header.isInside(known)) {
         ordinals.add(ordinalOf(header));
       } else {
@@ -84,16 +90,17 @@ public final class PostDirectory implements FeedOrder {
       }
     }
     headers.flush();
+    size = headers.size();
   }
 
   /** Up to {@code most} posts, evenly spread, by the authors that pass the test. */
   public List<StoreApi.SampledPost> sample(int most, LongPredicate authors) {
     List<StoreApi.SampledPost> posts = new ArrayList<>();
     Header header = new Header();
-    long size = size();
+    long count = size;
     for (long part = 0; part < most; part++) {
-      long start = size * part / most;
-      long end = Math.min(size * (part + 1) / most, start + LONGEST_SAMPLE_SEARCH);
+      long start = count * part / most;
+      long end = Math.min(count * (part + 1) / most, start + LONGEST_SAMPLE_SEARCH);
       for (long ordinal = start; ordinal < end; ordinal++) {
         if (!read((int) ordinal, header).delete && authors.test(header.author)) {
           posts.add(new StoreApi.SampledPost(header.author, header.id, header.restaurant));
@@ -102,6 +109,21 @@ public final class PostDirectory implements FeedOrder {
       }
     }
     return posts;
+  }
+
+  /**
+   * Whether the same stream has deleted the post before. Such a delete changes nothing at any cut,
+   * and keeping them all would make each slower than the last.
+   */
+  private boolean followsDelete(Header header) {
+    findRecords(header.author, header.id, siblings);
+    for (int i = 0; i < siblings.size(); i++) {
+      read(siblings.getInt(i), sibling);
+      if (sibling.delete && sibling.stream == header.stream && sibling.offset < header.offset) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int ordinalOf(Header header) {

@@ -1,0 +1,58 @@
+package feedshift.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Cut;
+import feedshift.core.FeedKind;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.core.StoreApi;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReadsTest {
+  private final SimWorld world = new SimWorld(1);
+  private final Layout layout =
+      new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
+  private final Host host = world.host(0);
+  private final Loop loop = host.newLoop("store");
+  private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host, layout));
+  private final Reads reads = new Reads(host, loop, layout, Role.LIST, copies);
+
+  @Test
+  void aRowIsNotVouchedForAcrossSkippedCuts() {
+    publish(10, 11, 15, 16);
+    assertThat(feedAt(10).validThrough()).isEqualTo(11);
+    assertThat(feedAt(15).validThrough()).isEqualTo(16);
+  }
+
+  @Test
+  void aBarredCopyAnswersNothing() {
+    publish(10);
+    reads.bar(BitSet.valueOf(new long[] {1}));
+    assertThatThrownBy(() -> feedAt(10)).hasMessageContaining("not verified");
+    reads.bar(new BitSet());
+    assertThat(feedAt(10).entries()).isEmpty();
+  }
+
+  private void publish(long... cuts) {
+    copies.keepOnly(BitSet.valueOf(new long[] {1}));
+    for (long cut : cuts) {
+      copies
+          .all()
+          .getFirst()
+          .publish(new Cut(cut, new long[2], new int[] {1}), Version.NOTHING_CHANGED, 0);
+    }
+  }
+
+  private StoreApi.FeedRow feedAt(long cut) {
+    return world.call(
+        1, 0, StoreApi.FEED, new StoreApi.FeedQuery(cut, 1, FeedKind.HOME, 7, null, 10));
+  }
+}

@@ -1,0 +1,63 @@
+package feedshift.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DiskFile;
+import feedshift.simhost.SimDisk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PostDirectoryTest {
+  private static final long TIME = 1_700_000_000_000L;
+
+  @Test
+  void repeatedDeletesOfOnePostTakeOneRecordForEachStream() {
+    PostDirectory directory = PostDirectory.inMemory(2);
+    ByteWriter headers = new ByteWriter();
+    for (int offset = 0; offset < 100_000; offset++) {
+      header(7, offset > 0, 0, offset).write(headers);
+      header(7, true, 1, offset).write(headers);
+    }
+    for (int replay = 0; replay < 2; replay++) {
+      IntArrayList ordinals = new IntArrayList();
+      directory.learn(headers.toArray(), ordinals);
+      assertThat(ordinals.toIntArray()).containsExactly(0, 1, 2);
+      assertThat(directory.shown(ordinals, new long[] {1, 0})).isZero();
+      assertThat(directory.shown(ordinals, new long[] {2, 0})).isEqualTo(PostDirectory.NO_POST);
+      assertThat(directory.shown(ordinals, new long[] {1, 1})).isEqualTo(PostDirectory.NO_POST);
+    }
+  }
+
+  @Test
+  void recordsReadBackFromMappingsOfSeveralPages() {
+    int posts = 300_000;
+    DiskFile file = new SimDisk().open("directory");
+    ByteWriter headers = new ByteWriter();
+    for (int post = 0; post < posts; post++) {
+      header(Long.MAX_VALUE - post, false, 0, post).write(headers);
+    }
+    PostDirectory written = PostDirectory.open(1, file, 0);
+    written.learn(headers.toArray(), new IntArrayList());
+
+    for (PostDirectory directory : List.of(written, PostDirectory.open(1, file, 0))) {
+      assertThat(directory.size()).isEqualTo(posts);
+      assertThat(
+              IntStream.range(0, posts)
+                  .filter(post -> directory.read(post, new Header()).id != Long.MAX_VALUE - post))
+          .isEmpty();
+    }
+  }
+
+  private static Header header(long id, boolean delete, int stream, long offset) {
+    Header header = new Header();
+    header.id = id;
+    header.time = TIME;
+    header.delete = delete;
+    header.stream = stream;
+    header.offset = offset;
+    return header;
+  }
+}

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
       "1:a gateway refused",
       "2:wrong flags or cluster file",
       "3:a data center did not answer",
-      "4:with --wait, a shard failed"
+      "4:with --wait, a shard failed or the cutovers stopped"
     })
 final class MigrateCommand {
   /** The flags that every step takes. */
@@ -76,7 +76,7 @@ final class MigrateCommand {
     migration.throwIfIncomplete();
   }
 
-  @Command(description = "Backfills, verifies and cuts over each shard.")
+  @Command(description = "Checks disk, replicas and lag, then backfills, verifies and cuts over.")
   void start(
       @Mixin Wish wish,
       @Option(names = "--no-cutover", description = "Stop at ready.") boolean noCutover,
@@ -97,7 +97,7 @@ final class MigrateCommand {
     run(wish, "pause", Map.of(), shard -> shard.paused() || !shard.isIn("backfilling"));
   }
 
-  @Command(description = "Goes on after a pause.")
+  @Command(description = "Goes on after a pause, or after the cutovers stopped.")
   void resume(@Mixin Wish wish) throws InterruptedException {
     run(wish, "resume", Map.of(), shard -> !shard.isWorking());
   }
@@ -110,7 +110,7 @@ final class MigrateCommand {
             "verify",
             Map.of(),
             shard -> !shard.isWorking() && (shard.detail().isEmpty() || shard.hasMismatch()));
-    failIfAny(wish, statuses, Shard::hasMismatch);
+    failIfAny(wish, statuses, Shard::hasMismatch, "failed");
     noteIdle(statuses, "verify");
     if (wish.wait
         && statuses.values().stream()
@@ -136,7 +136,7 @@ final class MigrateCommand {
   void finish(@Mixin Wish wish) throws InterruptedException {
     Map<Dc, MigrationStatus> statuses =
         run(wish, "finish", Map.of(), shard -> !shard.isIn("moved") || shard.hasMismatch());
-    failIfAny(wish, statuses, Shard::hasMismatch);
+    failIfAny(wish, statuses, Shard::hasMismatch, "failed");
     statuses.forEach((dc, status) -> {
       BitSet freed = status.numbersOf(MigrateCommand::isOnRowStore);
       System.err.println(
@@ -169,20 +169,31 @@ final class MigrateCommand {
       throws InterruptedException {
     Migration migration = wish.scope.open();
     migration.ask(action, options);
+    if (wish.wait && action.equals("start")) {
+      migration
+          .status()
+          .forEach((dc, status) ->
+              status.shortages().forEach(shortage -> System.err.println(dc + ": " + shortage)));
+    }
     Map<Dc, MigrationStatus> statuses = wish.wait ? migration.await(arrived) : migration.status();
     migration.print(statuses);
     migration.throwIfIncomplete();
-    failIfAny(wish, statuses, shard -> shard.isIn("failed"));
+    failIfAny(wish, statuses, shard -> shard.isIn("failed"), "failed");
+    failIfAny(
+        wish,
+        statuses,
+        shard -> shard.isStopped() && !arrived.test(shard) && !action.equals("verify"),
+        "wait for migrate cutover, since the cutovers have stopped");
     return statuses;
   }
 
   private static void failIfAny(
-      Wish wish, Map<Dc, MigrationStatus> statuses, Predicate<Shard> hasFailed) {
+      Wish wish, Map<Dc, MigrationStatus> statuses, Predicate<Shard> hasFailed, String how) {
     statuses.forEach((dc, status) -> {
       BitSet failed = status.numbersOf(hasFailed);
       if (wish.wait && !failed.isEmpty()) {
         throw new Failure(
-            Failure.SHARD_FAILED, dc + ": shards " + ShardList.format(failed) + " failed");
+            Failure.SHARD_FAILED, dc + ": shards " + ShardList.format(failed) + " " + how);
       }
     });
   }

@@ -84,7 +84,7 @@ final class Migration {
     return statuses;
   }
 
-  /** Shows progress until every shard has arrived or failed. */
+  /** Shows progress until every shard has arrived, failed or been stopped. */
   Map<Dc, MigrationStatus> await(Predicate<Shard> arrived) throws InterruptedException {
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {
@@ -92,7 +92,7 @@ final class Migration {
         Map<Dc, MigrationStatus> statuses = status();
         if (statuses.values().stream()
             .flatMap(status -> status.shards().stream())
-            .allMatch(shard -> arrived.test(shard) || shard.isIn("failed"))) {
+            .allMatch(shard -> arrived.test(shard) || shard.isIn("failed") || shard.isStopped())) {
           return statuses;
         }
         progress.show(

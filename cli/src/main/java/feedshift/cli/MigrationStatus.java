@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import feedshift.core.Dc;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       String detail) {
     boolean isIn(String... states) {
       return List.of(states).contains(state);
+    }
+
+    /** Control has stopped the cutovers, and this shard waits for the operator. */
+    boolean isStopped() {
+      return detail.startsWith("cutovers have stopped");
     }
 
     boolean isWorking() {
@@ -82,6 +88,15 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     return replayed.isEmpty()
         ? states
         : states + " (" + (int) (100 * replayed.getAsDouble()) + "%)";
+  }
+
+  /** What the starting shards are short of. */
+  List<String> shortages() {
+    return shards.stream()
+        .flatMap(shard -> Arrays.stream(shard.detail().split("; ")))
+        .filter(part -> part.matches("(disk|replicas|lag) (is|are) .*"))
+        .distinct()
+        .toList();
   }
 
   /** Why the first waiting shard waits, as the end of a sentence, or empty. */

@@ -10,28 +10,31 @@ import feedshift.core.ControlApi.Command;
 final class Commands {
   private Commands() {}
 
-  static Shard apply(Command command, Shard shard, int allCopies) {
+  static Shard apply(Command command, Shard shard) {
     Wish wish = shard.wish();
     return switch (command.action()) {
-      case START -> start(command, shard, allCopies);
+      case START -> start(command, shard);
       case PAUSE -> pause(shard);
-      case RESUME -> shard.with(new Wish(wish.goal(), false, wish.throttled()));
+      case RESUME -> liftStop(shard.with(new Wish(wish.goal(), false, wish.throttled())));
       case VERIFY -> verify(shard);
-      case CUTOVER -> wish.goal() == Goal.READY ? aim(shard, Goal.ROW) : shard;
+      case CUTOVER -> wish.goal() == Goal.READY ? shard.aimedAt(Goal.ROW) : liftStop(shard);
       case ROLLBACK -> shard.with(new Wish(Goal.LIST, false, true));
-      case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? aim(shard, Goal.FINISHED) : shard;
+      case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };
   }
 
-  private static Shard start(Command command, Shard shard, int allCopies) {
+  private static Shard start(Command command, Shard shard) {
     Goal goal = command.cutover() ? Goal.ROW : Goal.READY;
-    if (shard.isOnRowStore() && shard.wish().wantsRow()) {
-      goal = shard.wish().goal();
+    Goal before = shard.wish().goal();
+    boolean knowsOfLatency = before == Goal.STOPPED_BY_LATENCY || before == Goal.ROW_THOUGH_SLOW;
+    if ((shard.isOnRowStore() && shard.wish().wantsRow())
+        || (command.cutover() && knowsOfLatency)) {
+      goal = before;
     }
     Shard wished = shard.with(new Wish(goal, shard.wish().paused(), command.throttle()));
     return switch (shard.phase()) {
-      case IDLE -> wished.in(Phase.BACKFILLING).heldBy(allCopies);
+      case IDLE -> wished.in(Phase.CHECKING);
       case FAILED -> wished.in(Phase.CLEARING).heldBy(Shard.LIST).with(Check.NONE);
       default -> wished;
     };
@@ -54,7 +57,11 @@ final class Commands {
     };
   }
 
-  private static Shard aim(Shard shard, Goal goal) {
-    return shard.with(new Wish(goal, shard.wish().paused(), shard.wish().throttled()));
+  private static Shard liftStop(Shard shard) {
+    return switch (shard.wish().goal()) {
+      case STOPPED_BY_MISMATCH -> shard.aimedAt(Goal.ROW);
+      case STOPPED_BY_LATENCY -> shard.aimedAt(Goal.ROW_THOUGH_SLOW);
+      default -> shard;
+    };
   }
 }

@@ -32,6 +32,7 @@ final class Controller {
   private final VisibleTarget target;
   private final Move move;
   private final Relocation relocation;
+  private final Brake brake = new Brake();
   private final Throttle throttle = new Throttle();
   private final String[] waitsFor;
   private long lagMillis;
@@ -45,7 +46,7 @@ final class Controller {
     fleet = new Fleet(layout, dc, times, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), now);
     target = new VisibleTarget(ledger, fleet, times);
-    move = new Move(fleet, times, inspector);
+    move = new Move(fleet, times, inspector, brake);
     relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
@@ -68,6 +69,11 @@ final class Controller {
     fleet.heard(node, report);
   }
 
+  void heard(ControlApi.GatewayReport report) {
+    throttle.add(report);
+    brake.add(report);
+  }
+
   void cutCommitted(long now) {
     lastCutAt = now;
     times.committed(ledger.newest().number(), now);
@@ -79,22 +85,10 @@ final class Controller {
   }
 
   /** Throws the reason, if a command cannot be taken. */
-  void vet(Command command, long now) {
-    refresh(now);
+  void vet(Command command) {
     for (int number : command.shards()) {
       if (number < 0 || number >= waitsFor.length) {
         throw new Refused(Refused.Reason.FAILED, "there is no shard " + number);
-      }
-      Phase phase = ledger.shard(number).phase();
-      boolean begins =
-          command.action() == ControlApi.Action.START
-              && (phase == Phase.IDLE || phase == Phase.FAILED);
-      if (begins && fleet.shortOfDisk(number) != 0) {
-        throw new Refused(
-            Refused.Reason.FAILED,
-            "the move needs %d MiB of free disk on every row node, and there is less on %s"
-                .formatted(
-                    Fleet.LEAST_FREE_DISK >> 20, fleet.names(number, fleet.shortOfDisk(number))));
       }
     }
   }
@@ -120,17 +114,19 @@ final class Controller {
         rebalance(next, version);
       }
       for (int number : command.shards()) {
-        next[number] =
-            stamp(next[number], Commands.apply(command, next[number], fleet.all()), version);
+        next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
       }
     }
     if (visibleCut >= 0) {
-      move.beginRound(ledger, visibleCut, throttle.pageP99Micros());
+      Shard[] wished = next.clone();
+      move.beginRound(ledger, wished, visibleCut, lagMillis, throttle.pageP99Micros());
       for (int number = 0; number < next.length; number++) {
         Step step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
       }
+      Shard[] braked = brake.apply(wished, next);
+      Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
     }
     List<Decision.Change> changes =
         IntStream.range(0, next.length)
@@ -203,6 +199,15 @@ final class Controller {
       work = Collections.max(List.of(work, work(number)));
     }
     throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
+    brake.endPeriod(
+        IntStream.range(0, waitsFor.length).anyMatch(this::hasFault), work != Throttle.Work.NONE);
+  }
+
+  private boolean hasFault(int number) {
+    Shard shard = ledger.shard(number);
+    int serving = shard.holders() & Shard.storeOf(shard.epoch());
+    return (shard.holders() & ~fleet.reporting(number)) != 0
+        || (serving & ~fleet.live(number)) != 0;
   }
 
   private Throttle.Work work(int number) {
@@ -288,7 +293,7 @@ final class Controller {
 
   private double progress(int number, Shard shard) {
     return switch (shard.phase()) {
-      case IDLE, CLEARING -> 0;
+      case IDLE, CLEARING, CHECKING -> 0;
       case BACKFILLING -> replayed(number, Shard.ROWS & fleet.reachable(number));
       case ROLLING_BACK -> replayed(number, Shard.LIST);
       default -> {

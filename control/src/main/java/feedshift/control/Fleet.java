@@ -34,6 +34,7 @@ final class Fleet {
     long heardAt;
     long knownPlan = -1;
     long freeDisk = -1;
+    long posts;
 
     Member(int node, long now) {
       this.node = node;
@@ -137,6 +138,7 @@ final class Fleet {
     posts = Math.max(posts, report.posts());
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
+    member.posts = report.posts();
     member.freeDisk = report.freeDiskBytes();
     for (CopyReport copyReport : report.copies()) {
       for (Copy copy : copies[copyReport.shard()]) {
@@ -207,6 +209,21 @@ final class Fleet {
   /** The copies whose node has got a plan and reports no copy. */
   int freed(int shard, long plan) {
     return following(shard, plan) & where(shard, copy -> copy.report == null);
+  }
+
+  long freeDisk(int shard, int copy) {
+    return copies[shard][copy].member.freeDisk;
+  }
+
+  /** The posts that a copy's node knows. */
+  long posts(int shard, int copy) {
+    return copies[shard][copy].member.posts;
+  }
+
+  /** What a copy took when last heard of, or 0. */
+  long bytes(int shard, int copy) {
+    CopyReport report = report(shard, copy);
+    return report == null ? 0 : report.bytes();
   }
 
   int shortOfDisk(int shard) {

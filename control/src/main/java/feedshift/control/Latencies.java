@@ -25,12 +25,22 @@ final class Latencies {
 
   /** The p99 of about the last second, or 0 without traffic. */
   long recentP99() {
-    return count(recent, 0) < 0.1 ? 0 : p99(recent);
+    return count(recent, 0) < 0.1 ? 0 : quantile(recent, 0.99);
+  }
+
+  /** About how many requests the last second had. */
+  double recentCount() {
+    return count(recent, 0);
+  }
+
+  /** What this share of about the last second's requests stayed under. */
+  long recentQuantile(double share) {
+    return quantile(recent, share);
   }
 
   /** The p99 before the move, or 0 if too few requests were seen. */
   long baselineP99() {
-    return count(baseline, 0) < LEAST_BASELINE_REQUESTS ? 0 : p99(baseline);
+    return count(baseline, 0) < LEAST_BASELINE_REQUESTS ? 0 : quantile(baseline, 0.99);
   }
 
   /** Whether more than 1% of this period's requests were slower, by more than chance explains. */
@@ -54,8 +64,8 @@ final class Latencies {
     return Arrays.stream(histogram, fromBucket, histogram.length).sum();
   }
 
-  private static long p99(double[] histogram) {
-    double slowest = count(histogram, 0) / 100;
+  private static long quantile(double[] histogram, double share) {
+    double slowest = count(histogram, 0) * (1 - share);
     int bucket = histogram.length - 1;
     double above = histogram[bucket];
     while (bucket > 0 && above <= slowest) {

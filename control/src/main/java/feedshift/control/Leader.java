@@ -155,13 +155,13 @@ final class Leader {
   }
 
   Status status(ControlApi.GatewayReport report) {
-    controller.throttle().add(report);
+    controller.heard(report);
     return controller.status(held(), now());
   }
 
   void command(Command command, CompletableFuture<Status> answer) {
     requireHeld();
-    controller.vet(command, now());
+    controller.vet(command);
     await(new Waiter(command, answer, () -> answer.complete(controller.status(held(), now()))));
   }
 

@@ -9,12 +9,13 @@ import feedshift.control.Shard.Phase;
  * by {@link Commands}. A paused shard makes only those and the rollback's.
  *
  * <pre>
- * IDLE          -> BACKFILLING   * start; the row nodes become holders
+ * IDLE          -> CHECKING      * start
+ * CHECKING      -> BACKFILLING   {@link Preflight} passes; the row nodes become holders
  * BACKFILLING   -> VERIFYING     every reachable row copy is live, and at least two
  * VERIFYING     -> READY         the digests agree
  * VERIFYING     -> FAILED        they do not
  * FAILED        -> CLEARING      * start; the row copies are freed
- * CLEARING      -> BACKFILLING   every reachable row node reports none
+ * CLEARING      -> CHECKING      every reachable row node reports none
  * READY, FAILED -> VERIFYING     * verify
  * READY         -> VERIFYING     a row copy that missed the verification is live
  * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
@@ -40,18 +41,23 @@ final class Move {
   private final Fleet fleet;
   private final CutTimes times;
   private final Verifier verifier;
+  private final Preflight preflight;
+  private final Brake brake;
   private final Waves waves = new Waves();
   private long nextCut;
   private long visibleCut;
 
-  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector) {
+  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake) {
+    this.brake = brake;
+    preflight = new Preflight(fleet);
     this.fleet = fleet;
     this.times = times;
     verifier = new Verifier(fleet, inspector);
   }
 
   /** Begins the steps of one record. If one changes an epoch, that record must make a cut. */
-  void beginRound(Ledger ledger, long visible, long pageP99Micros) {
+  void beginRound(Ledger ledger, Shard[] wished, long visible, long lagMillis, long pageP99Micros) {
+    preflight.beginRound(wished, lagMillis);
     nextCut = ledger.newest().number() + 1;
     visibleCut = visible;
     waves.beginRound(
@@ -69,6 +75,7 @@ final class Move {
     }
     return switch (shard.phase()) {
       case CLEARING -> clear(number, shard);
+      case CHECKING -> check(number, shard);
       case BACKFILLING -> backfill(number, shard);
       case VERIFYING -> verifier.step(number, shard, nextCut + 1);
       case READY -> cutOver(number, shard);
@@ -82,27 +89,36 @@ final class Move {
     return holding != 0
         ? new Step(
             shard, "waiting for " + fleet.names(number, holding) + " to free the failed copy")
-        : Step.to(shard.in(Phase.BACKFILLING).heldBy(fleet.all()));
+        : Step.to(shard.in(Phase.CHECKING));
+  }
+
+  private Step check(int number, Shard shard) {
+    return new Step(
+        preflight.passes(number) ? shard.in(Phase.BACKFILLING).heldBy(fleet.all()) : shard,
+        preflight.shortages(number, ""));
   }
 
   private Step backfill(int number, Shard shard) {
     String shortage = verifier.rowShortage(number, shard);
     return shortage.isEmpty()
         ? Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
-        : new Step(shard, shortage);
+        : new Step(shard, preflight.shortages(number, shortage));
   }
 
   private Step cutOver(int number, Shard shard) {
     int fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
-    Step moved = Step.to(shard.in(Phase.MOVED).onOtherStoreFrom(nextCut));
-    if (shard.wish().wantsRow() && fit != 0 && hasLostListCopy(number)) {
-      return moved;
+    Shard moved = shard.in(Phase.MOVED).onOtherStoreFrom(nextCut);
+    // A stop is not worth an outage: this shard's own row copies are verified.
+    if ((shard.wish().wantsRow() || shard.wish().isStopped())
+        && fit != 0
+        && hasLostListCopy(number)) {
+      return Step.to(moved.aimedAt(Goal.ROW));
     }
     if (hasUnverifiedCopy(number, shard)) {
       return Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
     }
     if (!shard.wish().wantsRow()) {
-      return Step.to(shard);
+      return new Step(shard, Brake.whyStopped(shard));
     }
     if (Integer.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
       return new Step(
@@ -110,8 +126,13 @@ final class Move {
           "cutover needs two live row copies; waiting for "
               + fleet.names(number, shard.holders() & Shard.ROWS & ~fit));
     }
-    String hold = waves.admit();
-    return hold.isEmpty() ? moved : new Step(shard, hold);
+    boolean mindsLatency = shard.wish().goal() != Goal.ROW_THOUGH_SLOW;
+    if (mindsLatency && brake.suspectsRowStore()) {
+      return new Step(
+          shard, "cutover is held, because the row store is much slower than the list store");
+    }
+    String hold = waves.admit(mindsLatency);
+    return hold.isEmpty() ? Step.to(moved) : new Step(shard, hold);
   }
 
   /** Looks after a shard that the row store serves. */

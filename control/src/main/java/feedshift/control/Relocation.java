@@ -41,7 +41,7 @@ final class Relocation {
     if (seats.isSettled()) {
       return Step.to(shard);
     }
-    if (shard.phase() == Phase.IDLE) {
+    if (shard.phase() == Phase.IDLE || shard.phase() == Phase.CHECKING) {
       return Step.to(shard.on(seats.target()));
     }
     if (shard.wish().paused()

@@ -40,21 +40,32 @@ public record Shard(
     MOVED,
     FINISHED,
     ROLLING_BACK,
-    FAILED
+    FAILED,
+    CHECKING
   }
 
-  /** Where the operator wants the shard to end. */
+  /** Where the shard is to end. The log stores ordinals, so add only at the end. */
   public enum Goal {
     LIST,
     READY,
     ROW,
-    FINISHED
+    FINISHED,
+    /** Was ROW, until some shard failed its verification. */
+    STOPPED_BY_MISMATCH,
+    /** Was ROW, until the row store proved slow. */
+    STOPPED_BY_LATENCY,
+    /** ROW again, since the operator has accepted that latency. */
+    ROW_THOUGH_SLOW
   }
 
   /** What the operator has asked for. */
   public record Wish(Goal goal, boolean paused, boolean throttled) {
     boolean wantsRow() {
-      return goal == Goal.ROW || goal == Goal.FINISHED;
+      return goal == Goal.ROW || goal == Goal.ROW_THOUGH_SLOW || goal == Goal.FINISHED;
+    }
+
+    boolean isStopped() {
+      return goal == Goal.STOPPED_BY_MISMATCH || goal == Goal.STOPPED_BY_LATENCY;
     }
   }
 
@@ -115,7 +126,7 @@ public record Shard(
   ShardState stateAt(long visibleCut) {
     return switch (phase) {
       case IDLE -> ShardState.IDLE;
-      case CLEARING, BACKFILLING -> ShardState.BACKFILLING;
+      case CLEARING, CHECKING, BACKFILLING -> ShardState.BACKFILLING;
       case VERIFYING -> ShardState.VERIFYING;
       case READY -> ShardState.READY;
       case MOVED -> visibleCut >= epochCut ? ShardState.MOVED : ShardState.READY;
@@ -131,6 +142,10 @@ public record Shard(
 
   Shard with(Wish next) {
     return new Shard(version, phase, next, holders, check, epoch, epochCut, seats);
+  }
+
+  Shard aimedAt(Goal goal) {
+    return with(new Wish(goal, wish.paused(), wish.throttled()));
   }
 
   Shard with(Check next) {

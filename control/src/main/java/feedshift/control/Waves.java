@@ -2,7 +2,7 @@ package feedshift.control;
 
 /**
  * Spaces cutovers out: one shard first, and then as many as have moved already. It holds while the
- * cutovers so far seem to have hurt pages.
+ * cutovers so far seem to have hurt pages. Only the {@link Brake} stops them for good.
  */
 final class Waves {
   private static final long GAP_MILLIS = 300;
@@ -37,8 +37,8 @@ final class Waves {
   }
 
   /** Lets one more shard cut over and returns empty, or says why it must wait. */
-  String admit() {
-    if (hurting) {
+  String admit(boolean mindsLatency) {
+    if (hurting && mindsLatency) {
       heldMillis += roundMillis;
       roundMillis = 0;
       return "cutover is held, because page p99 has risen above 30 ms";

@@ -35,11 +35,12 @@ final class Bench {
   final Ledger ledger = new Ledger(layout, Dc.EAST, Checkpoint.first(layout));
   final TreeMap<Integer, FakeStore> stores = new TreeMap<>();
   final Set<Integer> frozen = new HashSet<>();
-  final Controller controller =
-      new Controller(layout, Dc.EAST, ledger, (_, _, _) -> "table home, keys 42", 0);
+  Controller controller = newLeader();
   long now;
   long visible;
   int pageMicros = 5000;
+  int listFeedMicros = 1000;
+  int rowFeedMicros = 1000;
 
   /** What each cut costs the list store, however small; 0 if it keeps up. */
   long listMillisPerCut;
@@ -52,6 +53,14 @@ final class Bench {
       restart(node);
     }
     run(1500);
+  }
+
+  Controller newLeader() {
+    return new Controller(layout, Dc.EAST, ledger, (_, _, _) -> "table home, keys 42", now);
+  }
+
+  long shardsOnRowStore() {
+    return ledger.shards().stream().filter(Shard::isOnRowStore).count();
   }
 
   void restart(int node) {
@@ -85,7 +94,7 @@ final class Bench {
 
   void command(Action action, boolean cutover) {
     Command command = new Command(action, Layouts.allShards(), cutover, true, "test");
-    controller.vet(command, now);
+    controller.vet(command);
     step(List.of(command));
   }
 
@@ -141,12 +150,22 @@ final class Bench {
     }
     checkNeededCopiesAreKept();
     visible = Math.max(visible, controller.cutToShow(now));
-    int[] pages = new int[GatewayReport.BUCKETS];
-    pages[GatewayReport.bucketOf(pageMicros)] = 100;
-    controller.throttle().add(new GatewayReport(pages, new int[0]));
+    long onRow = 100 * shardsOnRowStore() / Layouts.SHARDS;
+    controller.heard(
+        new GatewayReport(
+            histogram(pageMicros, 100),
+            new int[0],
+            histogram(listFeedMicros, 100 - onRow),
+            histogram(rowFeedMicros, onRow)));
     if (now % Throttle.PERIOD.toMillis() == 0) {
       controller.endThrottlePeriod(now);
     }
+  }
+
+  private static int[] histogram(int micros, long requests) {
+    int[] counts = new int[GatewayReport.BUCKETS];
+    counts[GatewayReport.bucketOf(micros)] = (int) requests;
+    return counts;
   }
 
   private void checkNeededCopiesAreKept() {

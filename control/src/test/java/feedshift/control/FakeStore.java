@@ -28,6 +28,7 @@ final class FakeStore {
 
   final int node;
   long freeDisk = 1L << 40;
+  long copyBytes;
   long posts;
   private final TreeMap<Integer, Copy> copies = new TreeMap<>();
   private Plan plan = new Plan(-1, List.of());
@@ -58,7 +59,8 @@ final class FakeStore {
   StoreReport report() {
     List<CopyReport> reports = new ArrayList<>();
     copies.forEach((shard, copy) ->
-        reports.add(new CopyReport(shard, copy.applied, 0.5, copy.digestCut, copy.digest, 77)));
+        reports.add(
+            new CopyReport(shard, copy.applied, 0.5, copy.digestCut, copy.digest, 77, copyBytes)));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, posts);
   }
 

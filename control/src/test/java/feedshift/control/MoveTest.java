@@ -6,13 +6,11 @@ import static feedshift.control.Layouts.ROW_B;
 import static feedshift.control.Layouts.ROW_C;
 import static feedshift.control.Layouts.allShards;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.Role;
-import feedshift.runtime.Refused;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -237,15 +235,6 @@ class MoveTest {
     assertThat(bench.store(ROW_A).serves(0)).isFalse();
     bench.command(Action.RESUME);
     bench.runUntil(ShardState.MOVED);
-  }
-
-  @Test
-  void startNamesTheNodeThatLacksDisk() {
-    bench.store(ROW_B).freeDisk = 1 << 20;
-    bench.run(100);
-    assertThatThrownBy(() -> bench.command(Action.START))
-        .isInstanceOf(Refused.class)
-        .hasMessageContaining("row-6");
   }
 
   @Test

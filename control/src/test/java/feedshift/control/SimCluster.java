@@ -188,7 +188,7 @@ final class SimCluster {
     private void readStatus() {
       askLeader(
           ControlApi.STATUS,
-          new GatewayReport(new int[0], new int[0]),
+          new GatewayReport(new int[0], new int[0], new int[0], new int[0]),
           status -> {
             shards = status.shards();
             show(status.visible());

@@ -21,7 +21,7 @@ class ThrottleTest {
       for (int i = 0; i < requests; i++) {
         acks[GatewayReport.bucketOf((long) (median * Math.exp(0.4 * random.nextGaussian())))]++;
       }
-      throttle.add(new GatewayReport(new int[0], acks));
+      throttle.add(new GatewayReport(new int[0], acks, new int[0], new int[0]));
       throttle.endPeriod(work, false, 0);
       lowest = Math.min(lowest, throttle.pace());
     }

@@ -71,9 +71,16 @@ public final class ControlApi {
    * @param digestCut the plan's {@code verifyCut} once the copy has dealt with it, else 0
    * @param digest its content's digest at that cut; empty if it did not hold that cut
    * @param entries its home-feed entries, counted with the digest
+   * @param bytes the memory and disk that it takes
    */
   public record CopyReport(
-      int shard, long appliedCut, double progress, long digestCut, long[] digest, long entries) {}
+      int shard,
+      long appliedCut,
+      double progress,
+      long digestCut,
+      long[] digest,
+      long entries,
+      long bytes) {}
 
   /**
    * News for a store node.
@@ -105,8 +112,12 @@ public final class ControlApi {
   /**
    * Latencies since the last report, which steer the throttle. Element i counts the requests that
    * took from {@link #bucketMicros}(i) up to that of i + 1.
+   *
+   * @param listFeeds how long the list store took to give a page's feed. A whole page would not
+   *     tell the stores apart, since it gathers from shards on both
+   * @param rowFeeds the same for the row store
    */
-  public record GatewayReport(int[] pages, int[] acks) {
+  public record GatewayReport(int[] pages, int[] acks, int[] listFeeds, int[] rowFeeds) {
     public static final int BUCKETS = 96;
 
     /** Eight buckets for each doubling, from 250 microseconds to a second. */

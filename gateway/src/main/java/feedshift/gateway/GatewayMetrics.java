@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.ControlApi.GatewayReport;
+import feedshift.core.Role;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -33,6 +34,8 @@ final class GatewayMetrics {
   private final DistributionDataPoint[] secondsByKind;
   private final AtomicIntegerArray pages = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray acks = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final AtomicIntegerArray listFeeds = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final AtomicIntegerArray rowFeeds = new AtomicIntegerArray(GatewayReport.BUCKETS);
 
   GatewayMetrics(PrometheusRegistry registry) {
     requests = counter(registry, "requests", "Requests answered", "kind", "status");
@@ -65,13 +68,18 @@ final class GatewayMetrics {
     }
   }
 
+  void gotFeed(Role store, long nanos) {
+    (store == Role.ROW ? rowFeeds : listFeeds)
+        .incrementAndGet(GatewayReport.bucketOf(nanos / 1000));
+  }
+
   long pagesServed() {
     return (long) requests.labelValues(Kind.PAGE.label, "200").get();
   }
 
   /** The latencies since the last call. */
   GatewayReport takeReport() {
-    return new GatewayReport(drain(pages), drain(acks));
+    return new GatewayReport(drain(pages), drain(acks), drain(listFeeds), drain(rowFeeds));
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

@@ -3,6 +3,7 @@ package feedshift.gateway;
 import feedshift.core.Cut;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrites;
+import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.FeedRow;
 import feedshift.runtime.Refused;
@@ -105,12 +106,15 @@ final class ReadAttempt implements VisibleCuts.Reader {
             page.subject(),
             page.after(),
             page.limit() + 1);
+    long askedAt = node.host().nanoTime();
     HedgedCall.any(
         reads.feeds,
         routes.get(routes.indexOf(shard, at)),
         turn,
         query,
         answer -> {
+          node.metrics()
+              .gotFeed(Role.servingIn(at.epochs()[shard]), node.host().nanoTime() - askedAt);
           if (awaitsRowAt(at)) {
             row = answer;
             advance();

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of one shard. It <em>replays</em> in large steps until it is near the newest
  * cut, and is then <em>live</em>: it applies each cut and keeps a window of them for reads. The
- * node's loop owns it; other threads use only the store, the window and the closed flag.
+ * node's loop owns it; other threads use only the store, the window, the size and the closed flag.
  */
 final class Copy {
   /** Bounds memory while the visible cut stands still. */
   private static final int MOST_VERSIONS = 400;
+
+  private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
   final int shard;
   final Store store;
@@ -34,6 +36,8 @@ final class Copy {
 
   private volatile List<Version> window = List.of();
   private volatile boolean isClosed;
+  private volatile long bytes;
+  private volatile long measuredAt;
 
   Copy(int shard, Store store, ShardReader reader, long[] positions) {
     this.shard = shard;
@@ -80,6 +84,19 @@ final class Copy {
   long oldestStoreVersion() {
     List<Version> versions = window;
     return versions.isEmpty() ? store.version() : versions.getFirst().storeVersion();
+  }
+
+  /** For the thread that has just appended, since the loop must not wait for the store's locks. */
+  void measure(long nowNanos) {
+    if (bytes == 0 || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {
+      measuredAt = nowNanos;
+      bytes = store.bytes();
+    }
+  }
+
+  /** What the store took when last measured. */
+  long bytes() {
+    return bytes;
   }
 
   boolean isClosed() {

@@ -263,6 +263,7 @@ final class Step {
                       copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
                   .build(copy.store);
           copy.store.append(result.run(), Mark.encode(reached, directory.size()));
+          copy.measure(host.nanoTime());
           return result;
         },
         result -> {

@@ -69,10 +69,17 @@ final class Verifier {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
     if (check == null || digest == null || holdsDigest) {
-      return new ControlApi.CopyReport(copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0);
+      return new ControlApi.CopyReport(
+          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes());
     }
     return new ControlApi.CopyReport(
-        copy.shard, copy.appliedCut(), progress, check.cut, digest.buckets(), digest.entries());
+        copy.shard,
+        copy.appliedCut(),
+        progress,
+        check.cut,
+        digest.buckets(),
+        digest.entries(),
+        copy.bytes());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {

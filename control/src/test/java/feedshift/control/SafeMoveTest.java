@@ -1,0 +1,168 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.ShardState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a start checks, and what stops the cutovers. */
+class SafeMoveTest {
+  private static final long MIB = 1 << 20;
+
+  private final Bench bench = new Bench();
+
+  @Test
+  void startWaitsForANodeWithAFullDisk() {
+    bench.store(ROW_B).freeDisk = MIB;
+    startAfterReports();
+    assertThat(bench.shard(0).detail()).contains("disk is short on row-6: 1 MiB free");
+    bench.run(20_000);
+    assertThat(bench.allAre(ShardState.BACKFILLING)).isTrue();
+    assertThat(bench.store(ROW_A).holds(0)).isFalse();
+    bench.command(Action.ROLLBACK);
+    assertThat(bench.allAre(ShardState.IDLE)).isTrue();
+  }
+
+  @Test
+  void diskIsJudgedByWhatTheListCopiesHold() {
+    bench.store(LIST).copyBytes = 1000 * MIB;
+    bench.store(LIST).posts = 10 * MIB;
+    bench.store(ROW_B).freeDisk = 10_000 * MIB;
+    startAfterReports();
+    bench.run(3000);
+    assertThat(bench.shard(0).detail())
+        .isEqualTo(
+            "disk is short on row-6: 10000 MiB free, for about 10040 MiB more, and 15060 MiB at the peak");
+    assertThat(bench.store(ROW_B).holds(0)).isFalse();
+
+    bench.store(ROW_B).freeDisk = 11_000 * MIB;
+    bench.runUntil(() -> bench.store(ROW_B).holds(0));
+    assertThat(bench.shard(0).detail()).contains("disk is tight on row-6");
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void startNamesMissingReplicasAndWaitsForTwo() {
+    bench.frozen.addAll(List.of(ROW_B, ROW_C));
+    bench.run(1000);
+    bench.command(Action.START);
+    assertThat(bench.shard(0).detail()).isEqualTo("replicas are short: no word from row-6, row-7");
+    bench.run(10_000);
+    assertThat(bench.allAre(ShardState.BACKFILLING)).isTrue();
+    bench.frozen.remove(ROW_B);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void startWaitsForLagButNotForEver() {
+    bench.listMillisPerCut = 2000;
+    bench.runUntil(() -> bench.status().lagMillis() > 4000);
+    bench.command(Action.START);
+    assertThat(bench.shard(0).detail()).contains("lag is high");
+    assertThat(bench.runUntil(() -> bench.store(ROW_A).holds(0))).isBetween(9000L, 11_000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CUTOVER", "RESUME", "START"})
+  void oneFailedShardStopsTheOthers(Action goOn) {
+    bench.command(Action.START);
+    bench.store(ROW_B).damage(5);
+    bench.runUntil(() -> bench.shard(5).state() == ShardState.FAILED);
+    bench.controller = bench.newLeader();
+    bench.run(20_000);
+    assertThat(bench.shardsOnRowStore()).isZero();
+    assertThat(bench.shard(0).detail())
+        .startsWith("cutovers have stopped")
+        .contains("verification");
+    bench.command(goOn);
+    bench.runUntil(() -> bench.shardsOnRowStore() == (goOn == Action.START ? 8 : 7));
+  }
+
+  @Test
+  void aMismatchOnAMovedShardStopsTheWavesToo() {
+    startCanary();
+    bench.store(ROW_B).damage(0);
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> bench.shard(0).detail().contains("differs"));
+    long moved = bench.shardsOnRowStore();
+    bench.run(20_000);
+    assertThat(bench.shardsOnRowStore()).isEqualTo(moved).isLessThan(8);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CUTOVER", "RESUME"})
+  void aSlowRowStoreStopsTheWavesUntilTheOperatorInsists(Action goOn) {
+    stopForLatency();
+    bench.controller = bench.newLeader();
+    bench.run(1000);
+    bench.command(Action.START);
+    bench.run(20_000);
+    assertThat(bench.shard(7).detail()).startsWith("cutovers have stopped").contains("slower");
+    bench.command(goOn);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(2000);
+  }
+
+  @Test
+  void aStopGivesWayWhenTheListStoreIsLost() {
+    stopForLatency();
+    bench.frozen.add(LIST);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(5000);
+  }
+
+  @Test
+  void aSlowMachineDoesNotStopTheWaves() {
+    startCanary();
+    bench.pageMicros = 300_000;
+    bench.listFeedMicros = 40_000;
+    bench.rowFeedMicros = 100_000;
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(20_000);
+  }
+
+  @Test
+  void slownessDuringAFaultDoesNotStopTheWaves() {
+    startCanary();
+    bench.frozen.add(ROW_C);
+    slowDownRowStore();
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(20_000);
+  }
+
+  @Test
+  void slownessThatPassesOnlyHoldsTheWaves() {
+    startCanary();
+    slowDownRowStore();
+    bench.run(10_000);
+    assertThat(bench.shard(7).detail()).startsWith("cutover is held");
+    bench.pageMicros = 5000;
+    bench.rowFeedMicros = 1000;
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  private void startAfterReports() {
+    bench.run(100);
+    bench.command(Action.START);
+  }
+
+  private void startCanary() {
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() == 1);
+  }
+
+  private void slowDownRowStore() {
+    bench.pageMicros = 80_000;
+    bench.rowFeedMicros = 70_000;
+  }
+
+  private void stopForLatency() {
+    startCanary();
+    slowDownRowStore();
+    bench.runUntil(() -> bench.shard(7).detail().startsWith("cutovers have stopped"));
+  }
+}

@@ -13,6 +13,10 @@ final class ByteBudget {
     this.limit = limit;
   }
 
+  static ByteBudget forHeap(long heapBytes) {
+    return new ByteBudget(Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES));
+  }
+
   /**
    * Takes {@code more} bytes for a request that will then hold {@code total}. Small requests have a
    * reserve, so that bulk loads and slow uploads cannot shut live traffic out.

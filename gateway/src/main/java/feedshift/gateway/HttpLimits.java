@@ -10,10 +10,10 @@ import java.time.Duration;
  */
 record HttpLimits(ByteBudget bodies, ByteBudget answers, Duration upload, Duration download) {
   static HttpLimits forHeap(long heapBytes) {
-    long bytes = Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES);
+
     return new HttpLimits(
-        new ByteBudget(bytes),
-        new ByteBudget(bytes),
+        ByteBudget.forHeap(heapBytes),
+        ByteBudget.forHeap(heapBytes),
         Duration.ofSeconds(60),
         Duration.ofMinutes(5));
   }

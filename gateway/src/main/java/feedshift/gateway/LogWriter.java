@@ -30,7 +30,7 @@ final class LogWriter {
     this.host = host;
     this.loop = loop;
     this.metrics = metrics;
-    budget = new ByteBudget(host.heapBytes());
+    budget = ByteBudget.forHeap(host.heapBytes());
     Dc dc = layout.node(host.node()).dc();
     partitions =
         IntStream.range(0, layout.partitions())

@@ -19,7 +19,7 @@ class SlowClientsTest {
   private static final int BUDGET = 1 << 20;
   private static final Duration LONG = Duration.ofMinutes(5);
   private static final Duration SHORT = Duration.ofSeconds(1);
-  private static final String LARGE_PAGE = "GET /v1/users/1/posts?limit=200" + HEADERS + "\r\n";
+  private static final String LARGE_PAGE = "GET /v1/users/1/posts" + HEADERS + "\r\n";
 
   @TempDir Path folder;
 
@@ -100,7 +100,7 @@ class SlowClientsTest {
                 download.multipliedBy(5),
                 download));
     String fields = "'restaurant':7,'text':'" + "\\u0001".repeat(Event.MAX_TEXT_BYTES) + "'";
-    for (int id = 0; id < 200; id++) {
+    for (int id = 0; id < 50; id++) {
       assertThat(gateway.exchange(write(Fixtures.event(1, id, "checkin", fields))))
           .startsWith("HTTP/1.1 200");
     }

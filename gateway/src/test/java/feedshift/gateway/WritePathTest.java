@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,23 @@ class WritePathTest {
     sim.world.runFor(Duration.ofSeconds(1));
     assertThat(sim.write(Fixtures.onPost(1, 3, "delete", 1, 9)).status()).isEqualTo(503);
     assertThat(sim.write(Fixtures.onPost(1, 4, "like", 1, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void writesThatWaitForTheLogAreBounded() {
+    cluster.beforeAppend = CompletableFuture::new;
+    String large = event(1, 1, "checkin", "'restaurant':7,'text':'" + "a".repeat(30_000) + "'");
+    String body = (large + "\n").repeat(250);
+    long heapBytes = sim.world.host(0).heapBytes();
+    var replies =
+        LongStream.range(0, 4 + heapBytes / 10 / body.length())
+            .mapToObj(_ -> sim.start("POST", "/v1/events", body))
+            .toList();
+    sim.world.runFor(Duration.ofSeconds(1));
+    assertThat(replies)
+        .filteredOn(CompletableFuture::isDone)
+        .isNotEmpty()
+        .allMatch(reply -> reply.resultNow().status() == 429);
   }
 
   @Test

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  */
 public final class GatewayRole {
   /** Few loops, since only calls from one loop share packets, and the kernel needs cores too. */
-  private static final int CORES_PER_LOOP = 2;
+  private static final int CORES_PER_LOOP = 4;
 
   private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final int MAX_CONNECTIONS_PER_LOOP = 16 * 1024;

@@ -135,4 +135,8 @@ final class Overlay {
     }
     return true;
   }
+
+  boolean isEmpty() {
+    return events.isEmpty();
+  }
 }

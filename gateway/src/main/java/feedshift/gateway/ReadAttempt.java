@@ -31,6 +31,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
   private @Nullable Cut rowCut;
 
   private @Nullable FeedRow row;
+  private @Nullable EarlyGather early;
 
   /** The viewer's home position that a cut must reach, after an overlay proved not to fit. */
   private long neededHomePosition;
@@ -148,14 +149,18 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   private void advance() {
     Cut at = cut;
-    if (at == null || isOver()) {
+    if (isOver()) {
       return;
     }
-    if (read.query instanceof Query.Page page && !rowMayHoldAt(page, at)) {
+    if (at != null && read.query instanceof Query.Page page && !rowMayHoldAt(page, at)) {
       read.detour("row_again");
       askForRow(page, at);
     }
-    if (ownWrites == null || (read.query instanceof Query.Page && row == null)) {
+    if (read.query instanceof Query.Page && row == null) {
+      return;
+    }
+    if (at == null || ownWrites == null) {
+      gatherEarly(at == null ? node.safeCut() : at);
       return;
     }
     Overlay overlay =
@@ -164,33 +169,48 @@ final class ReadAttempt implements VisibleCuts.Reader {
             : Overlay.outside(viewersPlace(at), node.dc(), ownWrites);
     if (overlay.mustWait(read.query) || viewersPlace(at).position(node.dc()) < neededHomePosition) {
       waitFor("the viewer's latest write");
+    } else if (early != null && early.fits(at) && overlay.isEmpty()) {
+      Answer answer = early.answer;
+      early.adopt(() -> show(answer, at, overlay), this::gatherFailed);
     } else {
+      if (early != null) {
+        read.detour("gather_again");
+      }
       gather(at, overlay);
     }
+  }
+
+  private void gatherEarly(Cut likely) {
+    if (early == null
+        && row != null
+        && read.query instanceof Query.Page page
+        && !page.unbatched()
+        && rowMayHoldAt(page, likely)) {
+      early = new EarlyGather(reads, pageAnswer(page, row.entries(), likely), likely, turn);
+    }
+  }
+
+  private PageAnswer pageAnswer(Query.Page page, long[] entries, Cut at) {
+    return new PageAnswer(page, entries, node.layout().shardOf(page.subject()), at);
+  }
+
+  private void gatherFailed(Refused refusal) {
+    abandon("the posts and counters", refusal);
   }
 
   private void gather(Cut at, Overlay overlay) {
     Answer answer =
         switch (read.query) {
           case Query.Page page ->
-              new PageAnswer(
-                  page,
-                  overlay.addPostsTo(row == null ? NO_ENTRIES : row.entries(), page),
-                  node.layout().shardOf(page.subject()),
-                  at);
+              pageAnswer(
+                  page, overlay.addPostsTo(row == null ? NO_ENTRIES : row.entries(), page), at);
           case Query.Post post -> new PostAnswer(post.post());
           case Query.Counts counts -> new CountsAnswer(counts);
         };
     if (read.query instanceof Query.Page) {
       overlay.addKeysTo(answer.values());
     }
-    Gather gather =
-        new Gather(
-            reads,
-            answer.values(),
-            at,
-            turn,
-            refusal -> abandon("the posts and counters", refusal));
+    Gather gather = new Gather(reads, answer.values(), at, turn, this::gatherFailed);
     Runnable onGathered = () -> complete(answer, at, overlay);
     if (read.query instanceof Query.Page page && page.unbatched()) {
       gather.keyByKey(onGathered);

@@ -218,7 +218,9 @@ class ReadPathTest {
     sim.world.runUntil(() -> cluster.calls(ControlApi.VISIBLE, 2) > fetched, Duration.ofSeconds(1));
     sim.world.pause(2);
     assertThat(sim.await(reply).status()).isEqualTo(503);
-    assertThat(cluster.calls(StoreApi.GATHER, LIST)).as("it had gathered the page").isEqualTo(2);
+    assertThat(cluster.calls(StoreApi.GATHER, LIST))
+        .as("it had gathered the page, early and again")
+        .isEqualTo(3);
   }
 
   @Test

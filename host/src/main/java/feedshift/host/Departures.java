@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * wait briefly and leave together, and those for one node share a packet, as do their answers.
  */
 final class Departures {
-  static final long NANOS_PER_PACKET = 150_000;
+  static final long NANOS_PER_PACKET = 120_000;
   static final int BURST_PACKETS = 32;
 
   private final Loop loop;

@@ -19,6 +19,9 @@ final class Copy {
 
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
+  /** Nearly all reads are at one of the newest few cuts. */
+  private static final int POOLED_VERSIONS = 4;
+
   final int shard;
   final Store store;
   final ShardReader reader;
@@ -68,12 +71,16 @@ final class Copy {
   /** Makes the store's newest version readable, and drops those before {@code oldestCut}. */
   void publish(Cut cut, long[] @Nullable [] changedFeeds, long oldestCut) {
     List<Version> versions = new ArrayList<>(window);
-    versions.add(new Version(cut, store.version(), changedFeeds));
+    versions.add(
+        new Version(cut, store.version(), new SnapshotPool(store, store.version()), changedFeeds));
     int first = Math.max(0, versions.size() - MOST_VERSIONS);
     while (first < versions.size() - 1 && versions.get(first).cut().number() < oldestCut) {
       first++;
     }
     window = List.copyOf(versions.subList(first, versions.size()));
+    versions
+        .subList(0, Math.max(first, versions.size() - POOLED_VERSIONS))
+        .forEach(version -> version.snapshots().close());
   }
 
   /** Whether the store stands exactly at the newest version of the window. */
@@ -105,6 +112,7 @@ final class Copy {
 
   void close() {
     isClosed = true;
+    window.forEach(version -> version.snapshots().close());
     window = List.of();
     store.close();
   }

@@ -234,20 +234,22 @@ final class Reads {
           Refused.Reason.STALE_EPOCH,
           "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
     }
-    Snapshot snapshot = index < 0 ? null : copy.store.read(window.get(index).storeVersion());
+    Snapshot snapshot = index < 0 ? null : window.get(index).snapshots().borrow();
     if (snapshot == null) {
       throw new Refused(
           Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
     }
-    return new Opened(copy, snapshot, window.subList(index + 1, window.size()));
+    return new Opened(copy, window.get(index), snapshot, window.subList(index + 1, window.size()));
   }
 
   private final class Opened implements AutoCloseable {
     final Copy copy;
+    final Version version;
     final Snapshot snapshot;
     final List<Version> later;
 
-    Opened(Copy copy, Snapshot snapshot, List<Version> later) {
+    Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {
+      this.version = version;
       this.copy = copy;
       this.snapshot = snapshot;
       this.later = later;
@@ -269,7 +271,7 @@ final class Reads {
 
     @Override
     public void close() {
-      snapshot.close();
+      version.snapshots().giveBack(snapshot);
     }
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedFeeds what changed since the version before, as in {@link ShardAdvance.Result}
  */
-record Version(Cut cut, long storeVersion, long[] @Nullable [] changedFeeds) {
+record Version(
+    Cut cut, long storeVersion, SnapshotPool snapshots, long[] @Nullable [] changedFeeds) {
   static final long[][] NOTHING_CHANGED = new long[FeedKind.values().length][0];
   static final long[] @Nullable [] ANYTHING_CHANGED = new long[FeedKind.values().length][];
 

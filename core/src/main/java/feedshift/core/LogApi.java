@@ -92,6 +92,10 @@ public final class LogApi {
       return new Place(positions[partition], positions[positions.length / 2 + partition]);
     }
 
+    public boolean holds(Place other) {
+      return east >= other.east && west >= other.west;
+    }
+
     public long position(Dc home) {
       return home == Dc.EAST ? east : west;
     }

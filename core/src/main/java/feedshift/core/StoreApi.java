@@ -71,6 +71,10 @@ public final class StoreApi {
   /** The subjects that one post names. */
   public record SampledPost(long author, long id, long restaurant) {}
 
+  /** {@link LogApi#CHANGES} for a backfill, from the row node that relays that part of the log. */
+  public static final Method<LogApi.ChangesQuery, LogApi.Changes> RELAY =
+      Method.of(63, "relay", LogApi.ChangesQuery.class, LogApi.Changes.class);
+
   /** Names the rows behind one number of a digest, while its cut is still pinned. */
   public static final Method<BucketQuery, BucketRows> BUCKET =
       Method.of(62, "bucket", BucketQuery.class, BucketRows.class);

@@ -14,6 +14,14 @@ final class Leadership {
   private static final int ENTRY_BYTES = 1 << 20;
 
   /**
+   * When this many small appends shared an entry, the next waits a moment for more. An entry costs
+   * three syncs and up to eight packets, whatever it holds.
+   */
+  private static final int CROWD = 3;
+
+  private static final long CROWDED_GAP_NANOS = 6_000_000;
+
+  /**
    * For each stream. Whatever arrives while these are in flight shares the next entry and its sync.
    */
   private static final int MAX_IN_FLIGHT = 2;
@@ -182,6 +190,9 @@ final class Leadership {
     }
     if (!entry.isEmpty()) {
       append(entry, added, answers);
+      if (requests.size() >= CROWD && bytes < ENTRY_BYTES / 8) {
+        homeLane.throttle.pause(CROWDED_GAP_NANOS);
+      }
     } else if (inFlight.isEmpty()) {
       // What is committed stays true, so even a deposed leader may answer from it.
       answers.forEach(this::send);

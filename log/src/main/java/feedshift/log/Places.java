@@ -9,10 +9,6 @@ final class Places {
 
   private Places() {}
 
-  static boolean holds(Place outer, Place inner) {
-    return outer.east() >= inner.east() && outer.west() >= inner.west();
-  }
-
   static Place clamp(Place place, Place from, Place to) {
     return new Place(
         Math.clamp(place.east(), from.east(), to.east()),

@@ -192,11 +192,11 @@ final class RangeService {
 
   private <T> CompletableFuture<T> onceCommitted(
       Place from, Place to, Supplier<CompletableFuture<T>> work) {
-    if (!Places.holds(from, Places.START) || !Places.holds(to, from)) {
+    if (!from.holds(Places.START) || !to.holds(from)) {
       throw new Refused(Refused.Reason.FAILED, "not a range: from " + from + " to " + to);
     }
     return waiters
-        .await(() -> Places.holds(recent.committed().place(), to), COMMIT_PATIENCE)
+        .await(() -> recent.committed().place().holds(to), COMMIT_PATIENCE)
         .thenCompose(committed -> {
           if (!committed) {
             throw new Refused(Refused.Reason.NOT_READY, "the replica has not committed " + to);

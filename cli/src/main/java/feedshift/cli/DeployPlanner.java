@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** Sizes a cluster for a set of machines. Its fields are the flags that override its choices. */
 final class DeployPlanner {
   static final int HEAP_PERCENT = 45;
-  static final int LIST_HEAP_PERCENT = 75;
+  static final int STORE_HEAP_PERCENT = 80;
   static final int INJECTED_LIST_MICROS = 200;
   static final int INJECTED_ROW_MICROS = 2000;
 
@@ -194,9 +194,12 @@ final class DeployPlanner {
     return nodes;
   }
 
-  /** The list store is all heap. The others leave room for the page cache and socket buffers. */
+  /**
+   * The list store and the row store's cache are heap. The others leave room for the page cache.
+   */
   private int heapPercent(Role role) {
-    return heapPercents.getOrDefault(role, role == Role.LIST ? LIST_HEAP_PERCENT : HEAP_PERCENT);
+    return heapPercents.getOrDefault(
+        role, role == Role.LIST || role == Role.ROW ? STORE_HEAP_PERCENT : HEAP_PERCENT);
   }
 
   static String url(String scheme, String host, int port) {

@@ -39,7 +39,7 @@ final class NodeChanges {
             null,
             Path.of(model.dataDir()).resolveSibling(machine.name()).toString(),
             machine.cores(),
-            (int) ((long) machine.memoryMb() * DeployPlanner.HEAP_PERCENT / 100),
+            (int) ((long) machine.memoryMb() * DeployPlanner.STORE_HEAP_PERCENT / 100),
             0);
     return append(config, placed(config, unplaced, machine.host()));
   }

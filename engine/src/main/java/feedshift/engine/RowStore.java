@@ -122,8 +122,8 @@ public final class RowStore implements Store {
   }
 
   @Override
-  public void cache(List<Table> mostWantedFirst, long bytes) {
-    upkeep.useCache(new SegmentCache(mostWantedFirst, bytes));
+  public void cache(Cache wanted) {
+    upkeep.useCache(new SegmentCache(wanted));
   }
 
   @Override

@@ -5,37 +5,43 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps whole segments of a store's files in memory, within a budget: the most wanted table first,
- * and its newest runs first. Keys are hashed, so every block of a table is about equally hot, and
- * there is nothing for a cache of single blocks to learn. A cached segment is verified once, and
- * then read in place.
+ * Keeps whole segments of a store's files in memory, within a budget. Keys are hashed, so the
+ * blocks of one table in one run are about equally hot, and there is nothing for a cache of single
+ * blocks to learn. A cached segment is verified once, and then read in place.
  */
 final class SegmentCache {
   private static final int SLICE_BYTES = 256 << 10;
 
-  private final List<Table> tables;
-  private final long budget;
+  private final Store.Cache wanted;
 
-  SegmentCache(List<Table> mostWantedFirst, long budget) {
-    tables = List.copyOf(mostWantedFirst);
-    this.budget = budget;
+  SegmentCache(Store.Cache wanted) {
+    this.wanted = wanted;
   }
+
+  private record Part(FileRun file, Table table) {}
 
   /** Loads and drops segments until the cache fits these files, oldest first. */
   void fit(List<FileRun> files, Pacer pacer) {
-    long room = budget;
+    List<Part> mostWantedFirst = new ArrayList<>();
+    wanted
+        .whole()
+        .forEach(
+            table -> files.reversed().forEach(file -> mostWantedFirst.add(new Part(file, table))));
+    files
+        .reversed()
+        .forEach(
+            file -> wanted.newest().forEach(table -> mostWantedFirst.add(new Part(file, table))));
+    long room = wanted.bytes();
     List<Runnable> loads = new ArrayList<>();
-    for (Table table : tables) {
-      for (FileRun file : files.reversed()) {
-        RunTable content = file.content(table);
-        for (int i = 0; content != null && i < content.size(); i++) {
-          Segment segment = content.segment(i);
-          room -= segment.blockBytes();
-          if (room < 0) {
-            segment.setMemory(RowFile.NO_MEMORY);
-          } else if (segment.memory().length == 0) {
-            loads.add(() -> segment.setMemory(load(file, segment, pacer)));
-          }
+    for (Part part : mostWantedFirst) {
+      RunTable content = part.file().content(part.table());
+      for (int i = 0; content != null && i < content.size(); i++) {
+        Segment segment = content.segment(i);
+        room -= segment.blockBytes();
+        if (room < 0) {
+          segment.setMemory(RowFile.NO_MEMORY);
+        } else if (segment.memory().length == 0) {
+          loads.add(() -> segment.setMemory(load(part.file(), segment, pacer)));
         }
       }
     }

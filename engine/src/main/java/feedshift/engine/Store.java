@@ -37,8 +37,16 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
-  /** From now on, keeps up to this much of these tables in memory, if they are not there anyway. */
-  default void cache(List<Table> mostWantedFirst, long bytes) {}
+  /**
+   * What to keep in memory, as far as the bytes reach.
+   *
+   * @param whole tables of which every cell is hot, the most wanted first
+   * @param newest tables of which recent cells are hot; they get what is left, newest run first
+   */
+  record Cache(List<Table> whole, List<Table> newest, long bytes) {}
+
+  /** Caches from now on, if the store has anything that is not in memory anyway. */
+  default void cache(Cache wanted) {}
 
   /** Memory and disk in use. */
   long bytes();

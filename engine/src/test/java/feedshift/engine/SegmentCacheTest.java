@@ -43,7 +43,7 @@ class SegmentCacheTest {
 
   @Test
   void onlyWhatFitsIsReadFromMemory() {
-    store.cache(List.of(HOT, COLD), store.bytes() * 6 / 10);
+    store.cache(new Store.Cache(List.of(HOT), List.of(COLD), store.bytes() * 6 / 10));
     world.runFor(Duration.ofSeconds(1));
     overwriteFile();
     try (Snapshot snapshot = store.read(store.version())) {
@@ -57,7 +57,7 @@ class SegmentCacheTest {
   @Test
   void damageNeverEntersTheCache() {
     overwriteFile();
-    store.cache(List.of(HOT), Long.MAX_VALUE);
+    store.cache(new Store.Cache(List.of(), List.of(HOT), Long.MAX_VALUE));
     world.runFor(Duration.ofSeconds(1));
     assertThat(damage).hasSize(1);
     try (Snapshot snapshot = store.read(store.version())) {

@@ -42,7 +42,6 @@ final class Advancer implements Step.Owner {
   private static final long ALL_CORES_EVENTS = 200_000;
 
   private static final int MOST_BUILDERS = 8;
-  private static final int CACHE_PERCENT = 42;
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Host host;
@@ -53,6 +52,7 @@ final class Advancer implements Step.Owner {
   private final CutHistory cuts;
   private final Throttle throttle;
   private final LogClient log;
+  private final Relays relays;
   private final IntFunction<ControlApi.ShardPlan> plans;
   private final Runnable onStepEnded;
 
@@ -82,6 +82,7 @@ final class Advancer implements Step.Owner {
     this.plans = plans;
     this.onStepEnded = onStepEnded;
     log = new LogClient(loop, layout, host.node());
+    relays = new Relays(host, loop, layout, log);
     resumeAt = host.nanoTime();
   }
 
@@ -145,15 +146,20 @@ final class Advancer implements Step.Owner {
       long events =
           Objects.requireNonNull(cuts.newest()).events() - Arrays.stream(first.positions).sum();
       manner =
-          new Step.Manner(false, host.workers(), liveBuilders(events, threads, group.size()), null);
+          new Step.Manner(
+              false, log, host.workers(), liveBuilders(events, threads, group.size()), null);
     } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
-      manner = new Step.Manner(true, host.workers(), threads, null);
+      manner = new Step.Manner(true, log, host.workers(), threads, null);
     } else {
       // Later rounds chase live traffic, and would never catch it at the throttle's floor.
       manner =
           new Step.Manner(
-              true, host.background(), threads, first.replayRounds == 0 ? throttle : null);
+              true,
+              isMoving(group, target) ? relays : log,
+              host.background(),
+              threads,
+              first.replayRounds == 0 ? throttle : null);
     }
     if (scratch != null) {
       limits =
@@ -172,6 +178,9 @@ final class Advancer implements Step.Owner {
             this,
             group,
             target,
+            scratch != null && Arrays.stream(first.positions).sum() == 0
+                ? CacheBudget.endOfFirstRange(target, group.size(), host)
+                : target.positions(),
             manner,
             new Spool(group.size(), limits, scratch, "step-" + steps++));
     group.forEach(copy -> copy.step = step);
@@ -195,6 +204,13 @@ final class Advancer implements Step.Owner {
         Math.ceilDiv(events, EVENTS_PER_BUILDER),
         1,
         events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads);
+  }
+
+  /** Whether the other row nodes are likely to be replaying the same range, and serving nobody. */
+  private boolean isMoving(List<Copy> group, Cut target) {
+    return role == Role.ROW
+        && group.stream().noneMatch(copy -> serves(copy, target))
+        && Relays.areWorthwhile(layout, layout.node(host.node()).dc());
   }
 
   private boolean serves(Copy copy, Cut cut) {
@@ -270,10 +286,7 @@ final class Advancer implements Step.Owner {
                 && (endsRound || !isPaused(copy));
         copy.isLive = (endsRound && ++copy.replayRounds >= MOST_REPLAY_ROUNDS) || isNear;
         if (copy.isLive) {
-          // Only now, since the replay needed this memory.
-          copy.store.cache(
-              copy.reader.tables().mostRead(),
-              host.heapBytes() * CACHE_PERCENT / 100 / copies.all().size());
+          CacheBudget.grantTo(copy, copies.all().size(), host);
         }
       }
     }

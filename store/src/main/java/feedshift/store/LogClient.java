@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches changes from a partition's replicas, trying one after another until one answers. */
-final class LogClient {
+final class LogClient implements ChangeSource {
   private static final Duration LIVE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
@@ -62,21 +62,21 @@ final class LogClient {
     replay = new int[layout.partitions()];
     early = new Early[layout.partitions()];
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
+    boolean isRelay =
+        layout.node(node).roles().contains(Role.ROW) && Relays.areWorthwhile(layout, dc);
     // Both go to followers, to spare the preferred leader, which acknowledges writes. Nodes that
     // failed over come back, or the load would stay uneven and they would share no scans.
     Runnable prefer =
         () -> {
           Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
-          Arrays.fill(replay, isLarge ? 1 + node % 2 : 2);
+          Arrays.fill(replay, isRelay ? 1 + node % 2 : 2);
         };
     prefer.run();
     loop.execute(() -> loop.every(RETURN_EVERY, prefer));
   }
 
-  /**
-   * Calls exactly one of the callbacks: the second if {@code isWanted} turns false between tries.
-   */
-  void fetch(
+  @Override
+  public void fetch(
       LogApi.ChangesQuery query,
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,

@@ -45,7 +45,8 @@ final class RowStorage implements Storage {
     try {
       reader =
           new ShardReader(
-              PostDirectory.open(layout.streams(), directoryFile, host.heapBytes() / 20));
+              PostDirectory.open(
+                  layout.streams(), directoryFile, CacheBudget.directoryDuringReplay(host)));
       folder.sync();
     } catch (RuntimeException e) {
       // On a full disk, this is tried again many times a second.

@@ -32,7 +32,12 @@ final class Step {
    * @param throttle paces it, if it is to be paced
    * @param builders how many copies are built at once
    */
-  record Manner(boolean isReplay, Executor threads, int builders, @Nullable Throttle throttle) {}
+  record Manner(
+      boolean isReplay,
+      ChangeSource source,
+      Executor threads,
+      int builders,
+      @Nullable Throttle throttle) {}
 
   /** What a step needs from the node. Called on the loop. */
   interface Owner {
@@ -63,6 +68,7 @@ final class Step {
   private final PostDirectory directory;
   private final int[] shards;
   private final long[] from;
+  private final long[] goal;
   private final long[] reached;
 
   /** Work that waits for the step to be resumed. */
@@ -81,6 +87,7 @@ final class Step {
       Owner owner,
       List<Copy> copies,
       Cut target,
+      long[] goal,
       Manner manner,
       Spool spool) {
     this.host = host;
@@ -90,6 +97,7 @@ final class Step {
     this.owner = owner;
     this.copies = copies;
     this.target = target;
+    this.goal = goal;
     this.manner = manner;
     this.spool = spool;
     directory = copies.getFirst().reader.directory();
@@ -146,18 +154,20 @@ final class Step {
 
   private void fetch(int partition) {
     LogApi.Place start = LogApi.Place.of(reached, partition);
-    LogApi.Place end = LogApi.Place.of(target.positions(), partition);
+    LogApi.Place end = LogApi.Place.of(goal, partition);
     if (start.equals(end) || spool.isFull()) {
       fetched();
     } else if (isHeld()) {
       held.add(() -> fetch(partition));
     } else {
       long began = host.nanoTime();
-      log.fetch(
-          new LogApi.ChangesQuery(partition, start, end, shards, manner.isReplay()),
-          () -> !isAbandoned(),
-          changes -> keep(partition, changes, began),
-          this::fetched);
+      manner
+          .source()
+          .fetch(
+              new LogApi.ChangesQuery(partition, start, end, shards, manner.isReplay()),
+              () -> !isAbandoned(),
+              changes -> keep(partition, changes, began),
+              this::fetched);
     }
   }
 

@@ -68,7 +68,9 @@ final class Verifier {
   ControlApi.CopyReport report(Copy copy, double progress, boolean holdsDigest) {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
-    if (check == null || digest == null || holdsDigest) {
+    // A digest lets control send reads here, so none is reported while others keep the node busy.
+    boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
+    if (check == null || digest == null || isBusy || holdsDigest) {
       return new ControlApi.CopyReport(
           copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes());
     }

@@ -39,7 +39,7 @@ final class HeaderFile {
   /** The pages from the one that holds record {@code written} on. */
   private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
 
-  private final int cachedPages;
+  private int cachedPages;
   private int mappedPages;
   private int size;
   private int written;
@@ -166,8 +166,23 @@ final class HeaderFile {
 
   private void retirePage(DiskFile file) {
     unwritten.removeFirst();
-    int count = Math.clamp(mappedPages / 4, 1, MOST_PAGES_PER_MAPPING);
-    if (mappedPages + count <= (written >>> PAGE_BITS) - cachedPages) {
+    mapOldPages(file);
+  }
+
+  /** Lowers how much of the file stays on the heap. */
+  void limitCache(long bytes) {
+    cachedPages = (int) Math.min(cachedPages, bytes / PAGE_BYTES);
+    if (file != null) {
+      mapOldPages(file);
+    }
+  }
+
+  private void mapOldPages(DiskFile file) {
+    while (true) {
+      int count = Math.clamp(mappedPages / 4, 1, MOST_PAGES_PER_MAPPING);
+      if (mappedPages + count > (written >>> PAGE_BITS) - cachedPages) {
+        return;
+      }
       MemorySegment mapping =
           file.map(positionOf(mappedPages << PAGE_BITS), (long) count * PAGE_BYTES);
       for (long page = 0; page < count; page++) {

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 public final class PostDirectory implements FeedOrder {
   static final int NO_POST = -1;
 
+  private static final int INDEX_BYTES_PER_RECORD = 36;
   private static final int PARTS = 1024;
   private static final int ORDINALS_PER_MILESTONE = 4096;
   private static final int LONGEST_SAMPLE_SEARCH = 256;
@@ -68,6 +69,16 @@ public final class PostDirectory implements FeedOrder {
   /** The records that have been written. It takes no lock, which a replay may hold for long. */
   public int size() {
     return size;
+  }
+
+  /** Keeps no more than this much of the file in memory from now on. */
+  public synchronized void limitCache(long bytes) {
+    headers.limitCache(bytes);
+  }
+
+  /** About how much heap the indexes take. */
+  public long indexBytes() {
+    return (long) INDEX_BYTES_PER_RECORD * size();
   }
 
   /**

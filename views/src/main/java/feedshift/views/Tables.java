@@ -3,6 +3,7 @@ package feedshift.views;
 import feedshift.core.Counters;
 import feedshift.core.FeedKind;
 import feedshift.core.PostState;
+import feedshift.engine.Store;
 import feedshift.engine.Table;
 import java.util.List;
 
@@ -36,16 +37,18 @@ public final class Tables {
   }
 
   /**
-   * The tables that are worth caching, best first: a page or a post reads many cells of each. A
-   * page reads only one feed, so those can stay on disk.
+   * What is worth caching. Pages and fan-out read counters and follows of any age, but mostly show
+   * recent posts.
    */
-  public List<Table> mostRead() {
-    return List.of(
-        counters(Counters.Subject.RESTAURANT),
-        counters(Counters.Subject.USER),
-        counters(Counters.Subject.POST),
-        follows(),
-        posts());
+  public Store.Cache cache(long bytes) {
+    return new Store.Cache(
+        List.of(
+            counters(Counters.Subject.RESTAURANT),
+            counters(Counters.Subject.USER),
+            counters(Counters.Subject.POST),
+            follows()),
+        List.of(posts(), feed(FeedKind.HOME)),
+        bytes);
   }
 
   /** A row for each feed, as {@link FeedCells} describes. */

@@ -1,0 +1,195 @@
+package feedshift.store;
+
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.Role;
+import feedshift.core.StoreApi;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads a backfill's traffic over the row nodes, which serve nobody yet, so that the log, which
+ * acknowledges writes, scans and sends each chunk once. Every chunk has one row node as its relay.
+ * That node fetches it for all shards, keeps it for a while, and gives the others their parts. A
+ * relay is only a cache: whoever gets no answer from one asks the log.
+ */
+final class Relays implements ChangeSource {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MOST_FETCHES = 64;
+
+  /** Larger clusters form several circles, so that no relay feeds more nodes than this. */
+  private static final int MOST_IN_A_CIRCLE = 24;
+
+  private record Start(int partition, LogApi.Place from) {}
+
+  private static final class Chunk {
+    final CompletableFuture<LogApi.Changes> changes = new CompletableFuture<>();
+    long bytes;
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final Layout layout;
+  private final LogClient log;
+  private final int[] allShards;
+  private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
+  private final Map<Integer, Long> failedAt = new HashMap<>();
+  private long bytes;
+  private int fetches;
+  private long lastAsked;
+
+  Relays(Host host, Loop loop, Layout layout, LogClient log) {
+    this.host = host;
+    this.loop = loop;
+    this.layout = layout;
+    this.log = log;
+    allShards = IntStream.range(0, layout.shards()).toArray();
+    host.serve(
+        StoreApi.RELAY,
+        (_, query) -> {
+          CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
+          loop.execute(() -> serve(query, answer));
+          return answer;
+        });
+    loop.execute(() ->
+        loop.every(
+            Duration.ofNanos(SHUN_NANOS),
+            () -> {
+              if (host.nanoTime() - lastAsked > SHUN_NANOS) {
+                trimTo(0);
+              }
+            }));
+  }
+
+  /** Whether there are enough row nodes for relaying to save the log anything much. */
+  static boolean areWorthwhile(Layout layout, Dc dc) {
+    return layout.nodes(dc, Role.ROW).length > Layout.RAFT_REPLICAS;
+  }
+
+  @Override
+  public void fetch(
+      LogApi.ChangesQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.Changes> onChanges,
+      Runnable onGivenUp) {
+    int relay = relayOf(query.partition(), query.from());
+    Long failed = failedAt.get(relay);
+    if (!isWanted.getAsBoolean() || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
+      log.fetch(query, isWanted, onChanges, onGivenUp);
+      return;
+    }
+    loop.call(
+        relay,
+        StoreApi.RELAY,
+        query,
+        TIMEOUT,
+        onChanges,
+        refusal -> {
+          if (refusal.reason() != Refused.Reason.NOT_READY) {
+            failedAt.put(relay, host.nanoTime());
+          }
+          log.fetch(query, isWanted, onChanges, onGivenUp);
+        });
+  }
+
+  private int[] rowNodes() {
+    return layout.nodes(layout.node(host.node()).dc(), Role.ROW);
+  }
+
+  private int relayOf(int partition, LogApi.Place from) {
+    int[] nodes = rowNodes();
+    int circles = Math.ceilDiv(nodes.length, MOST_IN_A_CIRCLE);
+    int circle = Math.max(0, Arrays.binarySearch(nodes, host.node())) % circles;
+    int place =
+        Layout.bucket(
+            Bytes.mix(from.east() + partition, from.west()),
+            Math.ceilDiv(nodes.length - circle, circles));
+    return nodes[circle + circles * place];
+  }
+
+  /** A query for no shards is a hint that the chunk will soon be wanted. */
+  @SuppressWarnings("FutureReturnValueIgnored") // the answer carries every outcome
+  private void serve(LogApi.ChangesQuery query, CompletableFuture<LogApi.Changes> answer) {
+    lastAsked = host.nanoTime();
+    Start start = new Start(query.partition(), query.from());
+    if (!chunks.containsKey(start) && fetches < MOST_FETCHES) {
+      load(start, query.to());
+    }
+    Chunk chunk = chunks.get(start);
+    if (chunk == null) {
+      answer.completeExceptionally(
+          new Refused(Refused.Reason.OVERLOADED, "too many chunks are being fetched"));
+      return;
+    }
+    chunk.changes.whenComplete((changes, failure) -> {
+      // The node that asked first may have aimed at a later cut than this one does.
+      if (failure != null || !query.to().holds(changes.reached())) {
+        answer.completeExceptionally(
+            new Refused(Refused.Reason.NOT_READY, "the relay lacks this range"));
+        return;
+      }
+      answer.complete(
+          new LogApi.Changes(
+              changes.reached(),
+              changes.headers(),
+              Arrays.stream(query.shards()).mapToObj(changes.shards()::get).toList()));
+      if (query.shards().length > 0 && !changes.reached().equals(query.to())) {
+        loop.send(
+            relayOf(query.partition(), changes.reached()),
+            StoreApi.RELAY,
+            new LogApi.ChangesQuery(
+                query.partition(), changes.reached(), query.to(), new int[0], true));
+      }
+    });
+  }
+
+  private void load(Start start, LogApi.Place to) {
+    Chunk chunk = new Chunk();
+    chunks.put(start, chunk);
+    fetches++;
+    long began = host.nanoTime();
+    log.fetch(
+        new LogApi.ChangesQuery(start.partition(), start.from(), to, allShards, true),
+        () -> host.nanoTime() - began < TIMEOUT.toNanos(),
+        changes -> {
+          fetches--;
+          chunk.bytes =
+              changes.headers().length
+                  + changes.shards().stream().mapToLong(slice -> slice.length).sum();
+          bytes += chunk.bytes;
+          chunk.changes.complete(changes);
+          trimTo(host.heapBytes() / 8);
+        },
+        () -> {
+          fetches--;
+          chunks.remove(start);
+          chunk.changes.cancel(false);
+        });
+  }
+
+  private void trimTo(long budget) {
+    for (Iterator<Chunk> oldest = chunks.values().iterator();
+        bytes > budget && oldest.hasNext(); ) {
+      Chunk chunk = oldest.next();
+      if (chunk.changes.isDone()) {
+        bytes -= chunk.bytes;
+        oldest.remove();
+      }
+    }
+  }
+}

@@ -33,7 +33,7 @@ final class DeployCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description = "Replace FILE, and with it the secrets and layout of its cluster.")
+      description = "Replace FILE, and with it the id, secrets and layout of its cluster.")
   boolean force;
 
   @Option(

@@ -44,7 +44,7 @@ final class Scrub {
                         failure -> {
                           // Past the entry, so that one which no peer can mend does not hide the
                           // rest.
-                          LOG.debug(
+                          LOG.warn(
                               "{} cannot read entry {}: {}", group, from, failure.getMessage());
                           goOnAt(from + 1);
                         }));

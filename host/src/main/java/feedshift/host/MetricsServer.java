@@ -13,10 +13,14 @@ import java.nio.charset.StandardCharsets;
  */
 final class MetricsServer {
   private static final int THREADS = 2;
+  private static final String PATIENCE_SECONDS = "5";
 
   private MetricsServer() {}
 
   static void start(InetSocketAddress address, NodeService node) {
+    // By default the JDK waits for ever, so two stalled clients would silence the health checks.
+    System.setProperty("sun.net.httpserver.maxReqTime", PATIENCE_SECONDS);
+    System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_SECONDS);
     HttpServer server;
     try {
       server = HttpServer.create(address, 0);
@@ -40,6 +44,10 @@ final class MetricsServer {
     try (exchange) {
       byte[] body = text.getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(status, -1);
+        return;
+      }
       exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);
     }

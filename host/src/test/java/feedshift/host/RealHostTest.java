@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -168,6 +169,26 @@ class RealHostTest {
     cluster.start(ROW);
     assertThat(refusal(call(loop, ROW, ECHO, new Blob(0), PATIENCE)))
         .hasMessageContaining("its cluster file has partitions 1, shards 2");
+  }
+
+  @Test
+  void theMetricsPortDropsAStalledClient() throws IOException {
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    cluster.start(ROW).serveMetrics(port, () -> true);
+    try (Socket stalled = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      stalled.setSoTimeout(30_000);
+      stalled
+          .getOutputStream()
+          .write(
+              "HEAD /readyz HTTP/1.1\r\nHost: x\r\n\r\nGET /met".getBytes(StandardCharsets.UTF_8));
+      assertThat(stalled.getInputStream().readAllBytes())
+          .asString(StandardCharsets.UTF_8)
+          .startsWith("HTTP/1.1 200")
+          .endsWith("\r\n\r\n");
+    }
   }
 
   @Test

@@ -1,0 +1,57 @@
+# A second reading
+
+I read the roles, the engine and the hosts against what they rely on, and asked of each number what
+happens at its limit. The simulation had passed 10,000 seeds by then, so I looked hardest where it
+cannot: at operators' mistakes, at sockets, and at sizes that no seed reaches. Unless a line gives a
+figure, the fault was found by reading and not seen in a run.
+
+## Wrong answers and losses
+
+| fault | choice |
+| --- | --- |
+| Nothing tied a data folder to its cluster, node or shard count. Good files would have passed their checksums and given wrong answers | Each folder has a label, and peers compare shapes in the handshake. A hash of `secret` would have needed no new field, but the secret may be rotated, so the cluster file has an `id` |
+| A row copy that missed verification served as soon as it caught up. It could be the very copy that had failed, on a node that was away while the others were cleared | The plan bars it, and the store refuses. Leaving it out of the gateways' routes was not enough, since their status can be old |
+| After a mismatch, `finish` still freed the list copy, and two row copies that differed both went on serving | `finish` waits. Without a majority the copies are barred, because 503 is better than a coin toss |
+| A feed row claimed to hold through cuts that its copy had skipped. A post that came and went between them was missing from a page whose counters had it | The claim stops at the first gap |
+| At 2^31 posts every store would have crashed, and again at each start, since the posts were in the log | Gateways refuse posts from two billion on. A count in each log entry would be exact, but would have to split the limit between streams in advance |
+| Nothing read old log segments, so damage could gather on all three replicas | A slow scrub, which feeds the existing repair |
+| The post directory was trimmed without a sync, so old records could return behind new ones | It syncs |
+
+## Limits
+
+- Each delete of one post read all earlier ones. Only each stream's first is kept now.
+- The post directory took one mapping for 16,384 records, and would have met Linux's 65,530 at about a
+  billion posts. It maps up to 16 pages at once.
+- On a full disk, a starting row node opened its directory 20 times a second and never closed it.
+- Unread answers had no bound. The largest plain page, 200 edited photos, is 7.4 MB, and took 76 to
+  169 ms on a local cluster. With escapes it is six times that.
+- A body sent to a path outside `/v1` needed no token, and used the memory meant for writes.
+- Two stalled clients would have held both threads of the metrics port for ever.
+
+## Specifications
+
+Answers had no `Date` and no `Cache-Control`. `Host` was not checked, and a whole URL as the target
+was not understood. I suspected Netty of taking `100 Continue` for an answer, and of passing requests
+with two lengths, but tests of both pass. The wire codec numbered Raft's messages in the order of
+`getPermittedSubclasses`, which the JDK leaves open.
+
+MicroRaft's follower commits only up to the last entry of the request, and its leader counts only
+what it has flushed. So cutting a batch short, as `Link` does, is safe.
+
+## Mistakes on the way
+
+A test of large pages timed out, and I blamed the small send buffer between nodes. The real stores
+were quick; the test's fake store encoded every event once for each key. And when I changed
+`ByteBudget` to take a limit, I missed a caller that passed the heap's size. That bound had no test,
+and now has one.
+
+## Left as it is
+
+- A copy that is rebuilt on a node that had passed verification serves without a new one. A restart
+  looks the same to control, and barring both would make a restart of all nodes wait for digests.
+- If two log replicas of a partition lose their disks, nothing notices that the other data center has
+  events at offsets that are then used again. The runbook says not to repair that in place.
+- A sector that returns a read error is logged and read from a peer, but not overwritten. The scrub reads
+  through the page cache, so it misses damage under cached pages.
+- A replay learns headers under the directory's lock at background priority, and a live step can wait for it.
+- Apps' tokens cross the network in the clear unless `deploy --https` or a proxy is used.

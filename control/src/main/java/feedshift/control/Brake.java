@@ -17,7 +17,8 @@ final class Brake {
   private static final long SLOW_MICROS = 30_000;
   private static final int MUCH_SLOWER = 4;
   private static final int LEAST_FEEDS = 20;
-  private static final long PERIODS_OF_PROOF = Duration.ofSeconds(15).dividedBy(Throttle.PERIOD);
+  private static final long PERIODS_OF_PROOF =
+      Duration.ofSeconds(15).dividedBy(BackfillPace.PERIOD);
 
   private final Latencies listFeeds = new Latencies();
   private final Latencies rowFeeds = new Latencies();

@@ -150,7 +150,7 @@ public final class ControlRole {
           }
         });
     loop.every(
-        Throttle.PERIOD,
+        BackfillPace.PERIOD,
         () -> {
           metrics.showReplica(leader != null, ledger.newest(), register.get());
           if (leader != null) {

@@ -33,7 +33,7 @@ final class Controller {
   private final Move move;
   private final Relocation relocation;
   private final Brake brake = new Brake();
-  private final Throttle throttle = new Throttle();
+  private final BackfillPace throttle = new BackfillPace();
   private final String[] waitsFor;
   private long lagMillis;
   private long lastCutAt;
@@ -56,7 +56,7 @@ final class Controller {
     return planner;
   }
 
-  Throttle throttle() {
+  BackfillPace throttle() {
     return throttle;
   }
 
@@ -121,7 +121,7 @@ final class Controller {
       Shard[] wished = next.clone();
       move.beginRound(ledger, wished, visibleCut, lagMillis, throttle.pageP99Micros());
       for (int number = 0; number < next.length; number++) {
-        Step step = step(number, next[number]);
+        NextStep step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
       }
@@ -157,13 +157,15 @@ final class Controller {
   /**
    * A rebalance takes the rounds that the move leaves, since each judges by the recorded copies.
    */
-  private Step step(int number, Shard shard) {
-    Step step = move.step(number, shard);
+  private NextStep step(int number, Shard shard) {
+    NextStep step = move.step(number, shard);
     if (!step.next().equals(shard)) {
       return step;
     }
-    Step relocated = relocation.step(number, shard);
-    return relocated.waitsFor().isEmpty() ? new Step(relocated.next(), step.waitsFor()) : relocated;
+    NextStep relocated = relocation.step(number, shard);
+    return relocated.waitsFor().isEmpty()
+        ? new NextStep(relocated.next(), step.waitsFor())
+        : relocated;
   }
 
   private static Shard stamp(Shard before, Shard after, long version) {
@@ -194,13 +196,14 @@ final class Controller {
 
   void endThrottlePeriod(long now) {
     refresh(now);
-    Throttle.Work work = Throttle.Work.NONE;
+    BackfillPace.Work work = BackfillPace.Work.NONE;
     for (int number = 0; number < waitsFor.length; number++) {
       work = Collections.max(List.of(work, work(number)));
     }
     throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
     brake.endPeriod(
-        IntStream.range(0, waitsFor.length).anyMatch(this::hasFault), work != Throttle.Work.NONE);
+        IntStream.range(0, waitsFor.length).anyMatch(this::hasFault),
+        work != BackfillPace.Work.NONE);
   }
 
   private boolean hasFault(int number) {
@@ -210,19 +213,19 @@ final class Controller {
         || (serving & ~fleet.live(number)) != 0;
   }
 
-  private Throttle.Work work(int number) {
+  private BackfillPace.Work work(int number) {
     Shard shard = ledger.shard(number);
     int working = shard.holders() & fleet.reporting(number);
     int replaying = working & ~fleet.built(number);
     int serving = working & Shard.storeOf(shard.epoch());
     if (serving != 0 && (serving & ~replaying) == 0) {
-      return Throttle.Work.FLAT_OUT; // its reads fail until the replay ends
+      return BackfillPace.Work.FLAT_OUT; // its reads fail until the replay ends
     }
     boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
     if (!busy || shard.wish().paused()) {
-      return Throttle.Work.NONE;
+      return BackfillPace.Work.NONE;
     }
-    return shard.wish().throttled() ? Throttle.Work.THROTTLED : Throttle.Work.FLAT_OUT;
+    return shard.wish().throttled() ? BackfillPace.Work.THROTTLED : BackfillPace.Work.FLAT_OUT;
   }
 
   Plan plan() {

@@ -66,12 +66,12 @@ final class Move {
         pageP99Micros);
   }
 
-  Step step(int number, Shard shard) {
+  NextStep step(int number, Shard shard) {
     if (shard.wish().goal() == Goal.LIST || shard.phase() == Phase.ROLLING_BACK) {
       return rollBack(number, shard);
     }
     if (shard.wish().paused()) {
-      return Step.to(shard);
+      return NextStep.to(shard);
     }
     return switch (shard.phase()) {
       case CLEARING -> clear(number, shard);
@@ -80,108 +80,108 @@ final class Move {
       case VERIFYING -> verifier.step(number, shard, nextCut + 1);
       case READY -> cutOver(number, shard);
       case MOVED, FINISHED -> tend(number, shard);
-      case IDLE, ROLLING_BACK, FAILED -> Step.to(shard);
+      case IDLE, ROLLING_BACK, FAILED -> NextStep.to(shard);
     };
   }
 
-  private Step clear(int number, Shard shard) {
+  private NextStep clear(int number, Shard shard) {
     int holding = Shard.ROWS & fleet.reachable(number) & ~fleet.freed(number, shard.version());
     return holding != 0
-        ? new Step(
+        ? new NextStep(
             shard, "waiting for " + fleet.names(number, holding) + " to free the failed copy")
-        : Step.to(shard.in(Phase.CHECKING));
+        : NextStep.to(shard.in(Phase.CHECKING));
   }
 
-  private Step check(int number, Shard shard) {
-    return new Step(
+  private NextStep check(int number, Shard shard) {
+    return new NextStep(
         preflight.passes(number) ? shard.in(Phase.BACKFILLING).heldBy(fleet.all()) : shard,
         preflight.shortages(number, ""));
   }
 
-  private Step backfill(int number, Shard shard) {
+  private NextStep backfill(int number, Shard shard) {
     String shortage = verifier.rowShortage(number, shard);
     return shortage.isEmpty()
-        ? Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
-        : new Step(shard, preflight.shortages(number, shortage));
+        ? NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
+        : new NextStep(shard, preflight.shortages(number, shortage));
   }
 
-  private Step cutOver(int number, Shard shard) {
+  private NextStep cutOver(int number, Shard shard) {
     int fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
     Shard moved = shard.in(Phase.MOVED).onOtherStoreFrom(nextCut);
     // A stop is not worth an outage: this shard's own row copies are verified.
     if ((shard.wish().wantsRow() || shard.wish().isStopped())
         && fit != 0
         && hasLostListCopy(number)) {
-      return Step.to(moved.aimedAt(Goal.ROW));
+      return NextStep.to(moved.aimedAt(Goal.ROW));
     }
     if (hasUnverifiedCopy(number, shard)) {
-      return Step.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
+      return NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
     }
     if (!shard.wish().wantsRow()) {
-      return new Step(shard, Brake.whyStopped(shard));
+      return new NextStep(shard, Brake.whyStopped(shard));
     }
     if (Integer.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
-      return new Step(
+      return new NextStep(
           shard,
           "cutover needs two live row copies; waiting for "
               + fleet.names(number, shard.holders() & Shard.ROWS & ~fit));
     }
     boolean mindsLatency = shard.wish().goal() != Goal.ROW_THOUGH_SLOW;
     if (mindsLatency && brake.suspectsRowStore()) {
-      return new Step(
+      return new NextStep(
           shard, "cutover is held, because the row store is much slower than the list store");
     }
     String hold = waves.admit(mindsLatency);
-    return hold.isEmpty() ? Step.to(moved) : new Step(shard, hold);
+    return hold.isEmpty() ? NextStep.to(moved) : new NextStep(shard, hold);
   }
 
   /** Looks after a shard that the row store serves. */
-  private Step tend(int number, Shard shard) {
+  private NextStep tend(int number, Shard shard) {
     // While copies differ, or may, the list copy could be the right one.
     boolean isInDoubt = shard.check().wanted() || !shard.check().fault().isEmpty();
     if (shard.phase() == Phase.MOVED && shard.wish().goal() == Goal.FINISHED && !isInDoubt) {
       if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
-        return new Step(shard, "the list copy stays until a row copy is live");
+        return new NextStep(shard, "the list copy stays until a row copy is live");
       }
       if (oldEpochIsOver(shard)) {
-        return Step.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
+        return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
       }
     }
     int toRefill =
         Shard.ROWS & fleet.all() & ~shard.holders() & fleet.freed(number, shard.version());
     if (toRefill != 0) {
-      return Step.to(shard.heldBy(shard.holders() | toRefill));
+      return NextStep.to(shard.heldBy(shard.holders() | toRefill));
     }
     if (shard.check().wanted()) {
       return verifier.step(number, shard, nextCut + 1);
     }
-    return Step.to(hasUnverifiedCopy(number, shard) ? shard.with(shard.check().at(0)) : shard);
+    return NextStep.to(hasUnverifiedCopy(number, shard) ? shard.with(shard.check().at(0)) : shard);
   }
 
-  private Step rollBack(int number, Shard shard) {
+  private NextStep rollBack(int number, Shard shard) {
     if (!shard.isOnRowStore()) {
       if (shard.phase() == Phase.ROLLING_BACK && !oldEpochIsOver(shard)) {
-        return Step.to(shard);
+        return NextStep.to(shard);
       }
-      return Step.to(
+      return NextStep.to(
           shard.wish().goal() == Goal.LIST
               ? shard.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
               : shard.in(Phase.BACKFILLING).heldBy(fleet.all()));
     }
     if (shard.wish().wantsRow()) {
-      return Step.to(shard.in(Phase.MOVED));
+      return NextStep.to(shard.in(Phase.MOVED));
     }
     if (shard.phase() != Phase.ROLLING_BACK) {
-      return Step.to(
+      return NextStep.to(
           shard
               .in(Phase.ROLLING_BACK)
               .heldBy(shard.holders() | Shard.LIST)
               .with(shard.check().calledOff()));
     }
     if ((Shard.LIST & surelyLive(number, shard)) == 0) {
-      return new Step(shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST));
+      return new NextStep(shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST));
     }
-    return Step.to(visibleCut >= shard.epochCut() ? shard.onOtherStoreFrom(nextCut) : shard);
+    return NextStep.to(visibleCut >= shard.epochCut() ? shard.onOtherStoreFrom(nextCut) : shard);
   }
 
   private int surelyLive(int number, Shard shard) {

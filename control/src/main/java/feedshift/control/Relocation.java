@@ -33,35 +33,35 @@ final class Relocation {
     this.fleet = fleet;
   }
 
-  Step step(int number, Shard shard) {
+  NextStep step(int number, Shard shard) {
     Seats seats = shard.seats();
     if (!seats.seated().equals(seats.target()) || seats.isSettled()) {
       seatedAt.remove(number);
     }
     if (seats.isSettled()) {
-      return Step.to(shard);
+      return NextStep.to(shard);
     }
     if (shard.phase() == Phase.IDLE || shard.phase() == Phase.CHECKING) {
-      return Step.to(shard.on(seats.target()));
+      return NextStep.to(shard.on(seats.target()));
     }
     if (shard.wish().paused()
         || !List.of(Phase.READY, Phase.MOVED, Phase.FINISHED).contains(shard.phase())) {
-      return new Step(shard, shard.wish().paused() ? "the rebalance is paused" : "");
+      return new NextStep(shard, shard.wish().paused() ? "the rebalance is paused" : "");
     }
     return seats.seated().equals(seats.target()) ? leave(number, shard) : join(number, shard);
   }
 
-  private Step join(int number, Shard shard) {
+  private NextStep join(int number, Shard shard) {
     Seats seats = shard.seats();
     List<Integer> together =
         union(seats.seated(), seats.target()).stream().limit(MOST_ROW_COPIES).toList();
     if (!seats.nodes().equals(together)) {
-      return Step.to(shard.on(together));
+      return NextStep.to(shard.on(together));
     }
     int newcomers = seats.copiesOn(together.subList(seats.target().size(), together.size()));
     int empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
     if (empty != 0) {
-      return Step.to(
+      return NextStep.to(
           shard
               .heldBy(shard.holders() | empty)
               .with(shard.check().withVerified(shard.check().verified() & ~empty)));
@@ -72,29 +72,29 @@ final class Relocation {
           (unfit & ~fleet.reachable(number)) != 0
               ? ", but not all of them report"
               : (unfit & fleet.shortOfDisk(number)) != 0 ? ", but disk is short" : "";
-      return new Step(shard, "copying to " + fleet.names(number, unfit) + why);
+      return new NextStep(shard, "copying to " + fleet.names(number, unfit) + why);
     }
     if (shard.check().wanted() || !shard.check().fault().isEmpty()) {
-      return Step.to(shard);
+      return NextStep.to(shard);
     }
     // With more target nodes than fit at once, old ones keep some seats until the next round.
     List<Integer> arrived = seats.target().stream().filter(together::contains).toList();
-    return Step.to(shard.on(union(arrived, together)));
+    return NextStep.to(shard.on(union(arrived, together)));
   }
 
-  private Step leave(int number, Shard shard) {
+  private NextStep leave(int number, Shard shard) {
     Seats seats = shard.seats();
     int seated = seats.copiesOn(seats.target());
     int live = shard.holders() & fleet.live(number);
     int leaving = shard.holders() & Shard.ROWS & ~seated;
     if (Integer.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
-      return new Step(
+      return new NextStep(
           shard,
           "keeping the copy on " + fleet.names(number, leaving) + " until two others are live");
     }
     return fleet.now() - seatedAt.computeIfAbsent(number, _ -> fleet.now()) < LINGER_MILLIS
-        ? new Step(shard, "leaving " + fleet.names(number, leaving))
-        : Step.to(shard.on(seats.target()));
+        ? new NextStep(shard, "leaving " + fleet.names(number, leaving))
+        : NextStep.to(shard.on(seats.target()));
   }
 
   private static List<Integer> union(List<Integer> first, List<Integer> then) {

@@ -48,18 +48,18 @@ final class Verifier {
   }
 
   /** Takes a wanted verification one step on. {@code freshCut} is yet to be made. */
-  Step step(int number, Shard shard, long freshCut) {
+  NextStep step(int number, Shard shard, long freshCut) {
     int copies = takingPart(number, shard);
     int rebuilding = copies & ~fleet.built(number);
     Check check = shard.check();
     if (check.cut() == 0) {
       String shortage = rowShortage(number, shard);
       if (!shortage.isEmpty()) {
-        return new Step(shard, shortage);
+        return new NextStep(shard, shortage);
       }
       return rebuilding != 0
-          ? new Step(shard, "waiting for " + fleet.names(number, rebuilding) + " to rebuild")
-          : new Step(shard.with(check.at(freshCut)), "verifying");
+          ? new NextStep(shard, "waiting for " + fleet.names(number, rebuilding) + " to rebuild")
+          : new NextStep(shard.with(check.at(freshCut)), "verifying");
     }
     boolean spoiled =
         (rebuilding & fleet.reporting(number)) != 0
@@ -76,10 +76,11 @@ final class Verifier {
       }
     }
     if (spoiled) {
-      return new Step(shard.with(check.at(0)), "verifying");
+      return new NextStep(shard.with(check.at(0)), "verifying");
     }
     return missing != 0
-        ? new Step(shard, "verifying: waiting for the digest of " + fleet.names(number, missing))
+        ? new NextStep(
+            shard, "verifying: waiting for the digest of " + fleet.names(number, missing))
         : judge(number, shard, copies, digests);
   }
 
@@ -90,7 +91,7 @@ final class Verifier {
         & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
   }
 
-  private Step judge(
+  private NextStep judge(
       int number, Shard shard, int copies, NavigableMap<Integer, CopyReport> digests) {
     CopyReport common = digests.firstEntry().getValue();
     for (CopyReport report : digests.values()) {
@@ -104,7 +105,7 @@ final class Verifier {
     if (odd == 0) {
       int verified = shard.check().verified() | agreed;
       Shard passed = shard.with(new Check(false, 0, verified, common.entries(), ""));
-      return Step.to(shard.isOnRowStore() ? passed : passed.in(Phase.READY));
+      return NextStep.to(shard.isOnRowStore() ? passed : passed.in(Phase.READY));
     }
     int oddCopy = Integer.numberOfTrailingZeros(odd);
     long cut = shard.check().cut();
@@ -116,13 +117,14 @@ final class Verifier {
             fleet.node(number, oddCopy),
             fleet.node(number, Integer.numberOfTrailingZeros(agreed)));
     if (rows == null) {
-      return new Step(shard, "verifying: looking into a mismatch");
+      return new NextStep(shard, "verifying: looking into a mismatch");
     }
     String fault =
         "at cut %d, the copy on %s differs from that on %s: %s"
             .formatted(cut, fleet.names(number, odd), fleet.names(number, agreed), rows);
     if (!shard.isOnRowStore()) {
-      return Step.to(shard.in(Phase.FAILED).with(new Check(false, 0, 0, common.entries(), fault)));
+      return NextStep.to(
+          shard.in(Phase.FAILED).with(new Check(false, 0, 0, common.entries(), fault)));
     }
     boolean hasMajority = Integer.bitCount(agreed) > Integer.bitCount(odd);
     int freed = hasMajority ? odd & Shard.ROWS : 0;
@@ -132,7 +134,7 @@ final class Verifier {
         hasMajority
             ? (shard.check().verified() | copies) & ~freed
             : shard.check().verified() & ~copies;
-    return Step.to(
+    return NextStep.to(
         shard
             .heldBy(shard.holders() & ~freed)
             .with(new Check(false, 0, verified, common.entries(), fault)));

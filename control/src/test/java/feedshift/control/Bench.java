@@ -157,7 +157,7 @@ final class Bench {
             new int[0],
             histogram(listFeedMicros, 100 - onRow),
             histogram(rowFeedMicros, onRow)));
-    if (now % Throttle.PERIOD.toMillis() == 0) {
+    if (now % BackfillPace.PERIOD.toMillis() == 0) {
       controller.endThrottlePeriod(now);
     }
   }

@@ -19,7 +19,7 @@ final class EarlyGather {
   private Runnable onGathered = () -> {};
   private Consumer<Refused> onFailure = _ -> {};
 
-  EarlyGather(Reads reads, PageAnswer answer, Cut cut, int turn) {
+  EarlyGather(ReadContext reads, PageAnswer answer, Cut cut, int turn) {
     this.answer = answer;
     this.cut = cut;
     Consumer<Refused> failed =

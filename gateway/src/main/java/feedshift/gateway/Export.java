@@ -22,7 +22,7 @@ final class Export implements VisibleCuts.Reader, Response.Stream {
   private static final int MAX_REFUSALS = 30;
   private static final Place START = new Place(0, 0);
 
-  private final Reads reads;
+  private final ReadContext reads;
   private final GatewayNode node;
   private final Exchange exchange;
   private boolean answered;
@@ -31,7 +31,7 @@ final class Export implements VisibleCuts.Reader, Response.Stream {
   private Place reached = START;
   private int replica;
 
-  Export(Reads reads, Exchange exchange) {
+  Export(ReadContext reads, Exchange exchange) {
     this.reads = reads;
     this.exchange = exchange;
     node = reads.node;

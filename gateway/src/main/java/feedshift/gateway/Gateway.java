@@ -60,7 +60,7 @@ public final class Gateway {
   private final Loop loop;
   private final GatewayNode node;
   private final Access access;
-  private final Reads reads;
+  private final ReadContext reads;
   private final AdminRelay relay;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
@@ -70,7 +70,7 @@ public final class Gateway {
     this.loop = loop;
     this.node = node;
     access = new Access(layout);
-    reads = new Reads(node, loop);
+    reads = new ReadContext(node, loop);
     relay = new AdminRelay(node, loop);
     addAppEndpoints();
     addOperatorEndpoints();

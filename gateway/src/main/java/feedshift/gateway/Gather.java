@@ -31,14 +31,14 @@ final class Gather {
     }
   }
 
-  private final Reads reads;
+  private final ReadContext reads;
   private final Values values;
   private final Cut cut;
   private final int turn;
   private final Consumer<Refused> onFailure;
 
   /** {@code onFailure} runs for each batch that fails. */
-  Gather(Reads reads, Values values, Cut cut, int turn, Consumer<Refused> onFailure) {
+  Gather(ReadContext reads, Values values, Cut cut, int turn, Consumer<Refused> onFailure) {
     this.reads = reads;
     this.values = values;
     this.cut = cut;

@@ -14,7 +14,7 @@ final class Read {
 
   private static final int MAX_PAUSE_MILLIS = 100;
 
-  final Reads reads;
+  final ReadContext reads;
   final Query query;
   final long viewer;
   final Session session;
@@ -26,7 +26,7 @@ final class Read {
   private int pauseMillis;
   private boolean over;
 
-  Read(Reads reads, Exchange exchange, Query query, long viewer) {
+  Read(ReadContext reads, Exchange exchange, Query query, long viewer) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;

@@ -18,7 +18,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
   private static final long[] NO_ENTRIES = {};
 
   private final Read read;
-  private final Reads reads;
+  private final ReadContext reads;
   private final GatewayNode node;
   private final int turn;
 

@@ -33,10 +33,10 @@ final class Leadership {
 
   /** One stream's way into the log. */
   private static final class Lane {
-    final Throttle throttle;
+    final IngestThrottle throttle;
     int inFlight;
 
-    Lane(Throttle throttle) {
+    Lane(IngestThrottle throttle) {
       this.throttle = throttle;
     }
 
@@ -55,7 +55,7 @@ final class Leadership {
   private final Mirror mirror;
   private final Lane homeLane;
   private final Lane mirrorLane;
-  private final Throttle imports;
+  private final IngestThrottle imports;
   private final ImportPace importPace;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
@@ -82,9 +82,9 @@ final class Leadership {
     this.inbox = inbox;
     this.diskReserve = diskReserve;
     tail = recent.committed();
-    homeLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
-    mirrorLane = new Lane(new Throttle(partition.host(), loop, this::appendWaiting));
-    imports = new Throttle(partition.host(), loop, this::appendWaiting);
+    homeLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
+    mirrorLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
+    imports = new IngestThrottle(partition.host(), loop, this::appendWaiting);
     importPace = new ImportPace(partition.host().nanoTime());
     control = new ControlLink(partition, loop, recent);
     mirror =
@@ -110,7 +110,7 @@ final class Leadership {
       inbox.refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
       return;
     }
-    if (Throttle.refuses(control.lagMillis())) {
+    if (IngestThrottle.refuses(control.lagMillis())) {
       inbox.refuseAll(
           new Refused(
               Refused.Reason.OVERLOADED,

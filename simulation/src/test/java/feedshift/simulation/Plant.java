@@ -20,7 +20,7 @@ enum Plant {
   /** In the row store, a post's backfilled state is written over its newer edits and deletes. */
   BLIND_BACKFILL("feedshift.store.RowStorage"),
   /** A store never refuses a stale epoch. */
-  NO_EPOCH_CHECK("feedshift.store.Reads"),
+  NO_EPOCH_CHECK("feedshift.store.ReadService"),
   /** A store's position is saved one step after its data. */
   POSITION_APART_FROM_DATA("feedshift.store.Step"),
   /** A restarted replica trusts its disk, even an empty one, and votes at once. */

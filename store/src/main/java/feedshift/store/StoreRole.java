@@ -38,9 +38,9 @@ public final class StoreRole {
   private final CutHistory cuts = new CutHistory();
   private final Copies copies;
   private final Advancer advancer;
-  private final Verifier verifier;
-  private final Reads reads;
-  private final Rehearsal rehearsal;
+  private final Digester digester;
+  private final ReadService reads;
+  private final ReadRehearsal rehearsal;
   private final BitSet wanted = new BitSet();
 
   private ControlApi.@Nullable Plan plan;
@@ -67,9 +67,9 @@ public final class StoreRole {
     advancer =
         new Advancer(
             host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
-    verifier = new Verifier(host, loop, throttle, advancer, this::report);
-    reads = new Reads(host, loop, layout, role, copies);
-    rehearsal = new Rehearsal(host, loop, layout, role, copies);
+    digester = new Digester(host, loop, throttle, advancer, this::report);
+    reads = new ReadService(host, loop, layout, role, copies);
+    rehearsal = new ReadRehearsal(host, loop, layout, role, copies);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -120,7 +120,7 @@ public final class StoreRole {
       if (plan != null) {
         copies.keepOnly(wanted);
         rehearsal.beginIfDue();
-        verifier.follow(copies.all(), this::planOf);
+        digester.follow(copies.all(), this::planOf);
         advancer.advance();
       }
     } catch (UncheckedIOException e) {
@@ -145,7 +145,7 @@ public final class StoreRole {
     lastCall = host.nanoTime();
     List<ControlApi.CopyReport> reports =
         copies.all().stream()
-            .map(copy -> verifier.report(copy, advancer.progress(copy), rehearsal.holdsCutovers()))
+            .map(copy -> digester.report(copy, advancer.progress(copy), rehearsal.holdsCutovers()))
             .toList();
     loop.call(
         leader,

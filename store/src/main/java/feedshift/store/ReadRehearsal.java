@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Has a node read its own live copies over its own socket before it serves its first shard, so that
  * a cutover meets compiled code. The answers go nowhere. It happens once, and for a bounded time.
  */
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class ReadRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadRehearsal.class);
 
   /** Smaller clusters have no traffic that cold code could not take. */
   private static final int LEAST_POSTS = 10_000;
@@ -54,7 +54,7 @@ final class Rehearsal {
   private int asked;
   private int answered;
 
-  Rehearsal(Host host, Loop loop, Layout layout, Role role, Copies copies) {
+  ReadRehearsal(Host host, Loop loop, Layout layout, Role role, Copies copies) {
     this.host = host;
     this.loop = loop;
     this.layout = layout;

@@ -6,8 +6,8 @@ package feedshift.control;
  * @param next its next state, which may be the same
  * @param waitsFor what holds it up, for operators, or empty
  */
-record Step(Shard next, String waitsFor) {
-  static Step to(Shard next) {
-    return new Step(next, "");
+record NextStep(Shard next, String waitsFor) {
+  static NextStep to(Shard next) {
+    return new NextStep(next, "");
   }
 }

@@ -8,7 +8,7 @@ import java.time.Duration;
  * Slows ingest while the stores or the index lag. A pause follows each entry, in proportion to its
  * size, so an import slows down and ordinary writes hardly notice.
  */
-final class Throttle {
+final class IngestThrottle {
   private static final long SLOW_LAG_MILLIS = 400;
   private static final long REFUSE_LAG_MILLIS = 1500;
 
@@ -29,7 +29,7 @@ final class Throttle {
   private long resumeAt;
   private boolean hasTimer;
 
-  Throttle(Host host, Loop loop, Runnable onResume) {
+  IngestThrottle(Host host, Loop loop, Runnable onResume) {
     this.host = host;
     this.loop = loop;
     this.onResume = onResume;

@@ -16,14 +16,14 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReadsTest {
+class ReadServiceTest {
   private final SimWorld world = new SimWorld(1);
   private final Layout layout =
       new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
   private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host, layout));
-  private final Reads reads = new Reads(host, loop, layout, Role.LIST, copies);
+  private final ReadService reads = new ReadService(host, loop, layout, Role.LIST, copies);
 
   @Test
   void aRowIsNotVouchedForAcrossSkippedCuts() {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** What the reads of one loop share. */
-final class Reads {
+final class ReadContext {
   private static final int MAX_OPEN = 4096;
   private static final int TURN_BITS = 26;
 
@@ -23,7 +23,7 @@ final class Reads {
   private final int firstTurn;
   private int open;
 
-  Reads(GatewayNode node, Loop loop) {
+  ReadContext(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
     firstTurn = node.host().node();

@@ -2,14 +2,14 @@ package feedshift.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.control.Throttle.Work;
+import feedshift.control.BackfillPace.Work;
 import feedshift.core.ControlApi.GatewayReport;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 
-class ThrottleTest {
-  private final Throttle throttle = new Throttle();
+class BackfillPaceTest {
+  private final BackfillPace throttle = new BackfillPace();
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** Runs periods with log-normal acks, and returns the lowest pace. */
@@ -48,7 +48,7 @@ class ThrottleTest {
   @Test
   void slownessThatTheMoveDoesNotCauseIsAcceptedInTheEnd() {
     run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(Throttle.FLOOR);
+    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(BackfillPace.FLOOR);
     assertThat(throttle.pace()).isGreaterThan(0.5);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Pins the cuts that the plan wants verified, and digests the copies at them in the background. */
-final class Verifier {
+final class Digester {
   private static final long[] NO_DIGEST = {};
 
   private final Host host;
@@ -29,7 +29,7 @@ final class Verifier {
   private final Runnable onDigest;
   private final Map<Integer, Check> checks = new TreeMap<>();
 
-  Verifier(Host host, Loop loop, Throttle throttle, Step.Owner failures, Runnable onDigest) {
+  Digester(Host host, Loop loop, Throttle throttle, Step.Owner failures, Runnable onDigest) {
     this.host = host;
     this.loop = loop;
     this.throttle = throttle;

@@ -7,7 +7,7 @@ import java.time.Duration;
  * Sets the pace of background work: down by a factor while foreground latency or lag stays high,
  * and up by a step otherwise. A single bad period is taken for noise.
  */
-final class Throttle {
+final class BackfillPace {
   static final Duration PERIOD = Duration.ofMillis(250);
   static final double FLOOR = 0.1;
 

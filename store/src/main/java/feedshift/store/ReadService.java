@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  * Answers reads on the network threads, from immutable versions. This is the fence: a copy answers
  * only at a cut in which its store owns the shard, under the epoch that the caller names.
  */
-final class Reads {
+final class ReadService {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int MOST_WAITING = 4096;
 
@@ -47,7 +47,7 @@ final class Reads {
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
 
-  Reads(Host host, Loop loop, Layout layout, Role role, Copies copies) {
+  ReadService(Host host, Loop loop, Layout layout, Role role, Copies copies) {
     this.host = host;
     this.loop = loop;
     this.layout = layout;

@@ -1,2 +1,17 @@
-/** The control role: cuts, the visible cut and the move. */
+/**
+ * The control role: cuts, the visible cut and the move. {@link ControlRole} is one replica, and a
+ * {@link Leader} connects the {@link Controller}, which only decides, to the log and the network.
+ *
+ * <ul>
+ *   <li>The record: each {@link Decision} adds to the {@link Ledger}, which holds the newest cut
+ *       and every {@link Shard}. What store nodes report stays in the {@link Fleet}.
+ *   <li>Cuts: the {@link CutPlanner} picks the next, {@link VisibleTarget} picks the one to show,
+ *       and the {@link VisiblePublisher} spreads it to each {@link VisibleRegister}.
+ *   <li>The move: {@link Commands} records the operator's wish, and {@link Move} lists every
+ *       transition. {@link Preflight}, {@link BackfillPace}, {@link Verifier}, {@link Waves} and
+ *       {@link Brake} guard it.
+ *   <li>Placement: the {@link Balancer} chooses a shard's {@link Seats}, and {@link Relocation}
+ *       brings its copies there.
+ * </ul>
+ */
 package feedshift.control;

@@ -1,2 +1,14 @@
-/** The log role: ingest, identities, the mirror and replay. */
+/**
+ * The log role: ingest, identities, the mirror and replay. {@link LogRole} runs a {@link Replica}
+ * of each of the node's partitions.
+ *
+ * <ul>
+ *   <li>Writing: appends wait in the {@link Inbox}, and the {@link Mirror} pulls the other data
+ *       center's events. A {@link Leadership} has the {@link Judge} look both up in the {@link
+ *       IdentityIndex} and write a {@link LogEntry}. {@link IngestThrottle} sets the pace.
+ *   <li>Cuts: the {@link ControlLink} reports the positions that control makes them from.
+ *   <li>Reading: the {@link RangeService} serves stores, exports and the other side's mirror, and
+ *       the {@link OwnWritesService} serves gateways. The {@link LogReader} finds the entries.
+ * </ul>
+ */
 package feedshift.log;

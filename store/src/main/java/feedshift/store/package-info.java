@@ -1,2 +1,17 @@
-/** The list and row roles: shard copies that follow the log. */
+/**
+ * The list and row roles: shard copies that follow the log. {@link StoreRole} reports to control,
+ * and obeys its plan.
+ *
+ * <ul>
+ *   <li>What is held: {@link Copies} opens each {@link Copy} in the role's {@link Storage}, and
+ *       {@link CacheBudget} divides the heap.
+ *   <li>Writing: the {@link Advancer} picks copies and a cut from the {@link CutHistory}, and the
+ *       {@link StepPlanner} makes their {@link Step}. That fetches changes from the {@link
+ *       LogClient} or the {@link Relays} into a {@link Spool}, and appends one run to each copy.
+ *   <li>Reading: {@link ReadService} answers from a copy's {@link Version} at the cut. {@link
+ *       ReadRehearsal} warms it up.
+ *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
+ *       it, and replays too.
+ * </ul>
+ */
 package feedshift.store;

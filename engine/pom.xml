@@ -24,17 +24,10 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
-    <!-- These two are for the Yardstick benchmark. -->
     <dependency>
       <groupId>feedshift</groupId>
       <artifactId>feedshift-host</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

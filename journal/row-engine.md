@@ -29,12 +29,8 @@ cores, took 1.3 s to load, so twice the speed on bulk load is not certain.
 The goal of half the bytes is missed:
 with equal rows nearly all bytes are values, and RocksDB compresses the bodies while we do not.
 
-```
-mvn -q -pl engine -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-java -Xms2g -Xmx2g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED \
-  -cp engine/target/classes:engine/target/test-classes:$(cat engine/target/classpath) \
-  feedshift.engine.Yardstick rows NEW_FOLDER    # or rocksdb, or identity
-```
+These figures came from `Yardstick`, a test program that is now only in the history. `bench peers`
+[replaced it](peers.md), and compares the engines on the benchmark's own data.
 
 ## Block size
 

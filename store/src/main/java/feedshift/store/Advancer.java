@@ -2,12 +2,10 @@ package feedshift.store;
 
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
-import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
-import feedshift.runtime.Loop;
 import feedshift.views.DirectoryFull;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -21,9 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which copies advance next, and how. Idle copies that stand at the same positions and want
- * the same cut share one {@link Step}, so copies that have drifted apart fall in again by
- * themselves.
+ * Decides which copies advance next. Idle copies that stand at the same positions and want the same
+ * cut share one {@link Step}, so copies that have drifted apart fall in again by themselves.
  */
 final class Advancer implements Step.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Advancer.class);
@@ -35,54 +32,37 @@ final class Advancer implements Step.Owner {
 
   private static final int MOST_REPLAY_ROUNDS = 5;
 
-  /** A live step takes one more thread for each this many events that its copies are behind. */
-  private static final long EVENTS_PER_BUILDER = 25_000;
-
-  /** One core is left to reads, until the copies are this far behind. */
-  private static final long ALL_CORES_EVENTS = 200_000;
-
-  private static final int MOST_BUILDERS = 8;
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Host host;
-  private final Loop loop;
-  private final Layout layout;
   private final Role role;
   private final Copies copies;
   private final CutHistory cuts;
-  private final Throttle throttle;
   private final LogClient log;
-  private final Relays relays;
+  private final StepPlanner planner;
   private final IntFunction<ControlApi.ShardPlan> plans;
   private final Runnable onStepEnded;
 
   /** One replay at a time, since it may take most of the node's memory. */
   private @Nullable Step replay;
 
-  private long steps;
   private long resumeAt;
 
   Advancer(
-      Host host,
-      Loop loop,
-      Layout layout,
-      Role role,
+      StoreNode node,
       Copies copies,
       CutHistory cuts,
       Throttle throttle,
       IntFunction<ControlApi.ShardPlan> plans,
       Runnable onStepEnded) {
-    this.host = host;
-    this.loop = loop;
-    this.layout = layout;
-    this.role = role;
+    host = node.host();
+    role = node.role();
     this.copies = copies;
     this.cuts = cuts;
-    this.throttle = throttle;
     this.plans = plans;
     this.onStepEnded = onStepEnded;
-    log = new LogClient(loop, layout, host.node());
-    relays = new Relays(host, loop, layout, log);
+    log = new LogClient(node.loop(), node.layout(), host.node());
+    planner = new StepPlanner(node, log, throttle);
     resumeAt = host.nanoTime();
   }
 
@@ -137,54 +117,10 @@ final class Advancer implements Step.Owner {
 
   private void start(List<Copy> group, Cut target) {
     Copy first = group.getFirst();
-    long heap = host.heapBytes();
-    int threads = Math.clamp(host.cores() - 1L, 1, MOST_BUILDERS);
-    Step.Manner manner;
-    Spool.Limits limits = new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128);
     Disk scratch = first.isLive ? null : copies.scratch();
-    if (first.isLive) {
-      long events =
-          Objects.requireNonNull(cuts.newest()).events() - Arrays.stream(first.positions).sum();
-      manner =
-          new Step.Manner(
-              false, log, host.workers(), liveBuilders(events, threads, group.size()), null);
-    } else if (role == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
-      // Reads fail until this is done, so it yields to nothing.
-      manner = new Step.Manner(true, log, host.workers(), threads, null);
-    } else {
-      // Later rounds chase live traffic, and would never catch it at the throttle's floor.
-      manner =
-          new Step.Manner(
-              true,
-              isMoving(group, target) ? relays : log,
-              host.background(),
-              threads,
-              first.replayRounds == 0 ? throttle : null);
-    }
-    if (scratch != null) {
-      limits =
-          new Spool.Limits(
-              heap / 12,
-              Math.max(heap / 32, scratch.freeBytes() * 2 / 3),
-              heap * 2 / 7 / threads,
-              heap / 128);
-    }
-    Step step =
-        new Step(
-            host,
-            loop,
-            layout,
-            log,
-            this,
-            group,
-            target,
-            scratch != null && Arrays.stream(first.positions).sum() == 0
-                ? CacheBudget.endOfFirstRange(target, group.size(), host)
-                : target.positions(),
-            manner,
-            new Spool(group.size(), limits, scratch, "step-" + steps++));
+    Step step = planner.plan(this, group, target, Objects.requireNonNull(cuts.newest()), scratch);
     group.forEach(copy -> copy.step = step);
-    if (manner.isReplay()) {
+    if (step.manner.isReplay()) {
       replay = step;
       LOG.info(
           "replaying {} shards from event {} to event {}",
@@ -195,28 +131,6 @@ final class Advancer implements Step.Owner {
     step.start();
   }
 
-  private int liveBuilders(long events, int threads, int copies) {
-    if (host.cores() == 1) {
-      // A lone worker takes the copies in turn anyway, and need not wait for the loop between them.
-      return copies;
-    }
-    return Math.clamp(
-        Math.ceilDiv(events, EVENTS_PER_BUILDER),
-        1,
-        events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads);
-  }
-
-  /** Whether the other row nodes are likely to be replaying the same range, and serving nobody. */
-  private boolean isMoving(List<Copy> group, Cut target) {
-    return role == Role.ROW
-        && group.stream().noneMatch(copy -> serves(copy, target))
-        && Relays.areWorthwhile(layout, layout.node(host.node()).dc());
-  }
-
-  private boolean serves(Copy copy, Cut cut) {
-    return Role.servingIn(cut.epochs()[copy.shard]) == role;
-  }
-
   @Override
   public boolean isPaused(Copy copy) {
     Cut newest = cuts.newest();
@@ -224,14 +138,14 @@ final class Advancer implements Step.Owner {
         && !copy.isLive
         && plans.apply(copy.shard).paused()
         && newest != null
-        && !serves(copy, newest);
+        && !planner.serves(copy, newest);
   }
 
   @Override
   public void fetched(Step step) {
     Cut next = step.manner.isReplay() ? null : cuts.following(step.target);
     if (next != null) {
-      step.fetchOnTo(next);
+      step.fetchOnTo(next, log);
     }
   }
 

@@ -54,11 +54,11 @@ final class ReadRehearsal {
   private int asked;
   private int answered;
 
-  ReadRehearsal(Host host, Loop loop, Layout layout, Role role, Copies copies) {
-    this.host = host;
-    this.loop = loop;
-    this.layout = layout;
-    this.role = role;
+  ReadRehearsal(StoreNode node, Copies copies) {
+    host = node.host();
+    loop = node.loop();
+    layout = node.layout();
+    role = node.role();
     this.copies = copies;
     isWanted = host.gainsFromRehearsal();
     host.serve(

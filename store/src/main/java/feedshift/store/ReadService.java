@@ -47,11 +47,11 @@ final class ReadService {
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
 
-  ReadService(Host host, Loop loop, Layout layout, Role role, Copies copies) {
-    this.host = host;
-    this.loop = loop;
-    this.layout = layout;
-    this.role = role;
+  ReadService(StoreNode node, Copies copies) {
+    host = node.host();
+    loop = node.loop();
+    layout = node.layout();
+    role = node.role();
     this.copies = copies;
     serve(StoreApi.FEED, StoreApi.GATHER, EnumSet.of(role), _ -> true);
     serve(

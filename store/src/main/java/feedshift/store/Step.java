@@ -62,7 +62,6 @@ final class Step {
   private final Host host;
   private final Loop loop;
   private final Layout layout;
-  private final LogClient log;
   private final Owner owner;
   private final Spool spool;
   private final PostDirectory directory;
@@ -80,20 +79,16 @@ final class Step {
   private int nextCopy;
 
   Step(
-      Host host,
-      Loop loop,
-      Layout layout,
-      LogClient log,
+      StoreNode node,
       Owner owner,
       List<Copy> copies,
       Cut target,
       long[] goal,
       Manner manner,
       Spool spool) {
-    this.host = host;
-    this.loop = loop;
-    this.layout = layout;
-    this.log = log;
+    host = node.host();
+    loop = node.loop();
+    layout = node.layout();
     this.owner = owner;
     this.copies = copies;
     this.target = target;
@@ -172,7 +167,7 @@ final class Step {
   }
 
   /** Fetches for the step after this one, while this one builds. */
-  void fetchOnTo(Cut next) {
+  void fetchOnTo(Cut next, LogClient log) {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       LogApi.Place start = LogApi.Place.of(target.positions(), partition);
       LogApi.Place end = LogApi.Place.of(next.positions(), partition);

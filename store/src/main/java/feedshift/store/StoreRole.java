@@ -64,12 +64,11 @@ public final class StoreRole {
                 role == Role.LIST
                     ? new ListStorage(host, layout)
                     : new RowStorage(host, layout, throttle));
-    advancer =
-        new Advancer(
-            host, loop, layout, role, copies, cuts, throttle, this::planOf, this::workAndReport);
+    StoreNode node = new StoreNode(host, loop, layout, role);
+    advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(host, loop, throttle, advancer, this::report);
-    reads = new ReadService(host, loop, layout, role, copies);
-    rehearsal = new ReadRehearsal(host, loop, layout, role, copies);
+    reads = new ReadService(node, copies);
+    rehearsal = new ReadRehearsal(node, copies);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",

@@ -41,7 +41,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-/** Any order of arrival, any repeats and any ranges give the contract's answers on both stores. */
+/** Any order of arrival, any repeats and any ranges give the API's answers on both stores. */
 class DerivationTest {
   private static final int SHARDS = 2;
   private static final int USERS = 6;

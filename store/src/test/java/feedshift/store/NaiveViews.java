@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The contract's answers, computed the slow and obvious way from a set of distinct events. */
+/** The API's answers, computed the slow and obvious way from a set of distinct events. */
 record NaiveViews(List<Event> events) {
   private static final Comparator<Event> BY_TIME_AND_ID =
       Comparator.comparingLong(Event::time).thenComparingLong(Event::id);

@@ -23,7 +23,8 @@ class ReadServiceTest {
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
   private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host, layout));
-  private final ReadService reads = new ReadService(host, loop, layout, Role.LIST, copies);
+  private final ReadService reads =
+      new ReadService(new StoreNode(host, loop, layout, Role.LIST), copies);
 
   @Test
   void aRowIsNotVouchedForAcrossSkippedCuts() {

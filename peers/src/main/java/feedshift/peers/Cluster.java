@@ -5,17 +5,14 @@ import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import feedshift.harness.LocalCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -27,56 +24,34 @@ final class Cluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int MOST_TRIES = 600;
 
-  private final Path launcher;
-  private final Path folder;
-  private final Path file;
+  private final LocalCluster local = new LocalCluster(null);
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Layout layout;
-  private boolean isUp;
 
-  Cluster(Path launcher, Scratch scratch, int memoryGb) throws IOException {
-    this.launcher = launcher;
-    folder = scratch.resolve("feedshift");
-    file = folder.resolve("cluster.json");
+  Cluster(Scratch scratch, int memoryGb) {
     scratch.onClose(this::close);
-    local("up", "--memory-gb", Integer.toString(memoryGb));
-    local("down");
+    local.up(List.of("--memory-gb", Integer.toString(memoryGb)));
+    local.run("down", List.of());
+    Path file = local.clusterFile();
     ClusterConfig c = ClusterFile.read(file);
     ClusterFile.write(
         file,
         new ClusterConfig(
-            c.format(),
-            c.appToken(),
-            c.adminToken(),
-            c.secret(),
-            c.partitions(),
-            c.shards(),
-            c.rowCopies(),
-            c.cutIntervalMs(),
-            0,
-            0,
-            c.nodes()));
-    local("up");
+                c.format(),
+                c.appToken(),
+                c.adminToken(),
+                c.secret(),
+                c.partitions(),
+                c.shards(),
+                c.rowCopies(),
+                c.cutIntervalMs(),
+                0,
+                0,
+                c.nodes())
+            .withId(c.id()));
+    local.up(List.of());
     layout = new Layout(ClusterFile.read(file));
-  }
-
-  private synchronized void local(String verb, String... options) throws IOException {
-    isUp = verb.equals("up");
-    List<String> command =
-        new ArrayList<>(List.of(launcher.toString(), "local", verb, "--dir", folder.toString()));
-    command.addAll(List.of(options));
-    Path log = folder.resolveSibling("local-" + verb + ".log");
-    if (new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start()
-            .onExit()
-            .join()
-            .exitValue()
-        != 0) {
-      throw new IllegalStateException("`local " + verb + "` failed:\n" + Files.readString(log));
-    }
   }
 
   Layout layout() {
@@ -138,14 +113,8 @@ final class Cluster implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     http.shutdownNow();
-    try {
-      if (isUp) {
-        local("down");
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    local.close();
   }
 }

@@ -63,9 +63,6 @@ public final class PeersCommand implements Callable<Integer> {
       description = "Some of: engines, servers (Redis and Cassandra), feedshift.")
   private List<Side> sides = List.of(Side.values());
 
-  @Option(names = "--launcher", hidden = true, required = true)
-  private Path launcher = Path.of("");
-
   @Option(names = "--redis", hidden = true, required = true)
   private Path redisProgram = Path.of("");
 
@@ -134,7 +131,7 @@ public final class PeersCommand implements Callable<Integer> {
       }
     }
     if (sides.contains(Side.FEEDSHIFT)) {
-      try (Cluster cluster = new Cluster(launcher, scratch, CLUSTER_MEMORY_GB)) {
+      try (Cluster cluster = new Cluster(scratch, CLUSTER_MEMORY_GB)) {
         new FeedshiftRun(data, pages, firstLive, cluster).run();
       }
     }

@@ -4,6 +4,7 @@ import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Place;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
+import feedshift.views.Search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.core.Dc;
+import feedshift.views.Search;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

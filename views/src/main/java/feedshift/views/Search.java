@@ -1,12 +1,22 @@
 package feedshift.views;
 
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
-/** Searches for places that are usually near the start. */
-final class Search {
+/** Searches by a test that holds up to some place, and fails from there on. */
+public final class Search {
   private Search() {}
 
-  /** The first index in the range that is not {@code before} the place, or {@code to}. */
+  /** The index of the first element that passes, or the list's size. */
+  public static <T> int firstPassing(List<T> list, Predicate<T> test) {
+    return bisect(0, list.size(), i -> !test.test(list.get(i)));
+  }
+
+  /**
+   * The first index in the range that is not {@code before} the place, or {@code to}. It is
+   * quickest near the start.
+   */
   static int gallop(int from, int to, IntPredicate before) {
     int low = from;
     int high = from;

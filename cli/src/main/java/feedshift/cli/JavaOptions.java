@@ -22,8 +22,8 @@ final class JavaOptions implements Runnable {
                 "-Xmx" + heapMb + "m",
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+PerfDisableSharedMem")); // its mapped file can stall a safepoint behind a
-    // busy disk
+                // The counters' mapped file can stall a safepoint behind a busy disk.
+                "-XX:+PerfDisableSharedMem"));
     if (heapMb >= PAUSE_FREE_HEAP_MB) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
     } else {

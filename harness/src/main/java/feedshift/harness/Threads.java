@@ -7,7 +7,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Blocking helpers for the parts of a run that are not timed request by request. */
+/** Blocking waits for the parts of a run that are not timed request by request. */
 public final class Threads {
   private Threads() {}
 

@@ -32,7 +32,7 @@ record Shape(
     Duration workerDelay,
     Duration backgroundDelay) {
 
-  /** The least that the contract allows, with each role in a process of its own. */
+  /** The smallest valid cluster, with each role in a process of its own. */
   static Shape plain(long heapBytes) {
     return new Shape(
         2,

@@ -99,7 +99,7 @@ final class FanOut {
     }
   }
 
-  /** Authors see their own posts in their home feed. */
+  /** Adds a span of post changes to the user's home feed. */
   void deliver(long user, long span) {
     if (Span.length(span) > 0) {
       deliveries.add(user, span);

@@ -63,6 +63,7 @@ public final class ShardAdvance {
       long author = posts.authors.get(i, 0);
       if (Layout.bucket(author, posts.shardCount()) == shard) {
         ownPosts.add(author, posts.authors.get(i, 1));
+        // Authors see their own posts in their home feed.
         fanOut.deliver(author, posts.authors.get(i, 1));
       }
     }

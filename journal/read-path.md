@@ -62,4 +62,4 @@ Ranges are over four rounds after one of warm-up.
 | laying out the keys of a 50-entry page and writing its 24 KB of JSON | 17-21 µs |
 
 The parser decodes the body to chars first, because the JDK's decoder is strict about UTF-8 and
-Jackson's is not. That extra pass is inside the figure, which is well under the 2 µs it may take.
+Jackson's is not. That extra pass is inside the figure, which is well under the target of 2 µs.

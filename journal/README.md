@@ -1,0 +1,52 @@
+# The journal
+
+One entry for each design decision: the problem, the options, what was measured and what went wrong. An
+entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
+
+## The log
+
+| entry | decision |
+| --- | --- |
+| [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
+| [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
+| [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
+| [loading-history](loading-history.md) | imports find the pace of the slowest store |
+
+## Control
+
+| entry | decision |
+| --- | --- |
+| [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
+| [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |
+
+## The stores
+
+| entry | decision |
+| --- | --- |
+| [post-directory](post-directory.md) | a feed entry is four bytes, which index a directory on every store node |
+| [list-store](list-store.md) | recent runs over a base that changes in place |
+| [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
+| [row-cache](row-cache.md) | whole segments are cached, and recent posts get a run of their own |
+
+## Reads and the network
+
+| entry | decision |
+| --- | --- |
+| [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
+| [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
+| [transport](transport.md) | few system calls and thread wake-ups for each message |
+| [packets](packets.md) | a busy loop lets its calls share packets |
+| [tls](tls.md) | mutual TLS by default, and what it costs |
+| [small-machines](small-machines.md) | background work gets fair turns on busy cores |
+| [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
+
+## Checking and measuring
+
+| entry | decision |
+| --- | --- |
+| [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
+| [history-checker](history-checker.md) | judging the promises from what clients saw |
+| [review](review.md) | the code, read against what it relies on |
+| [load-generator](load-generator.md) | the right answers are regenerated from the seed |
+| [other-calls](other-calls.md) | every other call, at two sizes |
+| [peers](peers.md) | a comparison in which each doubt goes to the peer |

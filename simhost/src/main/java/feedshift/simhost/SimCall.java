@@ -37,6 +37,7 @@ final class SimCall<Q, R> {
     if (!connection.canSend()) {
       return;
     }
+    world.tap().sent(connection.callerNode(), connection.target(), method.name(), bytes.length);
     SimHost target = world.runningHost(connection.target());
     if (target == null) {
       unreachable();
@@ -61,7 +62,7 @@ final class SimCall<Q, R> {
   }
 
   private void arrive(SimHost target, byte[] request) {
-    Consumer<Refused> onRefusal = refusal -> respond(target, waiting -> waiting.refused(refusal));
+    Consumer<Refused> onRefusal = refusal -> respond(target, 0, waiting -> waiting.refused(refusal));
     Service<?, ?> service = target.service(method.id());
     if (service == null) {
       onRefusal.accept(new Refused(Refused.Reason.NOT_READY, method.name() + " is not served"));
@@ -71,13 +72,14 @@ final class SimCall<Q, R> {
         connection.callerNode(),
         request,
         answer ->
-            respond(target, waiting -> waiting.answered(method.answer().decode(traced(answer)))),
+            respond(target, answer.length, waiting -> waiting.answered(method.answer().decode(traced(answer)))),
         onRefusal);
   }
 
-  private void respond(SimHost target, Consumer<Loop.Reply<R>> outcome) {
+  private void respond(SimHost target, int bytes, Consumer<Loop.Reply<R>> outcome) {
     if (reply != null && target.isAlive()) {
       target.unanswered().remove(this);
+world.tap().sent(connection.target(), connection.callerNode(), method.name(), bytes);
       connection.toCaller(() -> finish(outcome));
     }
   }

@@ -22,6 +22,13 @@ public final class SimWorld {
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Is told of each request and answer as it is sent. */
+  @FunctionalInterface
+  public interface Tap {
+    void sent(int from, int to, String method, int bytes);
+  }
+
+  private Tap tap = (_, _, _, _) -> {};
   private final long seed;
   private final SplittableRandom random;
   private final Agenda agenda = new Agenda();
@@ -161,6 +168,10 @@ public final class SimWorld {
     onCrash = hook;
   }
 
+  public void setTap(Tap tap) {
+    this.tap = tap;
+  }
+
   /** Runs a step of the test later, whatever becomes of the nodes. */
   public void after(Duration delay, Runnable step) {
     agenda.add(nanoTime() + delay.toNanos(), null, step);
@@ -214,6 +225,10 @@ public final class SimWorld {
   long backgroundDelayNanos() {
     return backgroundDelayNanos;
   }
+
+  Tap tap() {
+ return tap;
+}
 
   Agenda agenda() {
     return agenda;

@@ -1,6 +1,7 @@
 package feedshift.simulation;
 
 import feedshift.cli.Roles;
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
@@ -38,9 +39,14 @@ final class Cluster {
 
   /** Starts a new cluster, and returns once it is ready. */
   Cluster(SimWorld world, Shape shape, Diary diary) {
+this(world, shape, shape.config(), diary);
+}
+
+/** The same with other nodes than the shape's own. */
+Cluster(SimWorld world, Shape shape, ClusterConfig config, Diary diary) {
     this.world = world;
     this.shape = shape;
-    layout = new Layout(shape.config());
+    layout = new Layout(config);
     clusterFile = layout;
     this.diary = diary;
     LogTap.listen(diary::log);

@@ -96,7 +96,7 @@ record Shape(
     }
   }
 
-  private ClusterConfig.Node node(Dc dc, int index, Role... roles) {
+  ClusterConfig.Node node(Dc dc, int index, Role... roles) {
     String name = dc + "-" + roles[0] + "-" + index;
     return new ClusterConfig.Node(name, dc, List.of(roles), name, 0, 0, null, name, cores, 0, 0);
   }

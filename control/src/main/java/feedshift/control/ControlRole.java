@@ -69,6 +69,7 @@ public final class ControlRole {
     HomeHistory history = ledger.history();
     remoteLeaders =
         new LongPolls<>(
+            0,
             query -> !history.after(query.afterEvents(), 1).isEmpty(),
             query -> new HomeCuts(history.after(query.afterEvents(), HOME_CUTS_PER_ANSWER)));
     metrics = new ControlMetrics(host.metrics());

@@ -121,13 +121,17 @@ final class Fleet {
     now = millis;
   }
 
+  long slackMillis() {
+    return layout.slackMillis();
+  }
+
   long now() {
     return now;
   }
 
   void heard(int node, StoreReport report) {
     Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
-    boolean wasAway = now - member.heardAt > REPORTING_MILLIS;
+    boolean wasAway = now - member.heardAt > REPORTING_MILLIS + slackMillis();
     for (Copy copy : member.copies) {
       if (wasAway || (member.heard && copy.applied() < 0)) {
         copy.recoversUntil = now + RECOVERY_MILLIS;
@@ -292,13 +296,13 @@ final class Fleet {
   }
 
   private boolean isReporting(Member member) {
-    return member.heard && now - member.heardAt <= REPORTING_MILLIS;
+    return member.heard && now - member.heardAt <= REPORTING_MILLIS + slackMillis();
   }
 
   private boolean isLive(Copy copy) {
     return isReporting(copy.member)
         && copy.applied() >= 0
-        && times.lag(copy.applied(), now) <= LIVE_LAG_MILLIS;
+        && times.lag(copy.applied(), now) <= LIVE_LAG_MILLIS + slackMillis();
   }
 
   private int where(int shard, Predicate<Copy> test) {

@@ -46,8 +46,7 @@ final class Leader {
   private final VisiblePublisher publisher;
   private final RemoteCuts remoteCuts;
   private final RemoteLag remoteLag;
-  private final LongPolls<StoreReport, StoreOrders> followers =
-      new LongPolls<>(this::hasNews, this::orders);
+  private final LongPolls<StoreReport, StoreOrders> followers;
   private final List<Waiter> forNextRecord = new ArrayList<>();
   private final List<Waiter> forThisRecord = new ArrayList<>();
   private boolean inFlight;
@@ -67,6 +66,7 @@ final class Leader {
     this.log = log;
     this.ledger = ledger;
     this.register = register;
+    followers = new LongPolls<>(layout.slackMillis(), this::hasNews, this::orders);
     Dc dc = layout.node(host.node()).dc();
     cutInterval = Duration.ofMillis(Math.max(1, layout.config().cutIntervalMs()));
     controller = new Controller(layout, dc, ledger, new BucketInspector(loop), now());

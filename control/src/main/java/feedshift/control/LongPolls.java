@@ -10,16 +10,18 @@ import java.util.function.Predicate;
 
 /** Calls that wait for news, one for each calling node. Use it on one loop. */
 final class LongPolls<Q, R> {
-  /** With the time between two looks, a call waits at most 200 ms. */
+  /** With the time between two looks, a call waits at most 200 ms and the slack. */
   private static final long WAIT_MILLIS = 170;
 
   private record Poll<Q, R>(Q query, CompletableFuture<R> answer, long deadline) {}
 
   private final Map<Integer, Poll<Q, R>> waiting = new LinkedHashMap<>();
+  private final long waitMillis;
   private final Predicate<Q> hasNews;
   private final Function<Q, R> news;
 
-  LongPolls(Predicate<Q> hasNews, Function<Q, R> news) {
+  LongPolls(long slackMillis, Predicate<Q> hasNews, Function<Q, R> news) {
+    waitMillis = WAIT_MILLIS + slackMillis;
     this.hasNews = hasNews;
     this.news = news;
   }
@@ -32,7 +34,7 @@ final class LongPolls<Q, R> {
     if (hasNews.test(query)) {
       answer.complete(news.apply(query));
     } else {
-      waiting.put(node, new Poll<>(query, answer, now + WAIT_MILLIS));
+      waiting.put(node, new Poll<>(query, answer, now + waitMillis));
     }
   }
 

@@ -27,7 +27,7 @@ final class VisibleTarget {
 
   /** The newest cut worth showing, which may be below the one that is visible already. */
   long pick() {
-    long overdue = times.newestAt(fleet.now() - STRAGGLER_MILLIS);
+    long overdue = times.newestAt(fleet.now() - STRAGGLER_MILLIS - fleet.slackMillis() / 2);
     long target = ledger.newest().number();
     for (int number = 0; number < passedOver.length; number++) {
       Shard shard = ledger.shard(number);

@@ -47,8 +47,8 @@ public final class ControlApi {
 
   /**
    * A store node reports on its copies and waits for news. The leader answers at once if it has a
-   * cut after {@code knownCut} or a newer plan, and else when it does, or within 200 ms. A newer
-   * call from the same node makes it answer the older one.
+   * cut after {@code knownCut} or a newer plan, and else when it does, or within 200 ms and {@link
+   * Layout#slackMillis}. A newer call from the same node makes it answer the older one.
    */
   public static final Method<StoreReport, StoreOrders> FOLLOW =
       Method.of(42, "follow", StoreReport.class, StoreOrders.class);

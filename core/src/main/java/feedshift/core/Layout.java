@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 public final class Layout {
   public static final int RAFT_REPLICAS = 3;
 
+  private static final long SHORT_CUT_MILLIS = 50;
+  private static final long MOST_SLACK_MILLIS = 450;
+
   private final int partitions;
   private final int shards;
   private volatile ClusterConfig config;
@@ -75,6 +78,14 @@ public final class Layout {
 
   public int shards() {
     return shards;
+  }
+
+  /**
+   * What the heartbeats around control, and the limits that depend on them, are lengthened by. A
+   * large cluster has rare cuts to spare control's leader, which frequent heartbeats would undo.
+   */
+  public long slackMillis() {
+    return Math.clamp(config.cutIntervalMs() - SHORT_CUT_MILLIS, 0, MOST_SLACK_MILLIS);
   }
 
   public int partitionOf(long actor) {

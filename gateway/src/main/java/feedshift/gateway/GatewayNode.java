@@ -45,15 +45,16 @@ public final class GatewayNode {
   public static GatewayNode start(Host host, Loop loop, Layout layout) {
     GatewayNode node = new GatewayNode(host, loop, layout);
     loop.execute(() -> {
-      node.keepWarm(loop, Role.LOG, Role.CONTROL);
+      node.keepWarm(loop, Role.LOG, Role.CONTROL, Role.GATEWAY);
       node.log.start();
       node.status.poll();
       node.freshness.sample();
       VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop), host::node);
+      long recentNanos = CUT_REFRESH.plusMillis(layout.slackMillis() / 4).toNanos() / 2;
       loop.every(
           CUT_REFRESH,
           () -> {
-            if (host.nanoTime() - node.cutReadNanos > CUT_REFRESH.toNanos() / 2) {
+            if (host.nanoTime() - node.cutReadNanos > recentNanos) {
               cuts.refresh();
             }
           });

@@ -103,7 +103,7 @@ final class HedgedCall<Q, R> {
       askBest(startNanos);
     }
     int passedOver = turn % askedNanos.length;
-    if ((asked >> passedOver & 1) == 0
+    if (((route.live() & ~asked) >> passedOver & 1) != 0
         && replicas.isDueAProbe(route.nodes()[passedOver], startNanos)) {
       ask(passedOver, startNanos);
     }

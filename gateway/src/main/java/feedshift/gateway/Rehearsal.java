@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.SampledPost;
 import feedshift.runtime.Loop;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -38,6 +40,11 @@ final class Rehearsal {
   private static final long REAL_PAGES = 200;
 
   private static final int READERS = 4;
+
+  /** More gateways than this would swamp the stores, so they share a rate between them. */
+  private static final int MOST_UNPACED_GATEWAYS = 8;
+
+  private static final int SHARED_PAGES_PER_SECOND = 800;
   private static final Duration LONGEST = Duration.ofSeconds(60);
 
   private final GatewayNode node;
@@ -114,6 +121,13 @@ final class Rehearsal {
     loop.execute(() -> loop.schedule(RECHECK, this::awaitData));
   }
 
+  private long pauseNanos() {
+    int gateways = node.layout().nodes(node.dc(), Role.GATEWAY).length;
+    return gateways <= MOST_UNPACED_GATEWAYS
+        ? 0
+        : TimeUnit.SECONDS.toNanos((long) READERS * gateways) / SHARED_PAGES_PER_SECOND;
+  }
+
   private void read(
       InetSocketAddress address, List<SampledPost> posts, RandomGenerator random, long deadline) {
     try (RehearsalClient client =
@@ -156,6 +170,7 @@ final class Rehearsal {
         if (random.nextBoolean()) {
           client.forgetSession();
         }
+        LockSupport.parkNanos(pauseNanos());
       }
     } catch (IOException e) {
       LOG.debug("a rehearsal ended early: {}", e.toString());

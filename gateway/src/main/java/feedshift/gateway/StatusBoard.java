@@ -25,6 +25,7 @@ final class StatusBoard {
   /** A status, and when it came. */
   record Seen(Status status, long atNanos) {}
 
+  private static final int ROW_NODES_OF_A_BUSY_LEADER = 64;
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration RETRY = Duration.ofMillis(25);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(400);
@@ -40,6 +41,7 @@ final class StatusBoard {
   private final LeaderFinder finder;
   private volatile @Nullable Seen latest;
   private volatile StoreRoutes routes;
+  private volatile Route control;
 
   StatusBoard(Host host, Loop loop, Layout layout, GatewayMetrics metrics) {
     this.host = host;
@@ -49,15 +51,21 @@ final class StatusBoard {
     dc = layout.node(host.node()).dc();
     finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     routes = new StoreRoutes(layout, dc, null);
+    control = new Route(layout.nodes(dc, Role.CONTROL));
   }
 
   /** Call once, on the shared loop. The other methods are thread-safe. */
   void poll() {
-    fetch(_ -> loop.schedule(POLL, this::poll));
+    fetch(_ -> loop.schedule(POLL.plusMillis(layout.slackMillis()), this::poll));
   }
 
   @Nullable Seen latest() {
     return latest;
+  }
+
+  /** Where to read the visible cut. */
+  Route control() {
+    return control;
   }
 
   StoreRoutes routes() {
@@ -118,6 +126,7 @@ final class StatusBoard {
         timeout,
         status -> {
           take(status);
+          spare(leader);
           onDone.accept(null);
         },
         refusal -> {
@@ -131,6 +140,14 @@ final class StatusBoard {
             loop.schedule(RETRY, () -> callLeader(method, request, timeout, deadlineNanos, onDone));
           }
         });
+  }
+
+  /** A leader with many stores is busy for long after each cut, so reads go to its followers. */
+  private void spare(int leader) {
+    if (layout.nodes(dc, Role.ROW).length > ROW_NODES_OF_A_BUSY_LEADER) {
+      int[] nodes = control.nodes();
+      control = new Route(nodes, ~(1 << Arrays.binarySearch(nodes, leader)));
+    }
   }
 
   private void take(Status status) {

@@ -4,7 +4,6 @@ import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Visible;
 import feedshift.core.ControlApi.VisibleQuery;
 import feedshift.core.Cut;
-import feedshift.core.Role;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class VisibleCuts {
   private final GatewayNode node;
   private final Loop loop;
   private final Replicas<VisibleQuery, Visible> replicas;
-  private final Route control;
+
   private final IntSupplier turns;
   private List<Reader> nextFetch = new ArrayList<>();
   private List<Reader> nextPoll = new ArrayList<>();
@@ -50,7 +49,6 @@ final class VisibleCuts {
     this.node = node;
     this.loop = loop;
     replicas = new Replicas<>(node, loop, timer, ControlApi.VISIBLE);
-    control = new Route(node.layout().nodes(node.dc(), Role.CONTROL));
   }
 
   /** Offers the reader the result of a fetch that begins after this call. */
@@ -110,7 +108,7 @@ final class VisibleCuts {
     fetches++;
     HedgedCall.majority(
         replicas,
-        control,
+        node.status().control(),
         turns.getAsInt(),
         new VisibleQuery(node.safeCut().number(), null),
         answers -> {
@@ -157,7 +155,7 @@ final class VisibleCuts {
     writingBack = cut.number();
     HedgedCall.majority(
         replicas,
-        control,
+        node.status().control(),
         turns.getAsInt(),
         new VisibleQuery(cut.number(), cut),
         _ -> madeSafe(cut),

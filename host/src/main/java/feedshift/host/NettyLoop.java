@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A loop on one Netty thread, which also owns the loop's sockets, so a reply needs no hand-off. */
 public final class NettyLoop implements Loop {
   private static final Duration SILENCE_TICK = Duration.ofMillis(400);
+  private static final Duration WARMING_GAP = Duration.ofMillis(25);
 
   final Departures departures = new Departures(this, System::nanoTime);
 
@@ -25,7 +26,9 @@ public final class NettyLoop implements Loop {
   private final PendingCalls calls;
   private @Nullable Peer[] peers;
   private final List<Peer> usedPeers = new ArrayList<>();
+  private final List<Peer> toWarm = new ArrayList<>();
   private final RandomGenerator random;
+  private boolean isWarming;
 
   NettyLoop(Transport transport, String name) {
     this.transport = transport;
@@ -85,7 +88,24 @@ public final class NettyLoop implements Loop {
 
   @Override
   public void keepWarm(int node) {
-    execute(() -> peer(node).keepWarm());
+    execute(() -> {
+      toWarm.add(peer(node));
+      if (!isWarming) {
+        warmNext();
+      }
+    });
+  }
+
+  /**
+   * One at a time and in a random order, since hundreds of handshakes at once would time out on a
+   * small machine, at either end.
+   */
+  private void warmNext() {
+    isWarming = !toWarm.isEmpty();
+    if (isWarming) {
+      toWarm.remove(random.nextInt(toWarm.size())).keepWarm();
+      schedule(WARMING_GAP, this::warmNext);
+    }
   }
 
   long id() {

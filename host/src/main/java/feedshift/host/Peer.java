@@ -15,6 +15,11 @@ final class Peer {
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(10);
   private static final int MAX_DOUBLINGS = 5;
 
+  /** From 8 to 12 seconds. Networks forget the way to a peer that gets nothing for much longer. */
+  private static final int LEAST_IDLE_TICKS = 20;
+
+  private static final int MOST_IDLE_TICKS = 30;
+
   private final Transport transport;
   private final NettyLoop loop;
   private final PendingCalls calls;
@@ -25,6 +30,7 @@ final class Peer {
   private long place;
   private int failures;
   private boolean warm;
+  private int idleTicks;
 
   /** How many of the loop's pending calls are to this peer. */
   int waitingCalls;
@@ -50,6 +56,7 @@ final class Peer {
       return Frames.tooLarge(method);
     }
     connection.send(frame);
+    idleTicks = 0;
     return null;
   }
 
@@ -66,7 +73,17 @@ final class Peer {
     if (connection != null && place != transport.placeOf(node)) {
       lost(connection, "it has a new address");
     } else if (connection != null) {
+      pingIfIdle(connection);
       connection.tick(waitingCalls > 0);
+    }
+  }
+
+  private void pingIfIdle(OutgoingConnection open) {
+    if (warm
+        && open.isEstablished()
+        && ++idleTicks > loop.random().nextInt(LEAST_IDLE_TICKS, MOST_IDLE_TICKS)) {
+      idleTicks = 0;
+      open.send(Frames.signOfLife());
     }
   }
 

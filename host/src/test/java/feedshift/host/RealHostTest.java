@@ -21,6 +21,7 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.runtime.Refused.Reason;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -82,6 +83,22 @@ class RealHostTest {
     loop.execute(() -> loop.send(ROW, OTHER, new Blob(5000)));
     await(() -> arrived.size() == 5001);
     assertThat(arrived).isSorted();
+  }
+
+  @Test
+  void anIdleWarmConnectionCarriesSignsOfLife() {
+    cluster.start(ROW);
+    loop.keepWarm(ROW);
+    TestCluster.awaitEcho(loop, ROW);
+    double before = framesOfGateway();
+    await(() -> framesOfGateway() >= before + 2);
+  }
+
+  private double framesOfGateway() {
+    var frames =
+        (CounterSnapshot)
+            gateway.metrics().scrape(name -> name.startsWith("feedshift_network_messages")).get(0);
+    return frames.getDataPoints().getFirst().getValue();
   }
 
   @Test

@@ -10,6 +10,7 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,9 @@ final class ControlLink {
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
-    control = new LeaderFinder(partition.layout().nodes(partition.home(), Role.CONTROL));
+    int[] controlNodes = partition.layout().nodes(partition.home(), Role.CONTROL);
+    Arrays.stream(controlNodes).forEach(loop::keepWarm);
+    control = new LeaderFinder(controlNodes);
     gapNanos = Duration.ofMillis(partition.layout().config().cutIntervalMs()).toNanos() / 3;
     contactAt = now();
   }
@@ -89,7 +92,7 @@ final class ControlLink {
         node,
         ControlApi.LOG_REPORT,
         new LogReport(partition.number(), committed),
-        TIMEOUT,
+        TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
           reported = committed;

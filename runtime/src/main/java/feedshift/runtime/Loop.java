@@ -37,7 +37,10 @@ public interface Loop extends Executor {
   /** Like {@link #call}, but the handler's answer is not sent back, and a loss is not reported. */
   <Q> void send(int node, Method<Q, ?> method, Q request);
 
-  /** Keeps a connection to the node open from now on, so that no call pays for connecting. */
+  /**
+   * Soon opens a connection to the node, and keeps it open and in use, so that no call pays for
+   * connecting.
+   */
   void keepWarm(int node);
 
   default <Q, R> void call(

@@ -62,7 +62,8 @@ final class SimCall<Q, R> {
   }
 
   private void arrive(SimHost target, byte[] request) {
-    Consumer<Refused> onRefusal = refusal -> respond(target, 0, waiting -> waiting.refused(refusal));
+    Consumer<Refused> onRefusal =
+        refusal -> respond(target, 0, waiting -> waiting.refused(refusal));
     Service<?, ?> service = target.service(method.id());
     if (service == null) {
       onRefusal.accept(new Refused(Refused.Reason.NOT_READY, method.name() + " is not served"));
@@ -72,14 +73,17 @@ final class SimCall<Q, R> {
         connection.callerNode(),
         request,
         answer ->
-            respond(target, answer.length, waiting -> waiting.answered(method.answer().decode(traced(answer)))),
+            respond(
+                target,
+                answer.length,
+                waiting -> waiting.answered(method.answer().decode(traced(answer)))),
         onRefusal);
   }
 
   private void respond(SimHost target, int bytes, Consumer<Loop.Reply<R>> outcome) {
     if (reply != null && target.isAlive()) {
       target.unanswered().remove(this);
-world.tap().sent(connection.target(), connection.callerNode(), method.name(), bytes);
+      world.tap().sent(connection.target(), connection.callerNode(), method.name(), bytes);
       connection.toCaller(() -> finish(outcome));
     }
   }

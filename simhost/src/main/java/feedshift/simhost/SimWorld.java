@@ -227,8 +227,8 @@ public final class SimWorld {
   }
 
   Tap tap() {
- return tap;
-}
+    return tap;
+  }
 
   Agenda agenda() {
     return agenda;

@@ -39,25 +39,37 @@ final class Census implements SimWorld.Tap {
     for (Role role : Role.values()) {
       int[] nodes = cluster.nodes(Dc.EAST, role);
       int busiest =
-          Arrays.stream(nodes).boxed().max(Comparator.comparingLong(node -> total.messages[node])).orElseThrow();
+          Arrays.stream(nodes)
+              .boxed()
+              .max(Comparator.comparingLong(node -> total.messages[node]))
+              .orElseThrow();
       System.out.printf(
           "  %-8s mean %5.0f, busiest %5.0f (%.0f): %s%n",
           role,
-          Arrays.stream(nodes).mapToLong(node -> total.messages[node]).average().orElseThrow() / seconds,
+          Arrays.stream(nodes).mapToLong(node -> total.messages[node]).average().orElseThrow()
+              / seconds,
           total.messages[busiest] / seconds,
           total.bytes[busiest] / seconds / 1000,
           methods(busiest, seconds));
     }
+    int first = cluster.nodes(Dc.EAST, Role.CONTROL)[0];
+    System.out.printf(
+        "  control's preferred leader %.0f (%.0f): %s%n",
+        total.messages[first] / seconds,
+        total.bytes[first] / seconds / 1000,
+        methods(first, seconds));
   }
 
   private String methods(int node, double seconds) {
     return byMethod.entrySet().stream()
         .filter(method -> method.getValue().messages[node] >= LEAST_SHOWN_PER_SECOND * seconds)
         .sorted(Comparator.comparingLong(method -> -method.getValue().messages[node]))
-        .map(method -> "%s %.0f (%.0f)".formatted(
-                        method.getKey(),
-                        method.getValue().messages[node] / seconds,
-                        method.getValue().bytes[node] / seconds / 1000))
+        .map(method ->
+            "%s %.0f (%.0f)"
+                .formatted(
+                    method.getKey(),
+                    method.getValue().messages[node] / seconds,
+                    method.getValue().bytes[node] / seconds / 1000))
         .collect(Collectors.joining(", "));
   }
 

@@ -39,11 +39,11 @@ final class Cluster {
 
   /** Starts a new cluster, and returns once it is ready. */
   Cluster(SimWorld world, Shape shape, Diary diary) {
-this(world, shape, shape.config(), diary);
-}
+    this(world, shape, shape.config(), diary);
+  }
 
-/** The same with other nodes than the shape's own. */
-Cluster(SimWorld world, Shape shape, ClusterConfig config, Diary diary) {
+  /** The same with other nodes than the shape's own. */
+  Cluster(SimWorld world, Shape shape, ClusterConfig config, Diary diary) {
     this.world = world;
     this.shape = shape;
     layout = new Layout(config);

@@ -36,7 +36,19 @@ final class Thousand {
 
   private Thousand(int cutMs) {
     Shape shape =
-        new Shape(24, 24, 72, 360, 12, false, 1, 16 << 20, cutMs, Duration.ofMillis(60), Duration.ofMillis(5), Duration.ofMillis(40));
+        new Shape(
+            24,
+            24,
+            72,
+            360,
+            12,
+            false,
+            1,
+            16 << 20,
+            cutMs,
+            Duration.ofMillis(60),
+            Duration.ofMillis(5),
+            Duration.ofMillis(40));
     List<ClusterConfig.Node> nodes = new ArrayList<>(shape.config().nodes());
     for (Dc dc : Dc.values()) {
       for (int i = 2; i < GATEWAYS; i++) {
@@ -44,7 +56,18 @@ final class Thousand {
       }
     }
     ClusterConfig config =
-        new ClusterConfig(ClusterConfig.FORMAT, "app", "admin", "secret", shape.partitions(), shape.shards(), ROW_COPIES, cutMs, 0, 0, nodes);
+        new ClusterConfig(
+            ClusterConfig.FORMAT,
+            "app",
+            "admin",
+            "secret",
+            shape.partitions(),
+            shape.shards(),
+            ROW_COPIES,
+            cutMs,
+            0,
+            0,
+            nodes);
     cluster = new Cluster(world, shape, config, new Diary(world));
     app = new App(cluster);
   }
@@ -56,13 +79,27 @@ final class Thousand {
 
   private void run(int percent) {
     save(Dc.EAST, App.each(1, USERS, user -> app.review(user, 1, "good")));
-    save(Dc.WEST, App.each(0, USERS * FOLLOWS, n -> app.follow(1 + n / FOLLOWS, nextId++, 1 + (n / FOLLOWS + 1 + n % FOLLOWS) % USERS)));
+    save(
+        Dc.WEST,
+        App.each(
+            0,
+            USERS * FOLLOWS,
+            n ->
+                app.follow(
+                    1 + n / FOLLOWS, nextId++, 1 + (n / FOLLOWS + 1 + n % FOLLOWS) % USERS)));
     world.runFor(PHASE);
     count("idle", () -> world.runFor(PHASE));
     for (Dc dc : Dc.values()) {
-      repeat(dc, WRITES_PER_SECOND * percent / 100.0, () -> App.write(List.of(app.like(user(), nextId++, user(), 1))));
-      repeat(dc, PAGES_PER_SECOND * percent / 100.0, () -> App.read("/v1/users/" + user() + "/feed"));
-      repeat(dc, COUNTERS_PER_SECOND * percent / 100.0, () -> App.read("/v1/users/" + user() + "/counters"));
+      repeat(
+          dc,
+          WRITES_PER_SECOND * percent / 100.0,
+          () -> App.write(List.of(app.like(user(), nextId++, user(), 1))));
+      repeat(
+          dc, PAGES_PER_SECOND * percent / 100.0, () -> App.read("/v1/users/" + user() + "/feed"));
+      repeat(
+          dc,
+          COUNTERS_PER_SECOND * percent / 100.0,
+          () -> App.read("/v1/users/" + user() + "/counters"));
     }
     world.runFor(Duration.ofMillis(500));
     count("baseline", () -> world.runFor(PHASE));
@@ -74,7 +111,9 @@ final class Thousand {
 
   private void save(Dc dc, List<String> events) {
     for (int from = 0; from < events.size(); from += App.BATCH) {
-      Http.Reply reply = app.answer(dc, App.write(events.subList(from, Math.min(events.size(), from + App.BATCH))));
+      Http.Reply reply =
+          app.answer(
+              dc, App.write(events.subList(from, Math.min(events.size(), from + App.BATCH))));
       if (reply.status() != 200) {
         throw new AssertionError(reply.text());
       }
@@ -92,8 +131,13 @@ final class Thousand {
 
   private void repeat(Dc dc, double perSecond, Supplier<Http.Call> calls) {
     int[] gateways = cluster.nodes(dc, Role.GATEWAY);
-    cluster.send(gateways[random.nextInt(gateways.length)], calls.get(), reply -> statuses.merge(reply.status(), 1, Integer::sum));
-    world.after(Duration.ofNanos((long) (random.nextExponential() * 1e9 / perSecond)), () -> repeat(dc, perSecond, calls));
+    cluster.send(
+        gateways[random.nextInt(gateways.length)],
+        calls.get(),
+        reply -> statuses.merge(reply.status(), 1, Integer::sum));
+    world.after(
+        Duration.ofNanos((long) (random.nextExponential() * 1e9 / perSecond)),
+        () -> repeat(dc, perSecond, calls));
   }
 
   private long user() {

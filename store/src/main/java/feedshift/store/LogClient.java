@@ -44,6 +44,7 @@ final class LogClient implements ChangeSource {
 
   private final Loop loop;
   private final int[][] replicas;
+  private final Duration liveTimeout;
 
   /** For each partition, the replica to ask for live ranges, and the one for replays. */
   private final int[] live;
@@ -58,6 +59,8 @@ final class LogClient implements ChangeSource {
     Dc dc = layout.node(node).dc();
     replicas = new int[layout.partitions()][];
     Arrays.setAll(replicas, partition -> layout.logReplicas(dc, partition));
+    Arrays.stream(layout.nodes(dc, Role.LOG)).forEach(loop::keepWarm);
+    liveTimeout = LIVE_TIMEOUT.plusMillis(layout.slackMillis());
     live = new int[layout.partitions()];
     replay = new int[layout.partitions()];
     early = new Early[layout.partitions()];
@@ -129,7 +132,7 @@ final class LogClient implements ChangeSource {
     // Only timeouts suggest that more time would help. A long wait is costly if the call is lost.
     int doublings = Math.min(timeouts / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
     Duration timeout =
-        (query.replay() ? REPLAY_TIMEOUT : LIVE_TIMEOUT).multipliedBy(1L << doublings);
+        (query.replay() ? REPLAY_TIMEOUT : liveTimeout).multipliedBy(1L << doublings);
     loop.call(
         replicas[partition][choice],
         LogApi.CHANGES,

@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
@@ -59,6 +60,10 @@ final class Relays implements ChangeSource {
     this.layout = layout;
     this.log = log;
     allShards = IntStream.range(0, layout.shards()).toArray();
+    ClusterConfig.Node self = layout.node(host.node());
+    if (self.roles().contains(Role.ROW) && areWorthwhile(layout, self.dc())) {
+      Arrays.stream(circle()).forEach(loop::keepWarm);
+    }
     host.serve(
         StoreApi.RELAY,
         (_, query) -> {
@@ -111,15 +116,19 @@ final class Relays implements ChangeSource {
     return layout.nodes(layout.node(host.node()).dc(), Role.ROW);
   }
 
-  private int relayOf(int partition, LogApi.Place from) {
+  /** The row nodes that relay for one another, this one among them. */
+  private int[] circle() {
     int[] nodes = rowNodes();
     int circles = Math.ceilDiv(nodes.length, MOST_IN_A_CIRCLE);
     int circle = Math.max(0, Arrays.binarySearch(nodes, host.node())) % circles;
-    int place =
-        Layout.bucket(
-            Bytes.mix(from.east() + partition, from.west()),
-            Math.ceilDiv(nodes.length - circle, circles));
-    return nodes[circle + circles * place];
+    return IntStream.range(0, Math.ceilDiv(nodes.length - circle, circles))
+        .map(place -> nodes[circle + circles * place])
+        .toArray();
+  }
+
+  private int relayOf(int partition, LogApi.Place from) {
+    int[] circle = circle();
+    return circle[Layout.bucket(Bytes.mix(from.east() + partition, from.west()), circle.length)];
   }
 
   /** A query for no shards is a hint that the chunk will soon be wanted. */

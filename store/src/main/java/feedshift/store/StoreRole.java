@@ -33,6 +33,7 @@ public final class StoreRole {
   private final Host host;
   private final Loop loop;
   private final Role role;
+  private final Duration slack;
   private final LeaderFinder control;
   private final Throttle throttle;
   private final CutHistory cuts = new CutHistory();
@@ -53,8 +54,11 @@ public final class StoreRole {
   private StoreRole(Host host, Layout layout, Role role) {
     this.host = host;
     this.role = role;
+    slack = Duration.ofMillis(layout.slackMillis());
     loop = host.newLoop(role.toString());
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
+    Arrays.stream(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL))
+        .forEach(loop::keepWarm);
     throttle = new Throttle(host);
     copies =
         new Copies(
@@ -103,7 +107,7 @@ public final class StoreRole {
   private void tick() {
     freeDiskBytes = host.disk().freeBytes();
     work();
-    if (!isCalling && host.nanoTime() - lastCall > REPORT_WAIT_NANOS) {
+    if (!isCalling && host.nanoTime() - lastCall > REPORT_WAIT_NANOS + slack.toNanos()) {
       report();
     }
   }
@@ -155,7 +159,7 @@ public final class StoreRole {
             reports,
             freeDiskBytes,
             copies.posts()),
-        FOLLOW_TIMEOUT,
+        FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           isCalling &= call != calls;
           obey(orders);

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +54,8 @@ final class Saboteur {
 
   /** The nodes whose disks have an old copy. */
   private final List<ClusterFile.Node> copied = new ArrayList<>();
+
+  private final Map<Kind, List<String>> rolesLeft = new EnumMap<>(Kind.class);
 
   Saboteur(
       LocalCluster cluster,
@@ -95,7 +99,7 @@ final class Saboteur {
 
   private void cause(Kind kind) throws IOException {
     String dc = any(Call.DATA_CENTERS);
-    List<ClusterFile.Node> group = group(dc, any(ROLES));
+    List<ClusterFile.Node> group = group(dc, nextRole(kind));
     List<ClusterFile.Node> one = List.of(any(group));
     switch (kind) {
       case KILL -> restart(kind, one, () -> keepCopy(one.getFirst()));
@@ -152,6 +156,15 @@ final class Saboteur {
             pause(0, 2000);
           });
     }
+  }
+
+  /** Each kind meets every role before it meets one again. */
+  private String nextRole(Kind kind) {
+    List<String> left = rolesLeft.computeIfAbsent(kind, _ -> new ArrayList<>());
+    if (left.isEmpty()) {
+      left.addAll(ROLES);
+    }
+    return left.remove(random.nextInt(left.size()));
   }
 
   /** It excuses nothing, and does not wait, so the next fault meets copies on their way. */

@@ -5,7 +5,6 @@ import feedshift.harness.LocalCluster;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Exchange;
-import feedshift.harness.history.Fault;
 import feedshift.harness.history.History;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +25,6 @@ final class ChaosRun implements AutoCloseable {
   static final List<String> UP_OPTIONS = List.of("--memory-gb", "4.5");
 
   private static final Duration CATCH_UP = Duration.ofSeconds(10);
-  private static final Duration WARM_UP = Duration.ofSeconds(3);
 
   private final Recorder recorder;
   private final Clients clients;
@@ -98,22 +96,10 @@ final class ChaosRun implements AutoCloseable {
             () -> saboteur.run(kinds, () -> recorder.now() < length.toNanos() / 1000),
             Thread::startVirtualThread);
     BooleanSupplier going = () -> !faults.isDone();
-    Threads.runAll(
-        List.of(
-            () -> clients.run(callsPerSecond, going),
-            () -> {
-              warmUp();
-              operator.run(going);
-            }));
+    Threads.runAll(List.of(() -> clients.run(callsPerSecond, going), () -> operator.run(going)));
     if (faults.isCompletedExceptionally()) {
       throw new RunFailed("a fault did not end", faults.exceptionNow());
     }
-  }
-
-  /** New processes run slowly at first, which is no fault of the move's. */
-  private void warmUp() {
-    Threads.sleep(WARM_UP);
-    recorder.add(new Fault("cold_start", Fault.Reach.MINORITY, 0, recorder.now()));
   }
 
   private String stamp(String line) {

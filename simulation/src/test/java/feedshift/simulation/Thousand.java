@@ -141,6 +141,6 @@ final class Thousand {
   }
 
   private long user() {
-    return 1 + random.nextInt(USERS);
+    return 1L + random.nextInt(USERS);
   }
 }

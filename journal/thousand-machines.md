@@ -1,0 +1,50 @@
+# A thousand one-core machines
+
+The shape, per data center: 3 control, 72 log (24 partitions), 12 list, 360 row (30 copies of 12) and 37
+gateway nodes, 24 shards, a cut every 400 ms. A packet costs such a machine about 90 µs, so the budget is
+4,000 messages a second for each node, in and out together.
+
+`simulation/thousand` runs all 968 nodes under 5,800 writes, 1,000 pages and 500 counter reads a second in
+each data center. It has 600 users and one event in each write, and its nodes take no time to work. So it
+counts messages, and says nothing of latency or of a real backfill's bytes.
+
+## Messages a second
+
+The busiest node of each role, before and after the changes below:
+
+| | idle | baseline | move | after the move |
+|---|---|---|---|---|
+| control's leader, before | 5,843 | 8,686 | 9,584 | 8,707 |
+| control's leader, after | 2,536 | 2,450 | 3,509 | 2,453 |
+| control's leader, after, a cut every 500 ms | 2,427 | 2,024 | 2,734 | 2,040 |
+| gateway, before and after | 429, 334 | 2,731, 2,735 | 2,907, 2,865 | 2,906, 2,845 |
+| log | 257, 234 | 2,634, 2,671 | 2,654, 2,650 | 2,720, 2,743 |
+| list | 11, 4 | 3,810, 3,808 | 3,532, 3,538 | 135, 125 |
+| row | 11, 4 | 15, 5 | 230, 222 | 288, 275 |
+
+The move ended with 30 copies, all of them agreed in a later verification, and every request got a 200.
+Only control's leader broke the budget. At baseline it had 5,580 messages from the stores' reports, 2,310
+from reads of the visible cut, and 370 from status polls, which carried 1.15 MB a second.
+
+## What changed
+
+- A store called three times for each cut, since its long poll ended after 170 ms. Long polls, status polls
+  and the limits on silence and lag now stretch with the cut interval (`Layout.slackMillis`), and do not
+  change at 50 ms or less. Reports fell to 1,860 messages: one call for each cut. The price is that control
+  takes 950 ms instead of 600 to notice a silent store.
+- With over 64 row nodes, gateways read the visible cut from control's two followers, and the leader only
+  stands in. Each follower now has about 3,050 messages a second. That is the next limit, and it grows with
+  the reads.
+- The rest came from reading the code, and was not measured. Over eight gateways share 800 rehearsal pages a
+  second, since each page reaches every list node. Warm connections open 25 ms apart in a random order, since
+  a gateway has about 480 handshakes to make and each must end within seconds. An idle one carries a sign
+  of life about every 10 s. Stores keep control, the log and their relay circle warm.
+
+## What stayed
+
+I expected freshness sampling and digests to matter. Sampling costs a gateway about 330 messages a second
+and a log node under 220. Digests and plans raise the leader's report traffic to 1.7 MB a second during the
+move, but add no calls of their own beyond one for each result and plan.
+
+List nodes are the closest to the budget, because a page gathers from nearly all twelve. More of them would
+help little until there are more than a page has entries.

@@ -68,6 +68,7 @@
           <argLine>-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1</argLine>
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
+            <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>
             <feedshift.root>${project.basedir}/..</feedshift.root>
             <feedshift.version>${project.version}</feedshift.version>
           </systemPropertyVariables>

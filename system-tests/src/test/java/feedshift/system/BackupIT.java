@@ -24,8 +24,8 @@ class BackupIT {
     String exported = source.command("export").succeeded().out();
     Path backup = Files.write(temp.resolve("backup.ndjson.gz"), Events.gzip(exported));
 
-    source.down(); // a small machine has room for one cluster
-    try (Cluster restored = new Cluster(unpackArchive(), temp.resolve("new cluster"))) {
+    SharedCluster.makeRoom();
+    try (Cluster restored = new Cluster(Shell.unpackArchive(temp), temp.resolve("new cluster"))) {
       restored.up().command("import", backup).succeeded();
       assertThat(restored.command("import", backup).succeeded().out()).contains("0 saved");
       town.awaitIn(restored);
@@ -41,8 +41,6 @@ class BackupIT {
               .isEqualTo(exported.lines().sorted().toList()));
       restored.moveToRowStore();
       town.check(restored.west());
-    } finally {
-      source.up();
     }
   }
 
@@ -68,13 +66,5 @@ class BackupIT {
         .failed(1, "line 1: is an array", "jq -c");
     assertThat(cluster.command("import", Files.writeString(file, "")).succeeded().err())
         .contains("holds no events");
-  }
-
-  private Path unpackArchive() throws IOException {
-    String name = "feedshift-" + System.getProperty("feedshift.version");
-    Path folder = Files.createDirectory(temp.resolve("some folder"));
-    Shell.run("tar", "-xzf", Shell.ROOT.resolve("cli/target/" + name + ".tar.gz"), "-C", folder)
-        .succeeded();
-    return folder.resolve(name + "/bin/feedshift");
   }
 }

@@ -12,21 +12,20 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The steps of docs/deploying.md and the runbook, on a cluster with TLS. */
-@ExtendWith(SharedCluster.class)
+@Order(SharedCluster.LAST)
 class DeploymentIT {
   private static final String METRIC = "(feedshift_[a-z_]+)";
 
   private final Town town = new Town();
 
   @Test
-  void aDeployedClusterChangesItsSecretsAndMachinesWhileItRuns(Cluster shared, @TempDir Path dir)
-      throws Exception {
-    shared.down(); // a small machine has room for one cluster
+  void aDeployedClusterChangesItsSecretsAndMachinesWhileItRuns(@TempDir Path dir) throws Exception {
+    SharedCluster.makeRoom();
     try (Deployment cluster = new Deployment(dir)) {
       town.writeAndCheck(cluster.gateway());
       cluster.command("migrate", "start", "--wait").succeeded();
@@ -44,8 +43,6 @@ class DeploymentIT {
               cluster.file().path("admin_token").asString(),
               cluster.file().path("secret").asString(),
               "PRIVATE KEY");
-    } finally {
-      shared.up();
     }
   }
 

@@ -35,6 +35,14 @@ final class Shell {
     return run(Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments)).toArray());
   }
 
+  /** Unpacks the distribution into a folder, and returns its launcher. */
+  static Path unpackArchive(Path temp) throws IOException {
+    String name = "feedshift-" + System.getProperty("feedshift.version");
+    Path folder = Files.createDirectory(temp.resolve("some folder"));
+    run("tar", "-xzf", ROOT.resolve("cli/target/" + name + ".tar.gz"), "-C", folder).succeeded();
+    return folder.resolve(name + "/bin/feedshift");
+  }
+
   static Result run(Object... command) {
     return run(new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList()));
   }

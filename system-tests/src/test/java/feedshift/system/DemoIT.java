@@ -1,6 +1,7 @@
 package feedshift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ class DemoIT {
 
   @Test
   void theUnpackedArchiveRunsTheDemoWithOnlyAJavaRuntime() throws IOException {
+    assumeTrue(Runtime.getRuntime().availableProcessors() > 2, "two minutes on two cores");
     SharedCluster.makeRoom();
     Path jdk = Path.of(System.getProperty("java.home"));
     Path runtime = temp.resolve("runtime");

@@ -7,6 +7,7 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.GatewayNode;
+import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +46,16 @@ final class Cluster {
 
   /** The same with other nodes than the shape's own. */
   Cluster(SimWorld world, Shape shape, ClusterConfig config, Diary diary) {
+    this(world, shape, config, diary, Roles::markNewCluster);
+  }
+
+  /** Starts a cluster on what {@code prepare} puts on each node's disk. */
+  Cluster(
+      SimWorld world,
+      Shape shape,
+      ClusterConfig config,
+      Diary diary,
+      BiConsumer<ClusterConfig.Node, Disk> prepare) {
     this.world = world;
     this.shape = shape;
     layout = new Layout(config);
@@ -59,7 +71,7 @@ final class Cluster {
     clients = world.host(readiness.length).newLoop("clients");
     resetDelays();
     for (int node : all()) {
-      Roles.markNewCluster(layout.node(node), world.disk(node));
+      prepare.accept(layout.node(node), world.disk(node));
       start(node);
     }
     awaitReady(Duration.ofSeconds(10));

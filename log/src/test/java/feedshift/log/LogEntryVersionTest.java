@@ -1,0 +1,16 @@
+package feedshift.log;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.Dc;
+import feedshift.runtime.NewerFormat;
+import org.junit.jupiter.api.Test;
+
+class LogEntryVersionTest {
+  @Test
+  void aNewerEntryIsRefused() {
+    byte[] entry = new LogEntry.Builder(Dc.EAST, LogPoint.START, 0).finish();
+    entry[0]++;
+    assertThatThrownBy(() -> new LogEntry(1, entry)).isInstanceOf(NewerFormat.class);
+  }
+}

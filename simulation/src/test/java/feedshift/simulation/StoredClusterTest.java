@@ -1,0 +1,161 @@
+package feedshift.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterFile;
+import feedshift.core.Dc;
+import feedshift.runtime.Bytes;
+import feedshift.simhost.SimWorld;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Clusters that earlier releases stored must open, and give the answers that they gave then. */
+class StoredClusterTest {
+  private final SimWorld world = new SimWorld(2);
+  private final Diary diary = new Diary(world);
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> zips = Files.list(StoredCluster.FOLDER)) {
+      return zips.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void answersComeFromTheRowFiles(Path zip) throws IOException {
+    StoredCluster stored = StoredCluster.read(zip);
+    Cluster cluster = start(stored);
+    assertAnswers(stored, cluster, "row");
+
+    assertThat(StoredCluster.logCounter(cluster, "derived_events")).as("events replayed").isZero();
+    assertThat(diary.text())
+        .doesNotContain("replayed from the log", "Rebuilding", "Replaying", "Labelling", "damaged");
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void theLogGivesTheSameAnswers(Path zip) throws IOException {
+    StoredCluster stored = StoredCluster.read(zip);
+    Cluster cluster = start(stored);
+    new Operator(cluster).reach("rollback", "idle");
+    assertAnswers(stored, cluster, "list");
+
+    assertThat(StoredCluster.logCounter(cluster, "derived_events")).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void identitiesAreRememberedAndNewEventsAddUp(Path zip) throws IOException {
+    Cluster cluster = start(StoredCluster.read(zip));
+    App app = new App(cluster);
+    String resent =
+        "{\"actor\":1,\"id\":3,\"type\":\"review\",\"restaurant\":1000000,\"rating\":5,\"text\":\"resent\",\"time\":"
+            + app.get(Dc.EAST, "/v1/users/1/posts/3").json().get("time")
+            + "}";
+    for (Dc dc : Dc.values()) {
+      assertThat(app.answer(dc, App.write(List.of(resent))).text()).contains("\"duplicates\":1");
+      assertThat(app.answer(dc, App.write(List.of(app.photo(1, 3)))).status()).isEqualTo(409);
+    }
+    app.save(Dc.EAST, app.like(9, 1, 1, 1), app.follow(9, 2, 1));
+    world.runFor(Duration.ofSeconds(3));
+
+    for (Dc dc : Dc.values()) {
+      assertThat(app.counter(dc, "/v1/users/1/posts/1", "likes")).isEqualTo(2);
+      assertThat(app.feed(dc, "/v1/users/9/feed"))
+          .extracting(entry -> entry.get("id").asString())
+          .containsExactly("4", "3", "1");
+      assertThat(app.get(dc, "/v1/users/1/posts/1").text()).contains("edited");
+      new Operator(cluster).verify(dc);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void theClusterFileIsRead(Path zip, @TempDir Path folder) throws IOException {
+    Path file =
+        Files.write(
+            folder.resolve("cluster.json"),
+            StoredCluster.read(zip).files().get(StoredCluster.CLUSTER_FILE));
+    assertThat(ClusterFile.read(file).nodes())
+        .extracting(ClusterConfig.Node::roles)
+        .isEqualTo(
+            StoredCluster.SHAPE.config().nodes().stream().map(ClusterConfig.Node::roles).toList());
+  }
+
+  /** Each case gives where the version is, and where the checksum is that covers it. */
+  @ParameterizedTest
+  @CsvSource({
+    "east-row-0/label, 4, 0",
+    "east-log-0/new-cluster, 4, 0",
+    "east-log-0/control/checkpoint, 4, 0",
+    "east-log-0/log-0/raft/ballot, 4, 0",
+    "east-log-0/log-0/raft/.*log, 4, 8",
+    "east-log-0/log-0/identities/manifest, 4, 0",
+    "east-row-0/rows/posts.directory, 0, 4",
+    "east-row-0/rows/shard-0/manifest, 4, 0",
+    "east-row-0/rows/shard-0/.*rows, 4, 8"
+  })
+  void aNewerVersionIsRefusedAndLeftAlone(String pattern, int versionAt, int checksumAt)
+      throws IOException {
+    StoredCluster stored = StoredCluster.read(releases().getLast());
+    String path =
+        stored.files().descendingKeySet().stream()
+            .filter(name -> name.matches(pattern))
+            .findFirst()
+            .orElseThrow();
+    byte[] bytes = stored.files().get(path);
+    Bytes.setInt(bytes, versionAt, 99);
+    Bytes.setInt(
+        bytes,
+        checksumAt,
+        checksumAt == 0
+            ? Bytes.checksum(bytes, 4, bytes.length - 4)
+            : Bytes.checksum(bytes, 0, checksumAt));
+
+    assertThatThrownBy(() -> start(stored)).hasMessageContaining("format version 99");
+    String node = path.substring(0, path.indexOf('/'));
+    StoredCluster after = new StoredCluster(new TreeMap<>());
+    after.copyFrom(
+        node,
+        world.disk(
+            StoredCluster.SHAPE.config().nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .toList()
+                .indexOf(node)));
+    assertThat(after.files().get(path)).isEqualTo(bytes);
+  }
+
+  private Cluster start(StoredCluster stored) {
+    return new Cluster(
+        world, StoredCluster.SHAPE, StoredCluster.SHAPE.config(), diary, stored::copyTo);
+  }
+
+  private static void assertAnswers(StoredCluster stored, Cluster cluster, String store) {
+    App app = new App(cluster);
+    List<String> lines = stored.text(StoredCluster.ANSWERS).lines().toList();
+    assertThat(lines).hasSizeGreaterThan(30);
+    for (Dc dc : Dc.values()) {
+      for (String line : lines) {
+        String path = line.substring(0, line.indexOf('\t'));
+        Http.Reply reply =
+            app.answer(
+                dc,
+                new Http.Call("GET", path, "app", stored.text(StoredCluster.SESSION), new byte[0]));
+        assertThat(StoredCluster.answerLine(path, reply)).isEqualTo(line);
+      }
+      assertThat(app.get(dc, "/v1/users/3/feed").headerMap())
+          .containsEntry("Feedshift-Store", store);
+    }
+  }
+}

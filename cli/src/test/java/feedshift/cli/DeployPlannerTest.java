@@ -57,9 +57,9 @@ class DeployPlannerTest {
     hosts.addAll(Plans.hosts(6, 2));
     List<ClusterConfig.Node> nodes = Plans.plan(hosts).nodes();
     assertThat(nodes.getFirst().roles()).containsExactly(Role.LIST);
-    assertThat(nodes.getFirst().heapMb()).isEqualTo(75 * 1024);
+    assertThat(nodes.getFirst().heapMb()).isEqualTo(80 * 1024);
     assertThat(nodes.get(1).roles()).contains(Role.ROW);
-    assertThat(nodes.get(1).heapMb()).isEqualTo(8192 * 45 / 100);
+    assertThat(nodes.get(1).heapMb()).isEqualTo(8192 * 80 / 100);
     assertThat(nodes.get(1).port()).isEqualTo(nodes.getFirst().port() + 1);
   }
 

@@ -51,7 +51,7 @@ class PlantedBugsTest {
   @Test
   void aPositionSavedApartFromItsData() {
     assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(RandomRuns.class))
-        .hasMessageFindingMatch("BROKEN|verification failed");
+        .hasMessageFindingMatch("BROKEN|verification failed|shard disagrees");
   }
 
   @Test

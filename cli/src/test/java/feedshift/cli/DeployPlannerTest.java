@@ -51,6 +51,13 @@ class DeployPlannerTest {
   }
 
   @Test
+  void leavesOverHalfOfALogMachineToThePageCache() {
+    List<String> hosts = new ArrayList<>(List.of("logs east 4 log memory=100"));
+    hosts.addAll(Plans.hosts(6, 2));
+    assertThat(Plans.plan(hosts).nodes().getFirst().heapMb()).isEqualTo(45 * 1024);
+  }
+
+  @Test
   void keepsGivenRolesAndSizesHeapsByRole() {
     List<String> hosts =
         new ArrayList<>(List.of("# the big one", "big east 4 list memory=100 host=n0", ""));

@@ -38,6 +38,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [tls](tls.md) | mutual TLS by default, and what it costs |
 | [small-machines](small-machines.md) | background work gets fair turns on busy cores |
+| [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
 
 ## Checking and measuring

@@ -51,3 +51,5 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
+| [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
+| [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

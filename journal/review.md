@@ -38,6 +38,19 @@ with two lengths, but tests of both pass. The wire codec numbered Raft's message
 MicroRaft's follower commits only up to the last entry of the request, and its leader counts only
 what it has flushed. So cutting a batch short, as `Link` does, is safe.
 
+## A backup that did not restore
+
+When both data centers save one identity with different content, both events count and the export holds
+both. The import got 409 for the second, so the restored counters differed. Now `import` sends such a line
+to an admin call that may save a second content. The log needed no new verdict: the mirror already stores
+a rival as a first event, and the index already keeps several sightings.
+
+The hard part was knowing when to do that. "The cluster was empty" fails on a rerun. "Both lines are in the
+file" would hide a real mistake in a hand-made file. "The file is an export" would hide a clash with what
+the cluster already holds. So it takes the last two together, and an export marks each line with a space,
+which no JSON reader sees. One case is left: a restored pair, and then a third content accepted by a data
+center that had not yet heard of the pair. All three count, and the next restore reports one as a conflict.
+
 ## Mistakes on the way
 
 A test of large pages timed out, and I blamed the small send buffer between nodes. The real stores

@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -26,8 +27,32 @@ final class EventBatches {
   private long lineNumber;
   private boolean lineIsWaiting;
 
-  /** A request's body, and the line that each of its events came from. */
-  record Batch(byte[] body, long[] lines) {}
+  /** A request's body, and the number that each of its lines has in the file. */
+  record Batch(byte[] body, long[] lines) {
+    /** For each event, the index of its first line. Pretty-printed ones span several. */
+    int[] eventStarts() {
+      IntArrayList starts = IntArrayList.of(0);
+      int lineIndex = 0;
+      int depth = 0;
+      boolean inString = false;
+      for (int at = 0; at < body.length - 1; at++) {
+        switch (body[at]) {
+          case '\\' -> at++;
+          case '"' -> inString = !inString;
+          case '{' -> depth += inString ? 0 : 1;
+          case '}' -> depth -= inString ? 0 : 1;
+          case '\n' -> {
+            lineIndex++;
+            if (depth == 0) {
+              starts.add(lineIndex);
+            }
+          }
+          default -> {}
+        }
+      }
+      return starts.toIntArray();
+    }
+  }
 
   EventBatches(InputStream source) throws IOException {
     InputStream raw =
@@ -49,9 +74,7 @@ final class EventBatches {
     ByteWriter body = new ByteWriter();
     LongArrayList lines = new LongArrayList();
     while (lineIsWaiting || readLine()) {
-      lineIsWaiting =
-          lines.size() == MAX_EVENTS
-              || (!lines.isEmpty() && body.size() + line.size() > BATCH_BYTES);
+      lineIsWaiting = isFull(lines.size(), body.size() + line.size());
       if (lineIsWaiting) {
         break;
       }
@@ -62,6 +85,11 @@ final class EventBatches {
       }
     }
     return lines.isEmpty() ? null : new Batch(body.toArray(), lines.toLongArray());
+  }
+
+  /** Whether a batch of so many lines must end before one that would bring it to this size. */
+  static boolean isFull(int lines, int bytesWithNext) {
+    return lines == MAX_EVENTS || (lines > 0 && bytesWithNext > BATCH_BYTES);
   }
 
   private int contentStart() {

@@ -43,7 +43,9 @@ final class ImportCommand implements Callable<Integer> {
     if (parallel < 1 || parallel > 256) {
       throw Failure.usage("--parallel must be from 1 to 256");
     }
-    Importer importer = new Importer(senders(target.read()));
+    ClusterConfig config = target.read();
+    Importer importer =
+        new Importer(senders(config), gateways(Gateways.urls(config, dc), config.adminToken()));
     boolean standardInput = file.toString().equals("-");
     if (!standardInput && (!Files.exists(file) || Files.isDirectory(file))) {
       throw Failure.usage(file + " is not a file");
@@ -80,14 +82,13 @@ final class ImportCommand implements Callable<Integer> {
     List<String> urls = new ArrayList<>(Gateways.urls(config, dc));
     List<Gateways> senders = new ArrayList<>();
     for (int i = 0; i < parallel; i++) {
-      senders.add(
-          new Gateways(
-              List.copyOf(urls),
-              config.appToken(),
-              Duration.ofSeconds(20),
-              Duration.ofSeconds(60)));
+      senders.add(gateways(List.copyOf(urls), config.appToken()));
       Collections.rotate(urls, 1);
     }
     return senders;
+  }
+
+  private static Gateways gateways(List<String> urls, String token) {
+    return new Gateways(urls, token, Duration.ofSeconds(20), Duration.ofSeconds(60));
   }
 }

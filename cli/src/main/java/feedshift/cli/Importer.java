@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.cli.EventBatches.Batch;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
@@ -17,6 +18,7 @@ final class Importer {
   private static final int CONFLICTS_NAMED = 20;
 
   private final List<Gateways> senders;
+  private final Gateways admin;
   private long saved;
   private long duplicates;
   private long conflicts;
@@ -24,13 +26,29 @@ final class Importer {
   private volatile @Nullable RuntimeException failure;
   private long failedLine = Long.MAX_VALUE;
 
-  /** Each sender has one request in flight at a time. */
-  Importer(List<Gateways> senders) {
+  /** Each sender has one request in flight at a time. {@code admin} restores an export's rivals. */
+  Importer(List<Gateways> senders, Gateways admin) {
     this.senders = senders;
+    this.admin = admin;
   }
 
   /** Stops at the first invalid event, but goes on past conflicts and fails at the end. */
   void run(EventBatches batches, Runnable onProgress) throws IOException, InterruptedException {
+    try (Rivals rivals = new Rivals()) {
+      sendAll(batches, rivals, onProgress);
+      if (failure != null) {
+        throw failure;
+      }
+      for (Batch batch : rivals.settle(this::conflictOn)) {
+        send(admin, "/v1/admin/restore", batch).stream()
+            .forEach(line -> conflictOn(batch.lines()[line]));
+      }
+    }
+    throwIfConflicts();
+  }
+
+  private void sendAll(EventBatches batches, Rivals rivals, Runnable onProgress)
+      throws IOException, InterruptedException {
     Semaphore free = new Semaphore(senders.size());
     try (ExecutorService threads = Executors.newFixedThreadPool(senders.size())) {
       for (int turn = 0; ; turn = (turn + 1) % senders.size()) {
@@ -42,11 +60,7 @@ final class Importer {
         Gateways sender = senders.get(turn);
         threads.execute(() -> {
           try {
-            sender.post(
-                "/v1/events",
-                "application/x-ndjson",
-                batch.body(),
-                answer -> tally(batch, answer.status(), answer.json()));
+            rivals.note(batch, send(sender, "/v1/events", batch), this::conflictOn);
             onProgress.run();
           } catch (RuntimeException e) {
             fail(batch, e);
@@ -58,7 +72,15 @@ final class Importer {
         });
       }
     }
-    throwIfIncomplete();
+  }
+
+  /** Returns the indexes of the batch's lines on which a conflicting event starts. */
+  private BitSet send(Gateways gateways, String path, Batch batch) throws InterruptedException {
+    return gateways.post(
+        path,
+        "application/x-ndjson",
+        batch.body(),
+        answer -> tally(batch, answer.status(), answer.json()));
   }
 
   synchronized boolean sawNoEvent() {
@@ -70,7 +92,7 @@ final class Importer {
         + (conflicts == 0 ? "" : ", " + conflicts + " conflicts");
   }
 
-  private synchronized Batch tally(Batch batch, int status, JsonNode answer) {
+  private synchronized BitSet tally(Batch batch, int status, JsonNode answer) {
     if (status != 200 && status != 409) {
       String where =
           answer.has("line")
@@ -83,14 +105,20 @@ final class Importer {
     }
     saved += answer.path("saved").asLong(0);
     duplicates += answer.path("duplicates").asLong(0);
-    for (JsonNode position : answer.path("conflicts")) {
-      conflicts++;
-      firstConflictLines.add(batch.lines()[position.asInt()]);
-      if (firstConflictLines.size() > CONFLICTS_NAMED) {
-        firstConflictLines.pollLast();
-      }
+    BitSet refused = new BitSet();
+    if (status == 409) {
+      int[] starts = batch.eventStarts();
+      answer.path("conflicts").forEach(position -> refused.set(starts[position.asInt()]));
     }
-    return batch;
+    return refused;
+  }
+
+  private synchronized void conflictOn(long line) {
+    conflicts++;
+    firstConflictLines.add(line);
+    if (firstConflictLines.size() > CONFLICTS_NAMED) {
+      firstConflictLines.pollLast();
+    }
   }
 
   private synchronized void fail(Batch batch, RuntimeException cause) {
@@ -100,10 +128,7 @@ final class Importer {
     }
   }
 
-  private synchronized void throwIfIncomplete() {
-    if (failure != null) {
-      throw failure;
-    }
+  private synchronized void throwIfConflicts() {
     if (conflicts > 0) {
       throw Failure.failed(
           "the (actor, id) on line%s %s%s was saved before with other content; every other event is saved"

@@ -83,6 +83,47 @@ class TransferTest {
   }
 
   @Test
+  void restoresOnlyExportedLinesWhoseRivalIsInTheInput() throws IOException {
+    List<String> restored = new ArrayList<>();
+    Gateways gateways =
+        gateways(exchange -> {
+          String body =
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          if (exchange.getRequestURI().getPath().equals("/v1/admin/restore")) {
+            restored.addAll(body.lines().toList());
+            answer(exchange, 409, "{\"saved\":1,\"conflicts\":[1]}");
+          } else {
+            answer(exchange, 409, "{\"saved\":2,\"conflicts\":[1,2,3,5]}");
+          }
+        });
+    List<String> file =
+        """
+        {"id":"1","actor":"7","text":"first" }
+        {"id":"1","actor":"7","text":"rival é" }
+        {"id":"1","actor":"7","text":"third" }
+        {"id":"2","actor":"7","text":"its rival is only in the cluster" }
+        {"id":"3","actor":"7","text":"not from an export"}
+        {"id":"3","actor":"7","text":"nor is this"}
+        """
+            .lines()
+            .toList();
+    assertThatThrownBy(() -> run(gateways, bytes(String.join("\r\n", file))))
+        .hasMessageContaining("lines 3, 4, 6 was");
+    assertThat(restored).isEqualTo(file.subList(1, 3));
+  }
+
+  @Test
+  void namesTheFirstLineOfAConflictThatSpansSeveral() throws IOException {
+    Gateways gateways =
+        gateways(exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          answer(exchange, 409, "{\"saved\":1,\"conflicts\":[1]}");
+        });
+    String event = "{\n  \"post\": {\n  },\n  \"text\": \"\\\"{\"\n}\n\n";
+    assertThatThrownBy(() -> run(gateways, bytes(event + event))).hasMessageContaining("line 7 ");
+  }
+
+  @Test
   void longLinesMakeSmallerBatchesAndAnOversizedOneIsNamed() throws Exception {
     Gateways gateways = gateways(this::ingest);
     assertThat(run(gateways, bytes(("x".repeat(30_000) + "\n").repeat(400))))
@@ -114,7 +155,7 @@ class TransferTest {
 
   private static String run(Gateways gateways, byte[] file)
       throws IOException, InterruptedException {
-    Importer importer = new Importer(Collections.nCopies(3, gateways));
+    Importer importer = new Importer(Collections.nCopies(3, gateways), gateways);
     importer.run(new EventBatches(new ByteArrayInputStream(file)), () -> {});
     return importer.summary();
   }

@@ -15,6 +15,13 @@ public final class LogApi {
       Method.of(20, "append", Append.class, Appended.class);
 
   /**
+   * As {@link #APPEND}, but it also saves a second content of an identity, as the two data centers
+   * may have done before a backup. A third is a conflict.
+   */
+  public static final Method<Append, Appended> RESTORE =
+      Method.of(26, "restore", Append.class, Appended.class);
+
+  /**
    * Events of one partition, as {@link Event#writeSized} wrote them: at most 9 MiB.
    *
    * @param isBulk whether they come from an import, which gives way to freshness

@@ -22,6 +22,7 @@ final class EventBatch {
   private final ByteWriter scratch = new ByteWriter();
   private final Set<EventType> types = EnumSet.noneOf(EventType.class);
   private int size;
+  private boolean isRestore;
   private long soleActor = Session.NOBODY;
 
   EventBatch(Layout layout) {
@@ -45,6 +46,15 @@ final class EventBatch {
     soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
     part.positions().add(size++);
     types.add(event.type());
+  }
+
+  /** Lets each event be saved as the second content of its identity. */
+  void markAsRestore() {
+    isRestore = true;
+  }
+
+  boolean isRestore() {
+    return isRestore;
   }
 
   int size() {

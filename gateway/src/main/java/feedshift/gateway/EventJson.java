@@ -61,13 +61,16 @@ final class EventJson {
     json.endObject();
   }
 
-  /** Sized events as NDJSON, in the form that a write takes. */
+  /**
+   * Sized events as NDJSON, in the form that a write takes. The space before each line's last brace
+   * tells {@code feedshift import} that the line comes from an export.
+   */
   static byte[] toLines(byte[] sizedEvents) {
     JsonOut json = new JsonOut();
     EventView event = new EventView();
     for (ByteReader in = new ByteReader(sizedEvents); in.hasRemaining(); ) {
       writeFields(json.beginObject(), event.wrapNext(in).toEvent(), ACTOR);
-      json.endObject().endLine();
+      json.space().endObject().endLine();
     }
     return json.toArray();
   }

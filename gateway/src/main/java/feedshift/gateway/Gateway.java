@@ -106,7 +106,7 @@ public final class Gateway {
   }
 
   private void addAppEndpoints() {
-    WriteEndpoint writes = new WriteEndpoint(node, loop);
+    WriteEndpoint writes = new WriteEndpoint(node, loop, false);
     add("POST", "/v1/events", Kind.WRITE, call -> writes.handle(call.exchange));
     add("GET", "/v1/users/*/feed", Kind.PAGE, call -> page(call, FeedKind.HOME, "user"));
     add("GET", "/v1/users/*/posts", Kind.PAGE, call -> page(call, FeedKind.POSTS, "user"));
@@ -176,6 +176,8 @@ public final class Gateway {
         Kind.ADMIN,
         call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.STOP));
     add("GET", Export.PATH, Kind.ADMIN, call -> new Export(reads, call.exchange).start());
+    WriteEndpoint restores = new WriteEndpoint(node, loop, true);
+    add("POST", "/v1/admin/restore", Kind.WRITE, call -> restores.handle(call.exchange));
     for (WebFile file : WebFile.ALL) {
       add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));
     }

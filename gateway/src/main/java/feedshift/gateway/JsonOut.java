@@ -54,6 +54,10 @@ final class JsonOut {
     return put('}').endValue();
   }
 
+  JsonOut space() {
+    return put(' ');
+  }
+
   JsonOut beginArray() {
     return separate().put('[');
   }

@@ -82,7 +82,7 @@ final class LogWriter {
     for (EventBatch.Part part : batch.parts()) {
       partitions
           .get(part.partition())
-          .add(new PartitionWriter.Write(part, isBulk, receipt, now, settled));
+          .add(new PartitionWriter.Write(part, isBulk, batch.isRestore(), receipt, now, settled));
     }
   }
 }

@@ -21,6 +21,7 @@ final class PartitionWriter {
   static final class Write {
     private final EventBatch.Part part;
     private final boolean isBulk;
+    private final boolean isRestore;
     private final Receipt receipt;
     private final long sinceNanos;
     private final Runnable settled;
@@ -29,9 +30,15 @@ final class PartitionWriter {
     private int attempts;
 
     Write(
-        EventBatch.Part part, boolean isBulk, Receipt receipt, long sinceNanos, Runnable settled) {
+        EventBatch.Part part,
+        boolean isBulk,
+        boolean isRestore,
+        Receipt receipt,
+        long sinceNanos,
+        Runnable settled) {
       this.part = part;
       this.isBulk = isBulk;
+      this.isRestore = isRestore;
       this.receipt = receipt;
       this.sinceNanos = sinceNanos;
       this.settled = settled;
@@ -105,17 +112,19 @@ final class PartitionWriter {
     while (!flushPlanned && !waiting.isEmpty() && flights.size() < MAX_IN_FLIGHT) {
       Flight flight = new Flight();
       ByteWriter events = new ByteWriter();
+      boolean isRestore = waiting.element().isRestore;
       do {
         Write write = waiting.remove();
         write.attempts++;
         flight.writes.add(write);
         events.put(write.part.events().array(), 0, write.part.events().size());
       } while (!waiting.isEmpty()
+          && waiting.element().isRestore == isRestore
           && events.size() + waiting.element().part.events().size() <= MERGED_BYTES);
       flights.add(flight);
       loop.call(
           flight.node,
-          LogApi.APPEND,
+          isRestore ? LogApi.RESTORE : LogApi.APPEND,
           new LogApi.Append(
               partition, events.toArray(), flight.writes.stream().anyMatch(write -> write.isBulk)),
           PATIENCE,

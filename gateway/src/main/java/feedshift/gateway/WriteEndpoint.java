@@ -10,7 +10,10 @@ import java.util.zip.GZIPInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@code POST /v1/events}: checks the whole body, and only then hands it to the log. */
+/**
+ * {@code POST /v1/events} and {@code /v1/admin/restore}: checks the whole body, and only then hands
+ * it to the log.
+ */
 final class WriteEndpoint {
   private static final Logger LOG = LoggerFactory.getLogger(WriteEndpoint.class);
 
@@ -24,10 +27,12 @@ final class WriteEndpoint {
 
   private final GatewayNode node;
   private final Loop loop;
+  private final boolean restores;
 
-  WriteEndpoint(GatewayNode node, Loop loop) {
+  WriteEndpoint(GatewayNode node, Loop loop, boolean restores) {
     this.node = node;
     this.loop = loop;
+    this.restores = restores;
   }
 
   void handle(Exchange exchange) {
@@ -71,6 +76,9 @@ final class WriteEndpoint {
       exchange.fail(
           new Problem(503, "the cluster is full: it holds at most two billion posts and deletes"));
       return;
+    }
+    if (restores) {
+      batch.markAsRestore();
     }
     node.log()
         .append(

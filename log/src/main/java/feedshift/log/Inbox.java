@@ -14,7 +14,8 @@ final class Inbox {
   private static final int REQUEST_OVERHEAD = 256;
 
   /** One append. */
-  record Request(SizedEvents events, boolean isBulk, CompletableFuture<Appended> answer) {
+  record Request(
+      SizedEvents events, boolean isBulk, boolean isRestore, CompletableFuture<Appended> answer) {
     int weight() {
       return events.bytes().length + REQUEST_OVERHEAD;
     }

@@ -38,20 +38,20 @@ final class Judge implements AutoCloseable {
 
   /**
    * Judges an append, and returns its outcomes. Mirrored events below {@code visibleMirrored} are
-   * visible.
+   * visible. A restore may save a second content of an identity.
    */
-  byte[] home(SizedEvents events, long visibleMirrored) {
+  byte[] home(SizedEvents events, boolean isRestore, long visibleMirrored) {
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     for (int i = 0; i < outcomes.length; i++) {
       lookUpNext(in);
-      outcomes[i] = (byte) judgeHome(visibleMirrored).ordinal();
+      outcomes[i] = (byte) judgeHome(isRestore, visibleMirrored).ordinal();
     }
     return outcomes;
   }
 
-  private Outcome judgeHome(long visibleMirrored) {
-    if (!sightings.isKnown()) {
+  private Outcome judgeHome(boolean isRestore, long visibleMirrored) {
+    if (!sightings.isKnown() || (isRestore && sightings.isSecondContent())) {
       add(LogEntry.FIRST, Sightings.AT_HOME);
       return Outcome.SAVED;
     }

@@ -180,7 +180,8 @@ final class Leadership {
     IdentityTable added;
     try (Judge judge = judge(entry, events)) {
       for (Inbox.Request request : requests) {
-        byte[] outcomes = judge.home(request.events(), control.visibleMirrored());
+        byte[] outcomes =
+            judge.home(request.events(), request.isRestore(), control.visibleMirrored());
         answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
       }
       added = judge.added();

@@ -48,9 +48,8 @@ public final class LogRole {
   }
 
   private void serve(Host host) {
-    host.serve(
-        LogApi.APPEND,
-        (from, append) -> replica(append.partition()).append(append.events(), append.isBulk()));
+    host.serve(LogApi.APPEND, (from, append) -> replica(append.partition()).append(append, false));
+    host.serve(LogApi.RESTORE, (from, append) -> replica(append.partition()).append(append, true));
     host.serve(
         LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
     host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).ownWrites().saved());

@@ -2,6 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
+import feedshift.core.LogApi.Append;
 import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -95,13 +96,16 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   /** Safe on any thread. */
-  CompletableFuture<Appended> append(byte[] events, boolean isBulk) {
+  CompletableFuture<Appended> append(Append append, boolean isRestore) {
     if (!isLeading()) {
       throw notLeader();
     }
     Inbox.Request request =
         new Inbox.Request(
-            SizedEvents.checked(events, partition), isBulk, new CompletableFuture<>());
+            SizedEvents.checked(append.events(), partition),
+            append.isBulk(),
+            isRestore,
+            new CompletableFuture<>());
     if (inbox.add(request)) {
       loop.execute(this::appendWaiting);
     }

@@ -9,6 +9,8 @@ final class Sightings {
   private boolean known;
   private boolean atHome;
   private long mirroredOffset;
+  private long firstHash;
+  private boolean hasRivals;
 
   void reset(long contentHash) {
     this.contentHash = contentHash;
@@ -19,6 +21,8 @@ final class Sightings {
 
   /** Notes a saved event with this identity, at a mirrored offset or {@link #AT_HOME}. */
   void add(long hash, long where) {
+    hasRivals = known && (hasRivals || hash != firstHash);
+    firstHash = known ? firstHash : hash;
     known = true;
     if (hash == contentHash && where == AT_HOME) {
       atHome = true;
@@ -34,6 +38,11 @@ final class Sightings {
   /** Whether the identity is saved, with any content. */
   boolean isKnown() {
     return known;
+  }
+
+  /** Whether the identity is saved with just one content, and that is not this one. */
+  boolean isSecondContent() {
+    return known && !hasRivals && firstHash != contentHash;
   }
 
   /** Whether the home stream holds this content. */

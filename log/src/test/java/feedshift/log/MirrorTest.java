@@ -4,6 +4,7 @@ import static feedshift.core.Dc.EAST;
 import static feedshift.core.Dc.WEST;
 import static feedshift.core.LogApi.Outcome.CONFLICT;
 import static feedshift.core.LogApi.Outcome.DUPLICATE;
+import static feedshift.core.LogApi.Outcome.SAVED;
 import static feedshift.log.TestCluster.CLIENT;
 import static feedshift.log.TestCluster.EAST_LOG;
 import static feedshift.log.TestCluster.WEST_LOG;
@@ -117,6 +118,42 @@ class MirrorTest {
               cluster.append(
                   dc, List.of(checkIn(5, 100, 1), checkIn(5, 100, 2), checkIn(5, 100, 3)))));
     }
+  }
+
+  @Test
+  void aRestoreSavesASecondContentButNoThirdAndBothSidesCountEachOnce() {
+    List<Event> contents = List.of(checkIn(5, 100, 1), checkIn(5, 100, 2), checkIn(5, 100, 3));
+    assertEquals(List.of(SAVED, CONFLICT, CONFLICT), outcomes(cluster.append(EAST, contents)));
+    assertEquals(List.of(DUPLICATE, SAVED, CONFLICT), restore(EAST, contents));
+    cluster.awaitReported(WEST, 2, 0);
+    for (Dc dc : Dc.values()) {
+      assertEquals(List.of(DUPLICATE, DUPLICATE, CONFLICT), restore(dc, contents));
+      assertEquals(List.of(DUPLICATE, DUPLICATE, CONFLICT), outcomes(cluster.append(dc, contents)));
+    }
+
+    // West has made a twin of each.
+    for (Dc dc : Dc.values()) {
+      cluster.awaitReported(dc, 2, 2);
+      assertEquals(
+          List.of(1L, 2L),
+          cluster.counted(cluster.leader(dc), Places.START, new Place(2, 2)).stream()
+              .map(Event::subject)
+              .toList());
+    }
+  }
+
+  @Test
+  void twinsAreOneContentToARestore() {
+    List<Event> contents = List.of(checkIn(5, 100, 1), checkIn(5, 100, 2), checkIn(5, 100, 3));
+    cluster.append(EAST, contents.subList(0, 1));
+    cluster.awaitReported(WEST, 1, 0);
+    assertEquals(List.of(DUPLICATE, SAVED, CONFLICT), restore(WEST, contents));
+  }
+
+  private List<LogApi.Outcome> restore(Dc dc, List<Event> events) {
+    return outcomes(
+        cluster.world.call(
+            CLIENT, cluster.leader(dc), LogApi.RESTORE, TestCluster.request(events)));
   }
 
   @Test

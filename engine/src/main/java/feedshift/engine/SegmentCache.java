@@ -2,7 +2,9 @@ package feedshift.engine;
 
 import feedshift.runtime.Pacer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps whole segments of a store's files in memory, within a budget. Keys are hashed, so the
@@ -13,6 +15,7 @@ final class SegmentCache {
   private static final int SLICE_BYTES = 256 << 10;
 
   private final Store.Cache wanted;
+  private Set<Segment> cached = Set.of();
 
   SegmentCache(Store.Cache wanted) {
     this.wanted = wanted;
@@ -32,19 +35,23 @@ final class SegmentCache {
         .forEach(
             file -> wanted.newest().forEach(table -> mostWantedFirst.add(new Part(file, table))));
     long room = wanted.bytes();
+    Set<Segment> kept = new HashSet<>();
     List<Runnable> loads = new ArrayList<>();
     for (Part part : mostWantedFirst) {
       RunTable content = part.file().content(part.table());
       for (int i = 0; content != null && i < content.size(); i++) {
         Segment segment = content.segment(i);
         room -= segment.blockBytes();
-        if (room < 0) {
-          segment.setMemory(RowFile.NO_MEMORY);
-        } else if (segment.memory().length == 0) {
+        if (room >= 0 && kept.add(segment) && segment.memory().length == 0) {
           loads.add(() -> segment.setMemory(load(part.file(), segment, pacer)));
         }
       }
     }
+    // Those of replaced files too: a pinned version may keep them alive for minutes.
+    cached.stream()
+        .filter(segment -> !kept.contains(segment))
+        .forEach(segment -> segment.setMemory(RowFile.NO_MEMORY));
+    cached = kept;
     loads.forEach(Runnable::run);
   }
 

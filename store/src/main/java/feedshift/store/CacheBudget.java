@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 final class CacheBudget {
   /** The rest is for memory runs, the files' indexes and filters, and the garbage collector. */
-  private static final int RESIDENT_PERCENT = 72;
+  private static final int RESIDENT_PERCENT = 66;
 
   private static final int STORED_BYTES_PER_EVENT = 40;
   private static final int OLD_PERCENT = 86;

@@ -94,7 +94,9 @@ final class Relays implements ChangeSource {
       Runnable onGivenUp) {
     int relay = relayOf(query.partition(), query.from());
     Long failed = failedAt.get(relay);
-    if (!isWanted.getAsBoolean() || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
+    if (feedshift.core.Trial.has("direct")
+        || !isWanted.getAsBoolean()
+        || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
       log.fetch(query, isWanted, onChanges, onGivenUp);
       return;
     }

@@ -41,8 +41,6 @@ final class RangeService {
   private final IndexKeeper indexKeeper;
   private final Waiters waiters;
   private final Caches caches;
-  private final StoredChanges stored;
-  private final Semaphore storing = new Semaphore(1);
   private final long chunkBytes;
   private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
   private final Semaphore backgroundRequests = new Semaphore(MAX_OPEN_REQUESTS);
@@ -53,9 +51,7 @@ final class RangeService {
       LogReader reader,
       IndexKeeper indexKeeper,
       Waiters waiters,
-      Caches caches,
-      StoredChanges stored) {
-    this.stored = stored;
+      Caches caches) {
     this.partition = partition;
     this.recent = recent;
     this.reader = reader;
@@ -65,35 +61,7 @@ final class RangeService {
     chunkBytes = Math.min(CHUNK_BYTES, partition.host().heapBytes() / 16);
   }
 
-  /** Stores the chunks that have filled since the last call, in the background. */
-  void storeFullChunks() {
-    if (feedshift.core.Trial.has("store") && storing.tryAcquire()) {
-      partition
-          .host()
-          .background()
-          .execute(() -> {
-            try {
-              Place committed = recent.committed().place();
-              Place stop;
-              while (!(stop = reader.stopAtChunkEnd(stored.end(), committed, chunkBytes))
-                  .equals(committed)) {
-                stored.add(derive(stored.end(), stop));
-              }
-            } finally {
-              storing.release();
-            }
-          });
-    }
-  }
-
   CompletableFuture<Changes> changes(ChangesQuery query) {
-    if (query.replay() && feedshift.core.Trial.has("stored") && stored.answers(query)) {
-      return limited(
-          backgroundRequests,
-          () ->
-              CompletableFuture.supplyAsync(
-                  () -> stored.read(query), partition.host().background()));
-    }
     Place from = query.from();
     Place to = query.to();
     return onceCommitted(from, to, () -> query.replay() ? replay(from, to) : live(from, to))

@@ -57,13 +57,7 @@ final class Replica implements ReplicatedLog.Listener {
     ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
     ranges =
         new RangeService(
-            partition,
-            recent,
-            new LogReader(this::log, recent),
-            indexKeeper,
-            waiters,
-            caches,
-            new StoredChanges(folder));
+            partition, recent, new LogReader(this::log, recent), indexKeeper, waiters, caches);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
@@ -79,7 +73,6 @@ final class Replica implements ReplicatedLog.Listener {
             recent.committed().index(),
             this));
     loop.execute(() -> loop.every(TICK, this::tick));
-    loop.execute(() -> loop.every(Duration.ofSeconds(1), ranges::storeFullChunks));
   }
 
   OwnWritesService ownWrites() {

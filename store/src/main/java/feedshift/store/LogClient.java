@@ -50,8 +50,6 @@ final class LogClient implements ChangeSource {
   private final int[] live;
 
   private final int[] replay;
-  private final Runnable prefer;
-  private boolean wasDirect;
 
   /** At most one for each partition. */
   private final @Nullable Early[] early;
@@ -71,10 +69,10 @@ final class LogClient implements ChangeSource {
         layout.node(node).roles().contains(Role.ROW) && Relays.areWorthwhile(layout, dc);
     // Both go to followers, to spare the preferred leader, which acknowledges writes. Nodes that
     // failed over come back, or the load would stay uneven and they would share no scans.
-    prefer =
+    Runnable prefer =
         () -> {
           Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
-          Arrays.fill(replay, isRelay && !feedshift.core.Trial.has("direct") ? 1 + node % 2 : 2);
+          Arrays.fill(replay, isRelay ? 1 + node % 2 : 2);
         };
     prefer.run();
     loop.execute(() -> loop.every(RETURN_EVERY, prefer));
@@ -129,10 +127,6 @@ final class LogClient implements ChangeSource {
       return;
     }
     int partition = query.partition();
-    if (wasDirect != feedshift.core.Trial.has("direct")) {
-      wasDirect = !wasDirect;
-      prefer.run();
-    }
     int[] choices = query.replay() ? replay : live;
     int choice = choices[partition];
     // Only timeouts suggest that more time would help. A long wait is costly if the call is lost.

@@ -94,9 +94,7 @@ final class Relays implements ChangeSource {
       Runnable onGivenUp) {
     int relay = relayOf(query.partition(), query.from());
     Long failed = failedAt.get(relay);
-    if (feedshift.core.Trial.has("direct")
-        || !isWanted.getAsBoolean()
-        || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
+    if (!isWanted.getAsBoolean() || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
       log.fetch(query, isWanted, onChanges, onGivenUp);
       return;
     }

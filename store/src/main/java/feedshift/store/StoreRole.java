@@ -41,7 +41,6 @@ public final class StoreRole {
   private final Advancer advancer;
   private final Digester digester;
   private final ReadService reads;
-  private final Shipping shipping;
   private final ReadRehearsal rehearsal;
   private final BitSet wanted = new BitSet();
 
@@ -72,7 +71,6 @@ public final class StoreRole {
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(host, loop, throttle, advancer, this::report);
-    shipping = new Shipping(host, loop, layout, copies);
     reads = new ReadService(node, copies);
     rehearsal = new ReadRehearsal(node, copies);
     registerGauge(
@@ -122,7 +120,7 @@ public final class StoreRole {
   private void work() {
     try {
       copies.openSaved();
-      if (plan != null && !(role == Role.ROW && shipping.isAwaited(wanted))) {
+      if (plan != null) {
         copies.keepOnly(wanted);
         rehearsal.beginIfDue();
         digester.follow(copies.all(), this::planOf);

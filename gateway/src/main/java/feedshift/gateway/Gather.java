@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Gather {
   /** The keys that go in one call, as indexes into the values. */
   private record Batch(
-      Route route, int turn, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
-    Batch(Route route, int turn) {
-      this(route, turn, new IntArrayList(), new IntArrayList(), new IntArrayList());
+      Route route, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
+    Batch(Route route) {
+      this(route, new IntArrayList(), new IntArrayList(), new IntArrayList());
     }
 
     IntArrayList of(Subject subject) {
@@ -70,23 +70,15 @@ final class Gather {
   private List<Batch> split(boolean shareCalls) {
     StoreRoutes routes = reads.node.status().routes();
     Layout layout = reads.node.layout();
-    // Spread: each shard has a replica of its own, so a page asks every node, once.
-    boolean isSpread = feedshift.core.Trial.has("spread");
-    int copies = layout.config().rowCopies();
-    int team =
-        layout.nodes(layout.node(reads.node.host().node()).dc(), feedshift.core.Role.ROW).length
-            / copies;
-    @Nullable Batch[] byRoute = new Batch[routes.count() * copies];
+    @Nullable Batch[] byRoute = new Batch[routes.count()];
     List<Batch> batches = new ArrayList<>();
     for (Values.Column column : List.of(values.posts, values.users, values.restaurants)) {
       for (int i = 0; i < column.keys.size(); i++) {
-        int shard = layout.shardOf(column.keys.getLong(i));
-        int route = routes.indexOf(shard, cut);
-        int replica = isSpread ? shard / team % routes.get(route).nodes().length : 0;
-        Batch batch = byRoute[route * copies + replica];
+        int route = routes.indexOf(layout.shardOf(column.keys.getLong(i)), cut);
+        Batch batch = byRoute[route];
         if (batch == null || !shareCalls) {
-          batch = new Batch(routes.get(route), isSpread ? replica : turn);
-          byRoute[route * copies + replica] = batch;
+          batch = new Batch(routes.get(route));
+          byRoute[route] = batch;
           batches.add(batch);
         }
         batch.of(column.subject).add(i);
@@ -112,7 +104,7 @@ final class Gather {
     HedgedCall.any(
         reads.gathers,
         batch.route,
-        batch.turn,
+        turn,
         query,
         gathered -> {
           take(batch, gathered);

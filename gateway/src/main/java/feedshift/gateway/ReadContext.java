@@ -56,9 +56,6 @@ final class ReadContext {
    * of concurrent reads go to the same nodes and share packets.
    */
   int turn() {
-    if (feedshift.core.Trial.has("unsticky")) {
-      return (int) (feedshift.runtime.Bytes.mix(node.host().nanoTime()) >>> 44);
-    }
     return (int) ((node.host().nanoTime() >> TURN_BITS) + firstTurn) & ((1 << 20) - 1);
   }
 }

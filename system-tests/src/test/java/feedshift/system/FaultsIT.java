@@ -53,6 +53,20 @@ class FaultsIT {
   }
 
   @Test
+  void listNodesMayStopForGoodOnceAllShardsAreFinished() {
+    cluster.moveToRowStore();
+    cluster.ask("finish", "{}");
+    cluster.awaitAll("finished");
+    Cluster.DCS.forEach(dc -> cluster.kill(dc + "-list-1"));
+    town.writeAndCheck(east);
+    town.awaitIn(cluster);
+    cluster.kill("east-gateway-1");
+    cluster.start("east-gateway-1");
+    eventually(() -> east.get("/readyz").is(200)); // a gateway that never met a list node
+    town.writeAndCheck(east);
+  }
+
+  @Test
   void rowNodesMayBeKilledInTurn() {
     cluster.moveToRowStore();
     cluster.kill("east-row-1");

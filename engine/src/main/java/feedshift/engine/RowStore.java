@@ -123,7 +123,7 @@ public final class RowStore implements Store {
 
   @Override
   public void cache(Cache wanted) {
-    upkeep.useCache(new SegmentCache(wanted));
+    upkeep.useCache(wanted);
   }
 
   @Override

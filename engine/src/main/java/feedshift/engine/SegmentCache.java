@@ -14,17 +14,12 @@ import java.util.Set;
 final class SegmentCache {
   private static final int SLICE_BYTES = 256 << 10;
 
-  private final Store.Cache wanted;
   private Set<Segment> cached = Set.of();
-
-  SegmentCache(Store.Cache wanted) {
-    this.wanted = wanted;
-  }
 
   private record Part(FileRun file, Table table) {}
 
   /** Loads and drops segments until the cache fits these files, oldest first. */
-  void fit(List<FileRun> files, Pacer pacer) {
+  void fit(Store.Cache wanted, List<FileRun> files, Pacer pacer) {
     List<Part> mostWantedFirst = new ArrayList<>();
     wanted
         .whole()

@@ -29,7 +29,8 @@ final class Upkeep {
   private final RunStack stack;
   private final MergePlanner planner;
   private final Loop timers;
-  private @Nullable SegmentCache cache;
+  private final SegmentCache segments = new SegmentCache();
+  private Store.@Nullable Cache cache;
   private boolean refitWanted;
   private boolean refitting;
   private boolean saveWanted;
@@ -85,7 +86,7 @@ final class Upkeep {
     startWork();
   }
 
-  synchronized void useCache(SegmentCache cache) {
+  synchronized void useCache(Store.Cache cache) {
     this.cache = cache;
     refitWanted = true;
     startWork();
@@ -143,7 +144,7 @@ final class Upkeep {
     }
   }
 
-  private void startRefit(SegmentCache fitted) {
+  private void startRefit(Store.Cache wanted) {
     refitWanted = false;
     refitting = true;
     List<FileRun> files =
@@ -153,7 +154,8 @@ final class Upkeep {
         .execute(() -> {
           try {
             Pacer pacer = options.pacers().get();
-            fitted.fit(
+            segments.fit(
+                wanted,
                 files,
                 () -> {
                   folder.checkOpen();

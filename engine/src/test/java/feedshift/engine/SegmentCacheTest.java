@@ -65,6 +65,19 @@ class SegmentCacheTest {
     }
   }
 
+  @Test
+  void whatIsNoLongerWantedIsDropped() {
+    store.cache(new Store.Cache(List.of(HOT), List.of(), Long.MAX_VALUE));
+    world.runFor(Duration.ofSeconds(1));
+    store.cache(new Store.Cache(List.of(COLD), List.of(), Long.MAX_VALUE));
+    world.runFor(Duration.ofSeconds(1));
+    overwriteFile();
+    try (Snapshot snapshot = store.read(store.version())) {
+      assertThat(snapshot.get(COLD, 1, 0).getLong()).isEqualTo(7);
+      assertThatThrownBy(() -> snapshot.get(HOT, 1, 0)).isInstanceOf(DamagedData.class);
+    }
+  }
+
   private void overwriteFile() {
     try (DiskFile file = world.disk(0).open("0.rows")) {
       byte[] rubbish = new byte[(int) file.size()];

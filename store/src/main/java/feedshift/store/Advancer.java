@@ -201,6 +201,8 @@ final class Advancer implements Step.Owner {
         copy.isLive = (endsRound && ++copy.replayRounds >= MOST_REPLAY_ROUNDS) || isNear;
         if (copy.isLive) {
           CacheBudget.grantTo(copy, copies.all().size(), host);
+        } else if (endsRound) {
+          CacheBudget.grantForCatchingUp(copy, copies.all().size(), host);
         }
       }
     }

@@ -1,9 +1,11 @@
 package feedshift.store;
 
 import feedshift.core.Cut;
+import feedshift.engine.Store;
 import feedshift.runtime.Host;
 import feedshift.views.PostDirectory;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * How a row node divides its heap. A replay reads the post directory at random and needs room to
@@ -11,7 +13,7 @@ import java.util.Arrays;
  */
 final class CacheBudget {
   /** The rest is for memory runs, the files' indexes and filters, and the garbage collector. */
-  private static final int RESIDENT_PERCENT = 66;
+  private static final int RESIDENT_PERCENT = 63;
 
   private static final int STORED_BYTES_PER_EVENT = 40;
   private static final int OLD_PERCENT = 86;
@@ -20,6 +22,15 @@ final class CacheBudget {
 
   static long directoryDuringReplay(Host host) {
     return host.heapBytes() / 5;
+  }
+
+  /** The short ranges that follow the first round look followers up one by one. */
+  static void grantForCatchingUp(Copy copy, int copiesOnNode, Host host) {
+    copy.store.cache(
+        new Store.Cache(
+            List.of(copy.reader.tables().follows()),
+            List.of(),
+            host.heapBytes() / 4 / copiesOnNode));
   }
 
   /** Gives a copy that has turned live its share. */

@@ -182,7 +182,7 @@ final class Relays implements ChangeSource {
                   + changes.shards().stream().mapToLong(slice -> slice.length).sum();
           bytes += chunk.bytes;
           chunk.changes.complete(changes);
-          trimTo(host.heapBytes() / 8);
+          trimTo(host.heapBytes() / 12);
         },
         () -> {
           fetches--;

@@ -26,6 +26,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [post-directory](post-directory.md) | a feed entry is four bytes, which index a directory on every store node |
 | [list-store](list-store.md) | recent runs over a base that changes in place |
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
+| [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
+| [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
 | [row-cache](row-cache.md) | whole segments are cached, and recent posts get a run of their own |
 
 ## Reads and the network
@@ -33,6 +35,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | entry | decision |
 | --- | --- |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
+| [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |

@@ -21,6 +21,11 @@ final class LocalPlan {
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
 
+  /** Heap beyond this goes to row nodes first, to keep a backfill's spool off the log's disk. */
+  private static final int AMPLE_GB = 50;
+
+  private static final double MOST_SPOOL_SHARE = 0.36;
+
   /** Like nodes of one data center. Each gets heap in proportion to its weight. */
   private record Group(String name, int count, int weight, List<Role> roles) {}
 
@@ -105,8 +110,11 @@ final class LocalPlan {
   }
 
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
+    double spoolGb = Math.clamp(memoryGb - AMPLE_GB, 0, memoryGb * MOST_SPOOL_SHARE);
+    double spoolMbPerRow =
+        1024 * spoolGb / config.nodes().stream().filter(n -> n.roles().contains(Role.ROW)).count();
     double mbPerWeight =
-        1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
+        1024 * (memoryGb - spoolGb) / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
     return changed(
         config,
         n ->
@@ -120,7 +128,8 @@ final class LocalPlan {
                 n.url(),
                 n.dataDir(),
                 n.cores(),
-                (int) (mbPerWeight * weight(n)),
+                (int)
+                    (mbPerWeight * weight(n) + (n.roles().contains(Role.ROW) ? spoolMbPerRow : 0)),
                 n.pid()));
   }
 

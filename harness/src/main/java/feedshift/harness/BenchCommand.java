@@ -20,8 +20,8 @@ import picocli.CommandLine.Spec;
     description =
         "Loads a history, moves it under live traffic, checks the answers, and prints the figures as JSON.")
 public final class BenchCommand implements Callable<Integer> {
-  /** All of a local cluster's heaps together; its list nodes decide this. */
-  private static final int HEAP_GB_AT_FULL_SCALE = 1000;
+  /** All of a local cluster's heaps together: enough for its list nodes and a backfill's spool. */
+  private static final int HEAP_GB_AT_FULL_SCALE = 1560;
 
   private static final int LEAST_DEFAULT_HEAP_GB = 4;
 

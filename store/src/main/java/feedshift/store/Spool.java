@@ -26,9 +26,6 @@ final class Spool {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
   private static final int BLOCK_BYTES = 1 << 20;
 
-  /** Unsynced blocks pile up until the system writes them all at once, which stalls other syncs. */
-  private static final int BLOCKS_PER_SYNC = 4;
-
   /** How much a step may fetch before it stops short of its target. */
   record Limits(long memoryBytes, long totalBytes, long shardBytes, long headers) {}
 
@@ -121,9 +118,6 @@ final class Spool {
         fileBytes += pending.size();
         blocks.add(new Block(pending.size(), Bytes.checksum(pending.array(), 0, pending.size())));
         pending.clear();
-        if (blocks.size() % BLOCKS_PER_SYNC == 0) {
-          file.sync();
-        }
       }
     }
 

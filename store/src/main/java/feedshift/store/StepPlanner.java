@@ -18,6 +18,9 @@ final class StepPlanner {
 
   private static final int MOST_BUILDERS = 8;
 
+  /** An estimate, over all shards. If it is too low, the spool overflows as usual. */
+  private static final int CHANGE_BYTES_PER_EVENT = 56;
+
   private final StoreNode node;
   private final Host host;
   private final LogClient log;
@@ -41,7 +44,9 @@ final class StepPlanner {
         scratch != null && Arrays.stream(group.getFirst().positions).sum() == 0
             ? CacheBudget.endOfFirstRange(target, group.size(), host)
             : target.positions();
-    Spool spool = new Spool(group.size(), limits(scratch), scratch, "step-" + steps++);
+    long events = Arrays.stream(goal).sum() - Arrays.stream(group.getFirst().positions).sum();
+    long bytes = events * CHANGE_BYTES_PER_EVENT * group.size() / target.epochs().length;
+    Spool spool = new Spool(group.size(), limits(scratch, bytes), scratch, "step-" + steps++);
     return new Step(node, owner, group, target, goal, manner(group, target, newest), spool);
   }
 
@@ -64,13 +69,14 @@ final class StepPlanner {
         first.replayRounds == 0 ? throttle : null);
   }
 
-  private Spool.Limits limits(@Nullable Disk scratch) {
+  private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes) {
     long heap = host.heapBytes();
     if (scratch == null) {
       return new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128);
     }
+    // A range that fits needs no room for reading shards back, and spares the disk its writes.
     return new Spool.Limits(
-        heap / 12,
+        expectedBytes <= heap / 3 ? heap / 3 : heap / 12,
         Math.max(heap / 32, scratch.freeBytes() * 2 / 3),
         heap * 2 / 7 / threads(),
         heap / 128);

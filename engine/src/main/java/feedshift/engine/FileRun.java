@@ -55,19 +55,6 @@ final class FileRun extends BlockRun {
     }
   }
 
-  /** Adds up one byte in every {@code step} of the mapping, and the last. */
-  long touch(long position, int length, int step) {
-    try {
-      long sum = mapped.get(ValueLayout.JAVA_BYTE, position + length - 1);
-      for (int at = 0; at < length; at += step) {
-        sum += mapped.get(ValueLayout.JAVA_BYTE, position + at);
-      }
-      return sum;
-    } catch (InternalError fault) {
-      throw damaged(position, fault.toString());
-    }
-  }
-
   /** Reads past the mapping, so that a scan takes no page faults. */
   void read(long position, byte[] into, int offset, int length) {
     try {

@@ -41,12 +41,6 @@ final class Filter {
     return (int) found;
   }
 
-  /** Reads both ends of the key's line, which may lie across two of the processor's. */
-  static long touch(long[] words, long hash) {
-    int line = lineStart(words, hash);
-    return words[line] + words[line + LINE_WORDS - 1];
-  }
-
   private static int lineStart(long[] words, long hash) {
     return (int) (((hash >>> 32) * (words.length / LINE_WORDS)) >>> 32) * LINE_WORDS;
   }

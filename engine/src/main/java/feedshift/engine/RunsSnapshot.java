@@ -33,11 +33,6 @@ public final class RunsSnapshot implements Snapshot {
   }
 
   @Override
-  public void prefetch(CellKeys keys) {
-    Prefetch.of(runs, keys);
-  }
-
-  @Override
   public List<Cells> row(Table table, long row) {
     return reader(table).row(row);
   }

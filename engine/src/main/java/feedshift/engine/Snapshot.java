@@ -13,9 +13,6 @@ public interface Snapshot extends AutoCloseable {
    */
   @Nullable ByteReader get(Table table, long row, long column);
 
-  /** A hint that these keys are about to be read. It changes no answer. */
-  default void prefetch(CellKeys keys) {}
-
   /**
    * For each run that has cells of the row, oldest first, a cursor at the first of them. A cursor
    * may be moved within the row; outside it, it may end or show other rows. The list and cursors

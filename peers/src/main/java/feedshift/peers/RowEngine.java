@@ -8,7 +8,6 @@ import feedshift.core.EventView;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import feedshift.engine.CellKeys;
 import feedshift.engine.CellSink;
 import feedshift.engine.RowStore;
 import feedshift.engine.RunBuilder;
@@ -213,7 +212,6 @@ final class RowEngine implements Engine {
       long[] likes = new long[page.size() * Subject.POST.slots()];
       LongArrayList authors = page.authors();
       LongArrayList restaurants = page.restaurants();
-      snapshot.prefetch(keys(page, authors, restaurants));
       long[] authorCounts = counters(snapshot, Subject.USER, authors);
       long[] restaurantCounts = counters(snapshot, Subject.RESTAURANT, restaurants);
       for (int at = 0; at < page.size(); at++) {
@@ -232,17 +230,6 @@ final class RowEngine implements Engine {
       }
       return page;
     }
-  }
-
-  private CellKeys keys(Page page, LongArrayList authors, LongArrayList restaurants) {
-    CellKeys keys = new CellKeys();
-    authors.forEach(author -> keys.add(tables.counters(Subject.USER), author, 0));
-    restaurants.forEach(restaurant -> keys.add(tables.counters(Subject.RESTAURANT), restaurant, 0));
-    for (int at = 0; at < page.size(); at++) {
-      keys.add(tables.counters(Subject.POST), page.author(at), page.id(at));
-      keys.add(tables.posts(), page.author(at), page.id(at));
-    }
-    return keys;
   }
 
   private long[] counters(Snapshot snapshot, Subject subject, LongArrayList keys) {

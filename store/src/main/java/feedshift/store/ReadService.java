@@ -4,7 +4,6 @@ import feedshift.core.Counters;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
-import feedshift.engine.CellKeys;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
@@ -12,7 +11,6 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.views.ShardReader;
-import feedshift.views.Tables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,7 +145,6 @@ final class ReadService {
             new long[query.users().length * Counters.Subject.USER.slots()],
             new long[query.restaurants().length * Counters.Subject.RESTAURANT.slots()]);
     long[] keys = keysByShard(query);
-    CellKeys wanted = new CellKeys();
     for (int start = 0, end; start < keys.length; start = end) {
       int shardNumber = (int) (keys[start] >>> 32);
       for (end = start + 1; end < keys.length && keys[end] >>> 32 == shardNumber; ) {
@@ -157,13 +154,6 @@ final class ReadService {
         int first = start;
         int last = end;
         shard.read((reader, snapshot) -> {
-          if (feedshift.core.Trial.has("prefetch")) {
-            wanted.clear();
-            for (int key = first; key < last; key++) {
-              nameKey(reader.tables(), query, (int) keys[key], wanted);
-            }
-            snapshot.prefetch(wanted);
-          }
           for (int key = first; key < last; key++) {
             gatherKey(reader, snapshot, query, (int) keys[key], gathered);
           }
@@ -191,23 +181,6 @@ final class ReadService {
     }
     Arrays.sort(keys);
     return keys;
-  }
-
-  private static void nameKey(Tables tables, StoreApi.GatherQuery query, int key, CellKeys into) {
-    int user = key - query.posts().length / 2;
-    int restaurant = user - query.users().length;
-    if (restaurant >= 0) {
-      into.add(tables.counters(Counters.Subject.RESTAURANT), query.restaurants()[restaurant], 0);
-    } else if (user >= 0) {
-      into.add(tables.counters(Counters.Subject.USER), query.users()[user], 0);
-    } else {
-      long author = query.posts()[2 * key];
-      long id = query.posts()[2 * key + 1];
-      into.add(tables.counters(Counters.Subject.POST), author, id);
-      if (query.bodies()) {
-        into.add(tables.posts(), author, id);
-      }
-    }
   }
 
   private static void gatherKey(

@@ -79,7 +79,7 @@ would need fewer lookups, not quicker ones: one cell for a post and its counters
 
 ## The first whole run
 
-Its figures are in docs/peers.md. RocksDB's losing setting on each measure, three runs each: with Zstandard,
+The last section has its figures. RocksDB's losing setting on each measure, three runs each: with Zstandard,
 4.4M, 4.8M and 5.0M in bulk and 343,000, 316,000 and 343,000 in fan-out; with no compression, 1,830, 2,170 and
 1,880 pages, and 40.8 bytes. The copy took 3.0 s of Redis, 12.4 s of the copier and 84 s of Cassandra.
 

@@ -95,3 +95,33 @@ before a cutover, which is the likely cause; I did not isolate it.
 
 Three times the data cost 15% more CPU, so at the default size the move's ratio mostly measures fixed costs.
 That last run gave 617,000 in fan-out, 2,720 pages, and 1,490 with the gateway.
+
+## The second run, with the row cache
+
+| | first: Feedshift | peer | second: Feedshift | peer |
+| --- | --- | --- | --- | --- |
+| backfill, against Cassandra | 815,000 | 184,000 | 852,000 | 180,000 |
+| fan-out, against Cassandra | 396,000 | 58,000 | 447,000 | 69,200 |
+| pages, against Cassandra | 3,530, 2,820, 3,460 | 366, 350, 368 | 5,220, 5,630, 5,150 | 388, 377, 367 |
+| pages, against Cassandra with post rows only | the same | 806, 783, 871 | the same | 1,040, 932, 1,030 |
+| pages, against Redis | the same | 13,000, 10,200, 10,200 | the same | 11,200, 12,600, 11,300 |
+| pages with the gateway | 1,890, 1,690, 1,880 | | 2,420, 2,140, 1,950 | |
+| engines: bulk | 12.4M, 33.4M, 34.8M | 16.5M, 17.4M, 16.7M | 13.9M, 51.4M, 47.0M | 14.9M, 21.6M, 21.4M |
+| engines: fan-out | 1.25M, 1.84M, 2.38M | 345,000, 362,000, 375,000 | 1.29M, 2.45M, 2.91M | 443,000, 504,000, 383,000 |
+| engines: pages | 6,130, 7,190, 7,540 | 1,890, 1,970, 1,770 | 8,040, 6,260, 12,600 | 2,450, 2,510, 2,480 |
+
+The first had seed 872046, at a load of 40 to 90. The second came in two parts. The engines, Redis and Cassandra
+ran at 5eba3a2, and then the cluster refused to start, because the comparison dropped the cluster's id when it
+rewrote its file. That lost the count of wrong pages. The cluster ran 20 minutes later at b7e5838, on a quieter
+machine, with the prefetch below built in but switched off. So some of the gain in pages may be the quiet.
+Its move took 8.9 CPU-seconds of the log, 38.0 of the row nodes and 10.5 of the list node.
+
+I tried the prefetch again, since segments are now cached and snapshots pooled. Alternating on one process:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| with prefetch | 4,240 | 3,980 | 4,010 | 4,480 | 4,390 | 4,880 | 4,610 |
+| without | 5,270 | 4,940 | 5,450 | 4,730 | 5,370 | 5,410 | 3,620 |
+
+It now loses six pairs of seven, and 12% over all seven. I did not adapt it to the cache: for a run in a file it still
+touches the mapping, which a cached segment no longer reads. It is commit 4e3f41a, reverted by the next.

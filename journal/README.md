@@ -55,4 +55,5 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
+| [full-scale-runs](full-scale-runs.md) | every run on separate machines, and what each one broke |
 | [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

@@ -16,7 +16,7 @@ cache was about used up by counters and follows, so bodies came from disk, and s
 neighbours were still being read back for verification. The network threads sat in page faults, pages took
 0.5 to 2.5 s, and reads failed with 503. No answer was wrong, but the row store could not carry the load.
 
-## What it is now
+## Second try: newest first, in 72% of a larger heap
 
 - The heap is 80% of the machine, and 72% of it is resident data, less the post directory's share.
 - Counters and follows are cached whole. Bodies and feeds are cached newest run first.
@@ -27,6 +27,15 @@ neighbours were still being read back for verification. The network threads sat 
 - A node reports no digest until all of its digests are done, so no cutover lands on a busy disk.
 
 A cached segment is verified once and read in place, which also saves the copy and the checksum of each read.
+
+## What the second full-scale run corrected
+
+At 5eba3a2 the row heaps filled during verification, and pages took 1 to 3 s. A digest pins its snapshot for
+a minute or more, and files that a merge had replaced meanwhile stayed cached beside their successors. Now a
+replaced file leaves the cache at once, and the resident part is 63%, since ZGC needs the room.
+
+The same run spent about 130 s catching up with the log after its first range, because each post's fan-out
+read follower rows from a cold disk. Follows are now cached from the start of the catch-up.
 
 ## What this means for the benchmark
 

@@ -51,6 +51,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |
+| [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |

@@ -1,7 +1,7 @@
 # Every run on separate machines
 
 The machines are small virtual machines on shared hosts, in two sites 60 ms apart. A ping
-inside a site takes 2 ms at the median and about 6 ms at p99, and a page needs two such round trips after the
+inside a site takes 2 ms at the median and about 6 ms at p99, and a page needs two such round trips besides the
 client's own. Some machines lost 25 to 43% of their time to their neighbours. After the first run I measured
 that, replaced the worst ones, and put list nodes and gateways on the quietest. That choice flatters the figures.
 
@@ -44,3 +44,36 @@ The same shape, with a cut every 100 ms.
 - The row heaps [filled](row-cache.md#what-the-second-full-scale-run-corrected): pages took 1 to 3 s, and some failed.
 - 2,482,450,302 entries were moved and verified in **734.1 s**. I stopped it before the final check. No wrong answer had been seen.
 - The throttle stayed at full pace while acks were 1.5 to 2 times their baseline, so it did little here.
+
+## Run 3: c52f9a9, with row nodes at 86c0dff, seed 13
+
+Nine list nodes and seven gateways, to give the list heaps room; 45 shards. [The figures](../docs/performance.md#full-scale).
+
+- The baseline was twice as slow as in run 2, at 95 ms. I did not find out why. One gateway fewer is one suspect,
+  and another is that a gateway's machine, quiet when I chose it, was losing 41% of its time when I looked.
+- The catch-up and the list heaps were cured. Every shard was verifying at 373 s, and no phase raised the median window.
+- The first cutover came at 424 s. Within 5 s pages took over 4 s, and they never recovered. The generator's
+  connections were all held by slow reads, so its writes waited too, although gateways acknowledged those they got
+  in 17 ms at p99. `bench` gave up at 568 s, with no final check and no result file.
+- Every row node logged 15 to 137 allocation stalls, with its heap at 95% before and 78 to 83% after a collection.
+  Two minutes in, the stalls had stopped on the node that I watched, but the overload had not: one team's network
+  threads were about 60% busy, the others' 30%, and each node read 15 to 38 MB a second from its disk on those threads.
+- I think that the stalls start the overload and that hedging keeps it going. A call that is 100 ms late
+  always gets a hedge, beyond the ration, and a row node does the work even if its caller has gone. Under CPU
+  starvation on one machine, gateways sent up to 3.4 hedges for each page. I did not prove this here.
+- **The guard was too slow.** The east moved all 45 shards within 30 s, since the brake wants 15 s of evidence with no
+  verification running, and the waves hold for only 15 s. The west did stop itself, at 30 shards. I then told it to go
+  on, to get a result, but `bench` had just given up.
+- Afterwards, with no traffic, a rollback brought all 90 shards back to the list store. I did not time it.
+
+## What to try next
+
+1. Ration every hedge unless the replica is silent, and let a row node drop calls whose deadline has passed.
+2. Move the segment cache off the heap, so that the collector has only short-lived objects.
+3. Read cold blocks on other threads than the network's.
+4. Before a cutover, mirror a growing share of real reads to the row store, and cut over only if it keeps up. The
+   rehearsal's 6,600 pages warm the code, but prove nothing about 10,000 a second.
+5. For the baseline: fewer packets for each page, by keeping recent writers at control rather than asking the log.
+
+The unthrottled control, faults in mid-move, a partition and a capped row store were not run at this scale, and
+neither were 1,000 machines.

@@ -54,6 +54,7 @@ final class PartitionWriter {
   private static final int MERGED_BYTES = 1024 * 1024;
   private static final Duration PATIENCE = Duration.ofSeconds(6);
   private static final Duration SILENCE_BEFORE_PROBE = Duration.ofMillis(150);
+  private static final Duration IDLE_BEFORE_PROBE = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration PAUSE_WITH_HINT = Duration.ofMillis(1);
   private static final Duration PAUSE = Duration.ofMillis(20);
@@ -68,6 +69,7 @@ final class PartitionWriter {
   private final List<Flight> flights = new ArrayList<>();
   private boolean flushPlanned;
   private boolean answered;
+  private long lastAskedNanos;
   private String lastRefusal = "no answer";
 
   PartitionWriter(Host host, Loop loop, int partition, int[] replicas, GatewayMetrics metrics) {
@@ -77,6 +79,7 @@ final class PartitionWriter {
     this.replicas = replicas;
     this.metrics = metrics;
     finder = new LeaderFinder(replicas);
+    lastAskedNanos = host.nanoTime();
   }
 
   boolean hasAnswered() {
@@ -96,9 +99,13 @@ final class PartitionWriter {
     while (!waiting.isEmpty() && now - waiting.element().sinceNanos > PATIENCE.toNanos()) {
       waiting.remove().fail(unknown(503, lastRefusal));
     }
-    if (!answered
-        || (!flights.isEmpty()
-            && now - flights.getFirst().sentNanos > SILENCE_BEFORE_PROBE.toNanos())) {
+    // An idle writer follows the leader too, or its next write would meet silence and be in doubt.
+    boolean isDue =
+        flights.isEmpty()
+            ? now - lastAskedNanos > IDLE_BEFORE_PROBE.toNanos()
+            : now - flights.getFirst().sentNanos > SILENCE_BEFORE_PROBE.toNanos();
+    if (!answered || isDue) {
+      lastAskedNanos = now;
       probe();
     }
   }
@@ -122,6 +129,7 @@ final class PartitionWriter {
           && waiting.element().isRestore == isRestore
           && events.size() + waiting.element().part.events().size() <= MERGED_BYTES);
       flights.add(flight);
+      lastAskedNanos = flight.sentNanos;
       loop.call(
           flight.node,
           isRestore ? LogApi.RESTORE : LogApi.APPEND,
@@ -138,7 +146,7 @@ final class PartitionWriter {
    */
   private void probe() {
     for (int replica : replicas) {
-      if (!answered || replica != flights.getFirst().node) {
+      if (!answered || flights.isEmpty() || replica != flights.getFirst().node) {
         loop.call(
             replica,
             LogApi.APPEND,

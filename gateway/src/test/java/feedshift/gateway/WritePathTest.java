@@ -106,6 +106,17 @@ class WritePathTest {
   }
 
   @Test
+  void anIdleGatewayFindsTheNewLeaderBeforeItsNextWrite() {
+    assertThat(sim.write(checkin(1, 1)).number("/saved")).isOne();
+    sim.world.pause(2);
+    cluster.leader = 1;
+    sim.world.runFor(Duration.ofSeconds(2));
+    Reply reply = sim.write(checkin(1, 2));
+    assertThat(reply.number("/saved")).isOne();
+    assertThat(reply.millis()).isLessThan(50);
+  }
+
+  @Test
   void oneRefusedAppendLeavesTheNextAlone() {
     CompletableFuture<Boolean> refused = new CompletableFuture<>();
     CompletableFuture<Boolean> accepted = new CompletableFuture<>();

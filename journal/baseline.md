@@ -1,11 +1,37 @@
 # The baseline
 
-Baseline: efe2702590bb21c14a9850992fc8a22269f13571
+Baseline: e4d048b18be1134923fdde4ccae26679020b66bb
 
-This is the tag `baseline`. It was measured on a 32-core AMD EPYC virtual machine with one disk and
-nothing else running. **At `box` scale it gave wrong answers in one run of four, and no run printed a result.**
+This is the tag `baseline`. **The tag was moved here from efe2702**, which never finished a `box` run with
+no wrong answer, and so gave nothing to compare with. I chose e4d048b after its first two results were known.
 
-## Small runs
+## Its figures
+
+At `box` scale, on a 32-core AMD EPYC virtual machine with one disk. [box-runs.md](box-runs.md) has the
+commands, the other figures and the later commit's runs.
+
+| seed | entries | move | page p99, worst 10 s | ack p99: before, move | refused writes | wrong |
+| --- | --- | --- | --- | --- | --- | --- |
+| 201 | 102.1M | 63.0 s | 75.8 ms | 9.7, 77.3 ms | 51,160 | 0 |
+| 202 | 102.6M | 65.1 s | 4,686 ms | 9.9, 5,997 ms | 482 | **3** |
+| 203 | 101.9M | 45.3 s | 1,360 ms | 10.7, 1,327 ms | 91,846 | 0 |
+
+Seed 202's wrong answers were stale ones, in a run with a stall of several seconds and a busy host.
+Two earlier runs, seeds 101 and 103, had none.
+
+`bench --scale small`, on 4 cores of a busy machine, moved 1,271,253 entries in 6.6 s. Its worst page p99
+was 66.6 ms, and none of 186,079 answers was wrong.
+
+## Its tests do not all pass
+
+- `bin/test` fails. It stops at one Error Prone warning, about parentheses in the list store's `Slab`.
+- Without those checks, `mvn verify` passes 692 of 696 tests, including all system tests.
+- The four failures are in the simulation. In three, a row node crashes on a division by zero.
+  The fourth is `PlantedBugsTest.aBlindBackfill`.
+
+## The earlier baseline, efe2702
+
+### Its small runs
 
 These two ran side by side, on 16 cores each.
 
@@ -19,7 +45,7 @@ These two ran side by side, on 16 cores each.
 | visible everywhere in | 243 ms | 260 ms |
 | answers checked, wrong | 185,804, 0 | 169,681, 0 |
 
-## `box` scale
+### Its runs at `box` scale
 
 The figures come from the progress lines. Only the last 20 s or so of those were kept.
 
@@ -36,6 +62,3 @@ At 270 s it was still moving, where e4d048b had finished its move by 215 s.
 Seed 104 moved and verified 102,552,781 entries in 61.0 s. It counted 7 wrong answers before the last
 cutover, and I did not keep which rule they broke. Its last progress line came at 287 s, during the
 `after` phase, and nothing followed for over two minutes. I do not know why.
-
-So there is no ratio of page p99 against the baseline at this scale. The later commits' runs are in
-[box-runs.md](box-runs.md).

@@ -37,5 +37,20 @@ may be its own. That is the fix of [fault 1](simulation.md#faults-found-in-the-p
 counted twice, and the client may send again. But the simulation requires that a log node is not
 missed after 3 s, and this came after 4.0 s.
 
-It is not fixed. Leaving out repeats within a request would cure this seed, but not a client's true retry
-in the same place. A cure for both is for gateways to learn of a new leader while they have nothing to write.
+Commit 1a07fd4 fixes it. A writer with nothing in flight now sends an empty append to each replica once a
+second, and follows the one that answers. So it learns of a new leader before its next write. The seed is in
+`failed-once.csv`. A duplicate sent before that probe finds the new leader can still get 503.
+
+## After the fix
+
+Commit 1a07fd4, on fresh seeds. The four runs went side by side on the same shared machine. Every run is
+listed, and none was repeated.
+
+| run | faults | store changes | answers | violations |
+| --- | --- | --- | --- | --- |
+| `bin/feedshift chaos --seed 911 --minutes 3` | 18 | 790 | 74,649 | 0 |
+| the same with 912 | 17 | 718 | 75,381 | 0 |
+| the same with 913 | 18 | 646 | 70,501 | 0 |
+| `simulation/sweep 810000 300 6` | 4,644 | not counted | 250,178 | 0 |
+
+All 18 promises held in each `chaos` run, and all 300 seeds passed. The one-off checks were not repeated.

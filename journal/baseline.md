@@ -1,11 +1,15 @@
 # The baseline
 
-Baseline: e4d048b18be1134923fdde4ccae26679020b66bb
+Baseline: 9171f172b348c2741bb5524839a836584255bbf7
 
-This is the tag `baseline`. **The tag was moved here from efe2702**, which never finished a `box` run with
-no wrong answer, and so gave nothing to compare with. I chose e4d048b after its first two results were known.
+This is the tag `baseline`: the first commit that was shown to pass `bin/test` and to end `small` and `box`
+with no wrong answer. [box-runs.md](box-runs.md) has its three `box` runs. `bench --scale small --seed 77` moved
+1,283,865 entries in 5.0 s, with a worst page p99 of 9.0 ms and none of 185,855 answers wrong.
 
-## Its figures
+**The tag has moved twice.** efe2702 never finished a `box` run with no wrong answer, and e4d048b turned out
+to fail its own tests. Either would have flattered later commits.
+
+## The second choice, e4d048b
 
 At `box` scale, on a 32-core AMD EPYC virtual machine with one disk. [box-runs.md](box-runs.md) has the
 commands, the other figures and the later commit's runs.
@@ -22,14 +26,14 @@ Two earlier runs, seeds 101 and 103, had none.
 `bench --scale small`, on 4 cores of a busy machine, moved 1,271,253 entries in 6.6 s. Its worst page p99
 was 66.6 ms, and none of 186,079 answers was wrong.
 
-## Its tests do not all pass
+### Its tests do not all pass
 
 - `bin/test` fails. It stops at one Error Prone warning, about parentheses in the list store's `Slab`.
 - Without those checks, `mvn verify` passes 692 of 696 tests, including all system tests.
 - The four failures are in the simulation. In three, a row node crashes on a division by zero.
   The fourth is `PlantedBugsTest.aBlindBackfill`.
 
-## The earlier baseline, efe2702
+## The first choice, efe2702
 
 ### Its small runs
 

@@ -7,7 +7,7 @@ memory had been touched beforehand. Each series used another machine of that kin
 **At 9171f17 the move's 60 s is met, with no wrong answer or refused write. The goals and floors for page
 and ack p99 are missed in all three runs.** The cutover's 20 ms was met in one of them.
 
-## The final comparison: 9171f17 against [the baseline](baseline.md), e4d048b
+## The final comparison: 9171f17, now [the baseline](baseline.md), against e4d048b
 
 `bin/feedshift bench --scale box --seed N --warm-up-s 10 --baseline-s 10 --after-s 10`, in the order shown.
 To save time, both commits' final check was cut from 100,000 random feeds to 10,000 (`Sample.RANDOM`).
@@ -33,7 +33,7 @@ Every run kept 15,000 events and about 1,000 pages a second, and none had a fail
 | 9171f17 | 203 | 126 s | 2.8, 5.2, 8.5, 2.2 | 624 MiB | 45 s |
 
 The median worst page p99 fell from 1,360 to 168 ms, and the median move from 63.0 to 46.6 s. Both medians
-lie inside the baseline's range, so three runs do not prove either gain, though each pair's page p99 improved.
+lie inside e4d048b's range, so three runs do not prove either gain, though each pair's page p99 improved.
 The host disturbed e4d048b's seed 202, which also left 66,937 writes unanswered. Loads and quiet acks got slower.
 
 The dirty pages are gone, and with them the stalls of a second. What remains comes mostly in the last 15 s of

@@ -17,6 +17,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | entry | decision |
 | --- | --- |
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
+| [cutover-guard](cutover-guard.md) | waves wait for their evidence, and control sends shards back by itself |
 | [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |
 
 ## The stores

@@ -1,29 +1,56 @@
 package feedshift.control;
 
+import feedshift.control.RowStoreWatch.Verdict;
 import feedshift.control.Shard.Goal;
+import feedshift.control.Shard.Phase;
 import feedshift.core.ControlApi.GatewayReport;
-import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Stops the cutovers until the operator acts: when a verification fails, or when the row store
- * proves much slower than the list store. A stop is recorded in the shards' goals, so it outlasts
- * the leader.
- *
- * <p>The stores are compared over the same seconds, since a slow machine slows both, and only while
- * no fault or backfill could explain the difference.
+ * Guards readers against a cutover that goes badly. It sends the latest shards back while the row
+ * store harms pages, and it stops the cutovers until the operator acts: when a verification fails,
+ * when the row store stays much slower than the list store, or at the third retreat. A stop is
+ * recorded in the shards' goals, so it outlasts the leader.
  */
 final class Brake {
-  private static final long SLOW_MICROS = 30_000;
-  private static final int MUCH_SLOWER = 4;
-  private static final int LEAST_FEEDS = 20;
-  private static final long PERIODS_OF_PROOF =
-      Duration.ofSeconds(15).dividedBy(BackfillPace.PERIOD);
+  /**
+   * What else could explain slow calls in a period.
+   *
+   * @param hasFault a store node is silent, or a serving copy trails
+   * @param hasOutage a shard's row copies are all gone or on their way back, which is not load
+   * @param hasSilence a shard's row nodes are all silent, which may become an outage
+   */
+  record Doubts(
+      boolean hasFault, boolean hasOutage, boolean hasSilence, boolean hasBackgroundWork) {}
 
-  private final Latencies listFeeds = new Latencies();
-  private final Latencies rowFeeds = new Latencies();
-  private boolean suspects;
-  private int slowPeriods;
+  private static final long SLOW_PERIODS_TO_STOP = periodsIn(15_000);
+  private static final long HARMFUL_PERIODS_TO_RETREAT = periodsIn(2500);
+  private static final long CALM_PERIODS_TO_FINISH = periodsIn(3000);
+  private static final int TRIES = 3;
+
+  /** After the last cutover the list store has no traffic, so the comparison soon goes stale. */
+  private static final long PROBATION_PERIODS = periodsIn(60_000);
+
+  private final RowStoreWatch watch = new RowStoreWatch();
+  private final Waves waves;
+  private long slowPeriods;
+  private long harmfulPeriods;
+  private long calmPeriods;
+  private long probationLeft;
+  private int failedTries;
+  private boolean hasRetreated;
+
+  Brake(Waves waves) {
+    this.waves = waves;
+  }
+
+  static long periodsIn(long millis) {
+    return millis / BackfillPace.PERIOD.toMillis();
+  }
 
   static String whyStopped(Shard shard) {
     return switch (shard.wish().goal()) {
@@ -36,46 +63,109 @@ final class Brake {
   }
 
   void add(GatewayReport report) {
-    listFeeds.add(report.listFeeds());
-    rowFeeds.add(report.rowFeeds());
+    watch.add(report);
   }
 
-  void endPeriod(boolean hasFault, boolean hasBackgroundWork) {
-    listFeeds.endPeriod(false);
-    rowFeeds.endPeriod(false);
-    suspects =
-        !hasFault
-            && Math.min(listFeeds.recentCount(), rowFeeds.recentCount()) >= LEAST_FEEDS
-            && rowFeeds.recentQuantile(0.5)
-                > Math.max(SLOW_MICROS, MUCH_SLOWER * listFeeds.recentQuantile(0.9));
-    slowPeriods = suspects && !hasBackgroundWork ? slowPeriods + 1 : 0;
+  /** {@code serving} counts the shards that the row store has at the visible cut. */
+  void endPeriod(List<Shard> shards, int serving, Doubts doubts) {
+    Verdict verdict = watch.endPeriod();
+    if (verdict == Verdict.SLOW && doubts.hasFault()) {
+      verdict = Verdict.UNSEEN;
+    }
+    boolean isBad = verdict == Verdict.SLOW || verdict == Verdict.HARMFUL;
+    slowPeriods = isBad && !doubts.hasFault() && !doubts.hasBackgroundWork() ? slowPeriods + 1 : 0;
+    calmPeriods =
+        switch (verdict) {
+          case IDLE -> CALM_PERIODS_TO_FINISH;
+          case HARMFUL -> 0;
+          default -> calmPeriods + 1;
+        };
+    probationLeft = Math.max(0, probationLeft - 1);
+    if (doubts.hasOutage() || (serving == shards.size() && probationLeft == 0)) {
+      harmfulPeriods = 0;
+    } else if (verdict == Verdict.HARMFUL) {
+      harmfulPeriods += doubts.hasSilence() ? 0 : 1;
+    } else if (verdict != Verdict.UNSEEN) {
+      harmfulPeriods = Math.max(0, harmfulPeriods - 1);
+    }
+    if (shards.stream().allMatch(shard -> shard.phase() == Phase.IDLE)) {
+      failedTries = 0;
+      waves.forgetRetreats();
+    }
+    waves.endPeriod(serving, verdict);
   }
 
-  /** Cutovers wait while this lasts, which ends in a stop unless the row store recovers. */
-  boolean suspectsRowStore() {
-    return suspects;
+  /** Whether the latest cutover has been watched for long enough to give up the way back. */
+  boolean allowsFinish() {
+    return probationLeft == 0 || calmPeriods >= CALM_PERIODS_TO_FINISH;
   }
 
-  /** The shards after one round's steps, with the stops that the round calls for. */
-  Shard[] apply(Shard[] before, Shard[] after) {
-    boolean mismatch =
-        IntStream.range(0, after.length).anyMatch(i -> foundMismatch(before[i], after[i]));
+  /**
+   * The shards after one round's steps, with the retreats and stops that the round calls for.
+   *
+   * @param canRetreat whether a shard's list copy could take over now
+   */
+  Shard[] apply(Shard[] before, Shard[] after, IntPredicate canRetreat) {
     Shard[] braked = after.clone();
+    if (any(after, i -> after[i].isOnRowStore() && !before[i].isOnRowStore())) {
+      probationLeft = PROBATION_PERIODS;
+      calmPeriods = 0;
+      hasRetreated = false;
+    }
+    boolean isTooSlow = slowPeriods >= SLOW_PERIODS_TO_STOP;
+    if (harmfulPeriods >= HARMFUL_PERIODS_TO_RETREAT) {
+      harmfulPeriods = 0;
+      if (!hasGoal(after, Goal.ROW_THOUGH_SLOW)) {
+        retreat(braked, i -> after[i].equals(before[i]) && canRetreat.test(i));
+        isTooSlow |= failedTries >= TRIES || hasGoal(after, Goal.STOPPED_BY_LATENCY);
+      }
+    }
+    boolean mismatch = any(after, i -> foundMismatch(before[i], after[i]));
     for (int i = 0; i < braked.length; i++) {
       if (mismatch && !before[i].isOnRowStore() && after[i].wish().wantsRow()) {
         // That takes back a cutover of this very round, too.
         braked[i] =
             (after[i].isOnRowStore() ? before[i] : after[i]).aimedAt(Goal.STOPPED_BY_MISMATCH);
-      } else if (slowPeriods >= PERIODS_OF_PROOF
-          && !after[i].isOnRowStore()
-          && after[i].wish().goal() == Goal.ROW) {
-        braked[i] = after[i].aimedAt(Goal.STOPPED_BY_LATENCY);
+      } else if (isTooSlow && isBoundForRowStore(braked[i])) {
+        braked[i] = braked[i].aimedAt(Goal.STOPPED_BY_LATENCY);
       }
     }
     return braked;
   }
 
+  /** Sends back the later half. An overload can feed itself, so if it goes on, the rest follow. */
+  private void retreat(Shard[] shards, IntPredicate canRetreat) {
+    List<Integer> latestFirst =
+        IntStream.range(0, shards.length)
+            .filter(canRetreat)
+            .boxed()
+            .sorted(Comparator.<Integer>comparingLong(i -> shards[i].epochCut()).reversed())
+            .toList();
+    if (latestFirst.isEmpty()) {
+      return;
+    }
+    int count = hasRetreated ? latestFirst.size() : Math.ceilDiv(latestFirst.size(), 2);
+    latestFirst.subList(0, count).forEach(i -> shards[i] = shards[i].in(Phase.RETREATING));
+    failedTries += hasRetreated ? 0 : 1;
+    hasRetreated = true;
+    waves.retreated();
+  }
+
+  private static boolean isBoundForRowStore(Shard shard) {
+    return (!shard.isOnRowStore() || shard.phase() == Phase.RETREATING)
+        && shard.wish().wantsRow()
+        && shard.wish().goal() != Goal.ROW_THOUGH_SLOW;
+  }
+
   private static boolean foundMismatch(Shard before, Shard after) {
     return before.check().fault().isEmpty() && !after.check().fault().isEmpty();
+  }
+
+  private static boolean hasGoal(Shard[] shards, Goal goal) {
+    return Arrays.stream(shards).anyMatch(shard -> shard.wish().goal() == goal);
+  }
+
+  private static boolean any(Shard[] shards, IntPredicate test) {
+    return IntStream.range(0, shards.length).anyMatch(test);
   }
 }

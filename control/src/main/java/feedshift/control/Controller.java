@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,13 @@ final class Controller {
   private final VisibleTarget target;
   private final Move move;
   private final Relocation relocation;
-  private final Brake brake = new Brake();
+  private final Brake brake;
   private final BackfillPace throttle = new BackfillPace();
   private final String[] waitsFor;
   private long lagMillis;
   private long lastCutAt;
+  private long shownCut;
+  private boolean hasOutage;
   private @Nullable Plan plan;
 
   Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
@@ -46,7 +49,9 @@ final class Controller {
     fleet = new Fleet(layout, dc, times, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), now);
     target = new VisibleTarget(ledger, fleet, times);
-    move = new Move(fleet, times, inspector, brake);
+    Waves waves = new Waves(layout.shards());
+    brake = new Brake(waves);
+    move = new Move(fleet, times, inspector, brake, waves);
     relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
@@ -119,13 +124,14 @@ final class Controller {
     }
     if (visibleCut >= 0) {
       Shard[] wished = next.clone();
-      move.beginRound(ledger, wished, visibleCut, lagMillis, throttle.pageP99Micros());
+      move.beginRound(ledger, wished, visibleCut, lagMillis);
+      shownCut = visibleCut;
       for (int number = 0; number < next.length; number++) {
         NextStep step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
       }
-      Shard[] braked = brake.apply(wished, next);
+      Shard[] braked = brake.apply(wished, next, number -> move.canRetreat(number, next[number]));
       Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
     }
     List<Decision.Change> changes =
@@ -201,9 +207,28 @@ final class Controller {
       work = Collections.max(List.of(work, work(number)));
     }
     throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
+    // An outage lasts until the copies that have come back have caught up, too.
+    hasOutage =
+        lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
     brake.endPeriod(
-        IntStream.range(0, waitsFor.length).anyMatch(this::hasFault),
-        work != BackfillPace.Work.NONE);
+        ledger.shards(),
+        (int)
+            ledger.shards().stream()
+                .filter(shard -> shard.isOnRowStore() && shard.epochCut() <= shownCut)
+                .count(),
+        new Brake.Doubts(
+            IntStream.range(0, waitsFor.length).anyMatch(this::hasFault),
+            hasOutage,
+            lacksRowCopies(fleet::reporting),
+            work != BackfillPace.Work.NONE));
+  }
+
+  /** Whether some shard that the row store serves has no readable copy among those given. */
+  private boolean lacksRowCopies(IntUnaryOperator copies) {
+    return IntStream.range(0, waitsFor.length)
+        .filter(number -> ledger.shard(number).isOnRowStore())
+        .anyMatch(number ->
+            (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsInt(number)) == 0);
   }
 
   private boolean hasFault(int number) {

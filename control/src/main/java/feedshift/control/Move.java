@@ -6,7 +6,7 @@ import feedshift.control.Shard.Phase;
 
 /**
  * Takes shards toward the operator's wish. These are all the transitions; those marked * are made
- * by {@link Commands}. A paused shard makes only those and the rollback's.
+ * by {@link Commands}. A paused shard makes only those and the ones back to the list store.
  *
  * <pre>
  * IDLE          -> CHECKING      * start
@@ -20,9 +20,13 @@ import feedshift.control.Shard.Phase;
  * READY         -> VERIFYING     a row copy that missed the verification is live
  * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
  *                                wished, one is live, and the list copy is lost. Epoch + 1
- * MOVED         -> FINISHED      wished, the epoch is visible, and no mismatch is open; the list
- *                                copy is freed
- * MOVED, FINISHED -> ROLLING_BACK  rollback; the list node becomes a holder
+ * MOVED         -> FINISHED      wished, the epoch is visible, no mismatch is open, and pages
+ *                                have been calm since the last cutover; the list copy is freed
+ * MOVED         -> RETREATING    the {@link Brake} sends it back
+ * RETREATING    -> RETREATING    the list copy is live. Epoch + 1
+ * RETREATING    -> MOVED         the list copy is lost before that change of epoch
+ * RETREATING    -> READY         the list's epoch is visible; VERIFYING, if that was under way
+ * any on the row store -> ROLLING_BACK  rollback; the list node becomes a holder
  * ROLLING_BACK  -> ROLLING_BACK  the list copy is live. Epoch + 1
  * ROLLING_BACK  -> MOVED         start or cutover, before that change of epoch
  * ROLLING_BACK  -> BACKFILLING   start, and the list's epoch is visible; the row copies stay
@@ -43,12 +47,13 @@ final class Move {
   private final Verifier verifier;
   private final Preflight preflight;
   private final Brake brake;
-  private final Waves waves = new Waves();
+  private final Waves waves;
   private long nextCut;
   private long visibleCut;
 
-  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake) {
+  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake, Waves waves) {
     this.brake = brake;
+    this.waves = waves;
     preflight = new Preflight(fleet);
     this.fleet = fleet;
     this.times = times;
@@ -56,21 +61,25 @@ final class Move {
   }
 
   /** Begins the steps of one record. If one changes an epoch, that record must make a cut. */
-  void beginRound(Ledger ledger, Shard[] wished, long visible, long lagMillis, long pageP99Micros) {
+  void beginRound(Ledger ledger, Shard[] wished, long visible, long lagMillis) {
     preflight.beginRound(wished, lagMillis);
     nextCut = ledger.newest().number() + 1;
     visibleCut = visible;
-    waves.beginRound(
-        fleet.now(),
-        (int) ledger.shards().stream().filter(Shard::isOnRowStore).count(),
-        pageP99Micros);
+    waves.beginRound((int) ledger.shards().stream().filter(Shard::isOnRowStore).count());
+  }
+
+  /** Whether the shard's list copy could take over again at once. */
+  boolean canRetreat(int number, Shard shard) {
+    return shard.phase() == Phase.MOVED
+        && shard.check().fault().isEmpty()
+        && (Shard.LIST & surelyLive(number, shard)) != 0;
   }
 
   NextStep step(int number, Shard shard) {
     if (shard.wish().goal() == Goal.LIST || shard.phase() == Phase.ROLLING_BACK) {
       return rollBack(number, shard);
     }
-    if (shard.wish().paused()) {
+    if (shard.wish().paused() && shard.phase() != Phase.RETREATING) {
       return NextStep.to(shard);
     }
     return switch (shard.phase()) {
@@ -80,6 +89,7 @@ final class Move {
       case VERIFYING -> verifier.step(number, shard, nextCut + 1);
       case READY -> cutOver(number, shard);
       case MOVED, FINISHED -> tend(number, shard);
+      case RETREATING -> retreat(number, shard);
       case IDLE, ROLLING_BACK, FAILED -> NextStep.to(shard);
     };
   }
@@ -126,12 +136,7 @@ final class Move {
           "cutover needs two live row copies; waiting for "
               + fleet.names(number, shard.holders() & Shard.ROWS & ~fit));
     }
-    boolean mindsLatency = shard.wish().goal() != Goal.ROW_THOUGH_SLOW;
-    if (mindsLatency && brake.suspectsRowStore()) {
-      return new NextStep(
-          shard, "cutover is held, because the row store is much slower than the list store");
-    }
-    String hold = waves.admit(mindsLatency);
+    String hold = waves.admit(shard.wish().goal() != Goal.ROW_THOUGH_SLOW);
     return hold.isEmpty() ? NextStep.to(moved) : new NextStep(shard, hold);
   }
 
@@ -143,7 +148,7 @@ final class Move {
       if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
         return new NextStep(shard, "the list copy stays until a row copy is live");
       }
-      if (oldEpochIsOver(shard)) {
+      if (oldEpochIsOver(shard) && brake.allowsFinish()) {
         return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
       }
     }
@@ -158,9 +163,26 @@ final class Move {
     return NextStep.to(hasUnverifiedCopy(number, shard) ? shard.with(shard.check().at(0)) : shard);
   }
 
+  private NextStep retreat(int number, Shard shard) {
+    if (shard.isOnRowStore()) {
+      Shard staying = shard.wish().wantsRow() ? shard : shard.aimedAt(Goal.ROW);
+      return hasLostListCopy(number)
+          ? NextStep.to(staying.in(Phase.MOVED))
+          : handToListCopy(number, shard);
+    }
+    if (!oldEpochIsOver(shard)) {
+      return new NextStep(shard, "sent back to the list store, since the row store harmed pages");
+    }
+    return NextStep.to(
+        shard.check().wanted()
+            ? shard.in(Phase.VERIFYING).with(shard.check().at(0))
+            : shard.in(Phase.READY));
+  }
+
   private NextStep rollBack(int number, Shard shard) {
     if (!shard.isOnRowStore()) {
-      if (shard.phase() == Phase.ROLLING_BACK && !oldEpochIsOver(shard)) {
+      boolean wasServing = shard.phase() == Phase.ROLLING_BACK || shard.phase() == Phase.RETREATING;
+      if (wasServing && !oldEpochIsOver(shard)) {
         return NextStep.to(shard);
       }
       return NextStep.to(
@@ -178,6 +200,10 @@ final class Move {
               .heldBy(shard.holders() | Shard.LIST)
               .with(shard.check().calledOff()));
     }
+    return handToListCopy(number, shard);
+  }
+
+  private NextStep handToListCopy(int number, Shard shard) {
     if ((Shard.LIST & surelyLive(number, shard)) == 0) {
       return new NextStep(shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST));
     }

@@ -41,7 +41,9 @@ public record Shard(
     FINISHED,
     ROLLING_BACK,
     FAILED,
-    CHECKING
+    CHECKING,
+    /** On its way back to the list store by the {@link Brake}'s order, with its row copies. */
+    RETREATING
   }
 
   /** Where the shard is to end. The log stores ordinals, so add only at the end. */
@@ -115,7 +117,8 @@ public record Shard(
 
   /** The row copies that must answer no reads until a verification has passed them. */
   int barred() {
-    return isOnRowStore() || phase == Phase.ROLLING_BACK ? holders & ROWS & ~check.verified() : 0;
+    boolean mayBeRead = isOnRowStore() || phase == Phase.ROLLING_BACK || phase == Phase.RETREATING;
+    return mayBeRead ? holders & ROWS & ~check.verified() : 0;
   }
 
   int readable() {
@@ -131,7 +134,7 @@ public record Shard(
       case READY -> ShardState.READY;
       case MOVED -> visibleCut >= epochCut ? ShardState.MOVED : ShardState.READY;
       case FINISHED -> ShardState.FINISHED;
-      case ROLLING_BACK -> ShardState.ROLLING_BACK;
+      case ROLLING_BACK, RETREATING -> ShardState.ROLLING_BACK;
       case FAILED -> ShardState.FAILED;
     };
   }

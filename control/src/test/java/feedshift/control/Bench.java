@@ -16,7 +16,9 @@ import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,12 +41,18 @@ final class Bench {
   long now;
   long visible;
   int pageMicros = 5000;
-  int listFeedMicros = 1000;
-  int rowFeedMicros = 1000;
+  int listCallMicros = 1000;
+  int rowCallMicros = 1000;
+  int callsPerStep = 100;
+  long reportDelayMillis;
+
+  /** With more shards than this, the row store's calls take seconds. */
+  int rowCapacity = Layouts.SHARDS;
 
   /** What each cut costs the list store, however small; 0 if it keeps up. */
   long listMillisPerCut;
 
+  private final ArrayDeque<Runnable> lateReports = new ArrayDeque<>();
   private long listCut;
   private long listCutAt;
 
@@ -114,7 +122,7 @@ final class Bench {
   long runUntil(BooleanSupplier condition) {
     long start = now;
     while (!condition.getAsBoolean()) {
-      assertThat(now - start).as(() -> shard(0).toString()).isLessThan(30_000);
+      assertThat(now - start).as(() -> shard(0).toString()).isLessThan(120_000);
       step(List.of());
     }
     return now - start;
@@ -150,16 +158,26 @@ final class Bench {
     }
     checkNeededCopiesAreKept();
     visible = Math.max(visible, controller.cutToShow(now));
-    long onRow = 100 * shardsOnRowStore() / Layouts.SHARDS;
-    controller.heard(
-        new GatewayReport(
-            histogram(pageMicros, 100),
-            new int[0],
-            histogram(listFeedMicros, 100 - onRow),
-            histogram(rowFeedMicros, onRow)));
+    Runnable report = reportOfTraffic();
+    lateReports.add(report);
+    while (lateReports.size() > reportDelayMillis / STEP_MILLIS) {
+      lateReports.remove().run();
+    }
     if (now % BackfillPace.PERIOD.toMillis() == 0) {
       controller.endThrottlePeriod(now);
     }
+  }
+
+  private Runnable reportOfTraffic() {
+    long serving = Arrays.stream(ledger.cut(visible).epochs()).filter(e -> e % 2 == 0).count();
+    long onRow = callsPerStep * serving / Layouts.SHARDS;
+    GatewayReport report =
+        new GatewayReport(
+            histogram(pageMicros, callsPerStep),
+            new int[0],
+            histogram(listCallMicros, callsPerStep - onRow),
+            histogram(serving > rowCapacity ? 4_000_000 : rowCallMicros, onRow));
+    return () -> controller.heard(report);
   }
 
   private static int[] histogram(int micros, long requests) {

@@ -192,7 +192,8 @@ class MoveTest {
   void deadRowNodeDoesNotBlockAndIsVerifiedWhenItReturns() {
     bench.frozen.add(ROW_C);
     bench.command(Action.START);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(5000);
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0)).isLessThan(4000);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3500);
     bench.frozen.clear();
     bench.runUntil(() -> bench.ledger.shard(0).check().verified() == 0b1111);
   }
@@ -214,16 +215,6 @@ class MoveTest {
     verifying.restart(LIST);
     assertThat(verifying.runUntil(ShardState.READY)).isGreaterThan(1000);
     assertThat(verifying.ledger.shard(0).check().verified()).isEqualTo(0b1111);
-  }
-
-  @Test
-  void slowPagesHoldTheWavesButNotForEver() {
-    bench.command(Action.START);
-    bench.runUntil(() -> bench.ledger.shard(0).isOnRowStore());
-    bench.pageMicros = 80_000;
-    bench.run(5000);
-    assertThat(bench.shard(7).detail()).contains("page p99");
-    bench.runUntil(ShardState.MOVED);
   }
 
   @Test

@@ -121,8 +121,8 @@ class SafeMoveTest {
   void aSlowMachineDoesNotStopTheWaves() {
     startCanary();
     bench.pageMicros = 300_000;
-    bench.listFeedMicros = 40_000;
-    bench.rowFeedMicros = 100_000;
+    bench.listCallMicros = 40_000;
+    bench.rowCallMicros = 100_000;
     assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(20_000);
   }
 
@@ -141,7 +141,7 @@ class SafeMoveTest {
     bench.run(10_000);
     assertThat(bench.shard(7).detail()).startsWith("cutover is held");
     bench.pageMicros = 5000;
-    bench.rowFeedMicros = 1000;
+    bench.rowCallMicros = 1000;
     bench.runUntil(ShardState.MOVED);
   }
 
@@ -157,7 +157,7 @@ class SafeMoveTest {
 
   private void slowDownRowStore() {
     bench.pageMicros = 80_000;
-    bench.rowFeedMicros = 70_000;
+    bench.rowCallMicros = 70_000;
   }
 
   private void stopForLatency() {

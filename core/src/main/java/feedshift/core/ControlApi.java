@@ -113,11 +113,11 @@ public final class ControlApi {
    * Latencies since the last report, which steer the throttle. Element i counts the requests that
    * took from {@link #bucketMicros}(i) up to that of i + 1.
    *
-   * @param listFeeds how long the list store took to give a page's feed. A whole page would not
-   *     tell the stores apart, since it gathers from shards on both
-   * @param rowFeeds the same for the row store
+   * @param listCalls how long reads waited for each call to the list store, with failed calls in
+   *     the last element. A whole page would not tell the stores apart, since it gathers from both
+   * @param rowCalls the same for the row store
    */
-  public record GatewayReport(int[] pages, int[] acks, int[] listFeeds, int[] rowFeeds) {
+  public record GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls) {
     public static final int BUCKETS = 96;
 
     /** Eight buckets for each doubling, from 250 microseconds to a second. */

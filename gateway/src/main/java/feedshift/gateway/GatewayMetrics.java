@@ -2,6 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.Role;
+import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -34,8 +35,8 @@ final class GatewayMetrics {
   private final DistributionDataPoint[] secondsByKind;
   private final AtomicIntegerArray pages = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray acks = new AtomicIntegerArray(GatewayReport.BUCKETS);
-  private final AtomicIntegerArray listFeeds = new AtomicIntegerArray(GatewayReport.BUCKETS);
-  private final AtomicIntegerArray rowFeeds = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final AtomicIntegerArray listCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final AtomicIntegerArray rowCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
 
   GatewayMetrics(PrometheusRegistry registry) {
     requests = counter(registry, "requests", "Requests answered", "kind", "status");
@@ -68,9 +69,17 @@ final class GatewayMetrics {
     }
   }
 
-  void gotFeed(Role store, long nanos) {
-    (store == Role.ROW ? rowFeeds : listFeeds)
+  void storeAnswered(Role store, long nanos) {
+    (store == Role.ROW ? rowCalls : listCalls)
         .incrementAndGet(GatewayReport.bucketOf(nanos / 1000));
+  }
+
+  /** A refusal of the caller's outdated cut or epoch says nothing about the store. */
+  void storeRefused(Role store, Refused refusal) {
+    if (refusal.reason() != Refused.Reason.CUT_TOO_OLD
+        && refusal.reason() != Refused.Reason.STALE_EPOCH) {
+      storeAnswered(store, Long.MAX_VALUE);
+    }
   }
 
   long pagesServed() {
@@ -79,7 +88,7 @@ final class GatewayMetrics {
 
   /** The latencies since the last call. */
   GatewayReport takeReport() {
-    return new GatewayReport(drain(pages), drain(acks), drain(listFeeds), drain(rowFeeds));
+    return new GatewayReport(drain(pages), drain(acks), drain(listCalls), drain(rowCalls));
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

@@ -3,6 +3,7 @@ package feedshift.gateway;
 import feedshift.core.Counters.Subject;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.core.StoreApi.GatherQuery;
 import feedshift.core.StoreApi.Gathered;
 import feedshift.runtime.Refused;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Gather {
   /** The keys that go in one call, as indexes into the values. */
   private record Batch(
-      Route route, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
-    Batch(Route route) {
-      this(route, new IntArrayList(), new IntArrayList(), new IntArrayList());
+      Role store, Route route, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
+    Batch(Role store, Route route) {
+      this(store, route, new IntArrayList(), new IntArrayList(), new IntArrayList());
     }
 
     IntArrayList of(Subject subject) {
@@ -74,10 +75,11 @@ final class Gather {
     List<Batch> batches = new ArrayList<>();
     for (Values.Column column : List.of(values.posts, values.users, values.restaurants)) {
       for (int i = 0; i < column.keys.size(); i++) {
-        int route = routes.indexOf(layout.shardOf(column.keys.getLong(i)), cut);
+        int shard = layout.shardOf(column.keys.getLong(i));
+        int route = routes.indexOf(shard, cut);
         Batch batch = byRoute[route];
         if (batch == null || !shareCalls) {
-          batch = new Batch(routes.get(route));
+          batch = new Batch(Role.servingIn(cut.epochs()[shard]), routes.get(route));
           byRoute[route] = batch;
           batches.add(batch);
         }
@@ -101,16 +103,21 @@ final class Gather {
             values.withStates,
             keys(values.users, batch.users),
             keys(values.restaurants, batch.restaurants));
+    long askedAt = reads.node.host().nanoTime();
     HedgedCall.any(
         reads.gathers,
         batch.route,
         turn,
         query,
         gathered -> {
+          reads.node.metrics().storeAnswered(batch.store, reads.node.host().nanoTime() - askedAt);
           take(batch, gathered);
           onDone.run();
         },
-        onFailure);
+        refusal -> {
+          reads.node.metrics().storeRefused(batch.store, refusal);
+          onFailure.accept(refusal);
+        });
   }
 
   private void take(Batch batch, Gathered gathered) {

@@ -107,6 +107,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
             page.subject(),
             page.after(),
             page.limit() + 1);
+    Role store = Role.servingIn(at.epochs()[shard]);
     long askedAt = node.host().nanoTime();
     HedgedCall.any(
         reads.feeds,
@@ -114,14 +115,14 @@ final class ReadAttempt implements VisibleCuts.Reader {
         turn,
         query,
         answer -> {
-          node.metrics()
-              .gotFeed(Role.servingIn(at.epochs()[shard]), node.host().nanoTime() - askedAt);
+          node.metrics().storeAnswered(store, node.host().nanoTime() - askedAt);
           if (awaitsRowAt(at)) {
             row = answer;
             advance();
           }
         },
         refusal -> {
+          node.metrics().storeRefused(store, refusal);
           if (!awaitsRowAt(at)) {
             return;
           }

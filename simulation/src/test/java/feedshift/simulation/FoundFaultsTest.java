@@ -11,8 +11,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Faults that random seeds found, scripted so that no change of timing can hide them. */
+/**
+ * Faults that random seeds or real runs found, scripted so that no change of timing can hide them.
+ */
 class FoundFaultsTest {
   private static final long HEAP = 256 << 10;
 
@@ -72,6 +76,33 @@ class FoundFaultsTest {
             s.world.heal();
             s.cluster.awaitReady(Duration.ofSeconds(6));
           });
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 7})
+  void aRowStoreThatFailsItsReadersLosesItsShardsUntilItRecovers(int seed) {
+    Scenario.play(
+        seed,
+        HEAP,
+        s -> {
+          s.clients.setRate(80);
+          s.operator.reach("start", "moved");
+          s.clients.excusing(() -> {
+            for (int row : s.east(Role.ROW)) {
+              for (int gateway : s.east(Role.GATEWAY)) {
+                s.cluster.slowDown(row, gateway, Duration.ofSeconds(2));
+              }
+            }
+            s.runMillis(10_000);
+            for (int shard = 0; shard < s.cluster.layout.shards(); shard++) {
+              assertThat(s.operator.shard(EAST, shard).get("epoch").asInt()).isEqualTo(3);
+            }
+            assertThat(s.app.once(EAST, App.read(OF_AUTHOR + "/posts")).status()).isEqualTo(200);
+            s.cluster.resetDelays();
+          });
+          s.operator.awaitAll(EAST, "moved");
+          assertThat(s.operator.shard(WEST, 0).get("epoch").asInt()).isEqualTo(2);
         });
   }
 

@@ -1,0 +1,74 @@
+package feedshift.control;
+
+import feedshift.core.ControlApi.GatewayReport;
+import java.util.Arrays;
+
+/**
+ * Says once a period how the row store treats readers. Its calls are compared with the list store's
+ * over the same seconds, since a slow machine or gateway slows both.
+ */
+final class RowStoreWatch {
+  /** What one period showed. */
+  enum Verdict {
+    /** For seconds, too few reads have come to load either store. */
+    IDLE,
+    /** There is traffic, but no call to the row store ended. Its calls may all be stuck. */
+    UNSEEN,
+    FINE,
+    /** Much slower than the list store. */
+    SLOW,
+    /** Many of its calls stall or fail, and the list store's did not when last seen. */
+    HARMFUL
+  }
+
+  private static final long SLOW_MEDIAN_MICROS = 30_000;
+  private static final long SLOW_P90_MICROS = 250_000;
+
+  /** A page makes two or three rounds of calls, so with these it takes over a second. */
+  private static final long STALLED_MICROS = 500_000;
+
+  private static final double HARMFUL_SHARE = 0.1;
+  private static final int MUCH_SLOWER = 4;
+  private static final int LEAST_CALLS = 20;
+  private static final long IDLE_PERIODS = Brake.periodsIn(3000);
+
+  private final Latencies list = new Latencies();
+  private final Latencies row = new Latencies();
+  private long rowCalls;
+  private long stalledRowCalls;
+  private long lightPeriods;
+
+  void add(GatewayReport report) {
+    list.add(report.listCalls());
+    row.add(report.rowCalls());
+    rowCalls += Arrays.stream(report.rowCalls()).sum();
+    stalledRowCalls +=
+        Arrays.stream(report.rowCalls()).skip(GatewayReport.bucketOf(STALLED_MICROS)).sum();
+  }
+
+  Verdict endPeriod() {
+    list.endPeriod(false);
+    row.endPeriod(false);
+    lightPeriods = list.recentCount() + row.recentCount() < LEAST_CALLS ? lightPeriods + 1 : 0;
+    Verdict verdict = judge();
+    rowCalls = 0;
+    stalledRowCalls = 0;
+    return verdict;
+  }
+
+  private Verdict judge() {
+    long farAboveList = MUCH_SLOWER * list.recentQuantile(0.9);
+    if (stalledRowCalls > HARMFUL_SHARE * rowCalls && farAboveList < STALLED_MICROS) {
+      return Verdict.HARMFUL;
+    }
+    if (Math.min(list.recentCount(), row.recentCount()) >= LEAST_CALLS
+        && (row.recentQuantile(0.5) > Math.max(SLOW_MEDIAN_MICROS, farAboveList)
+            || row.recentQuantile(0.9) > Math.max(SLOW_P90_MICROS, farAboveList))) {
+      return Verdict.SLOW;
+    }
+    if (lightPeriods >= IDLE_PERIODS) {
+      return Verdict.IDLE;
+    }
+    return rowCalls == 0 ? Verdict.UNSEEN : Verdict.FINE;
+  }
+}

@@ -1,0 +1,191 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.ShardState;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How the waves keep to their evidence, and when control sends shards back by itself. */
+class RetreatTest {
+  private static final List<Integer> ROW_NODES = List.of(ROW_A, ROW_B, ROW_C);
+
+  private final Bench bench = new Bench();
+  private long mostOnRowStore;
+
+  @Test
+  void theWavesWaitForReportsThatComeLate() {
+    bench.rowCapacity = 1;
+    bench.reportDelayMillis = 600;
+    bench.command(Action.START);
+    runUntilStopped();
+    assertThat(mostOnRowStore).isEqualTo(2);
+  }
+
+  @Test
+  void anOverloadSendsBackTheLatestShardsAndKeepsTheirCopies() {
+    bench.rowCapacity = 5;
+    move();
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() < 8)).isLessThan(3500);
+    bench.runUntil(() -> bench.shard(7).state() == ShardState.READY);
+    bench.run(100);
+    assertThat(bench.status().visible().epochs()).containsExactly(2, 2, 2, 2, 3, 3, 3, 3);
+    assertThat(bench.shard(7).live()).containsExactly(LIST, ROW_A, ROW_B, ROW_C);
+    assertThat(bench.shard(7).detail()).contains("sent back");
+  }
+
+  @Test
+  void anOverloadThatGoesOnSendsBackTheRestAndThenTheMoveEndsGently() {
+    move();
+    bench.rowCapacity = 0;
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() == 0)).isLessThan(6000);
+    bench.rowCapacity = 8;
+    for (int shards = 1; shards <= 8; shards++) {
+      long before = bench.shardsOnRowStore();
+      assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > before)).isGreaterThan(2900);
+      assertThat(bench.shardsOnRowStore()).isEqualTo(shards);
+    }
+  }
+
+  @Test
+  void theThirdRetreatStopsTheMoveUntilTheOperatorInsists() {
+    bench.rowCapacity = 5;
+    bench.command(Action.START);
+    runUntilStopped();
+    bench.controller = bench.newLeader();
+    bench.run(30_000);
+    assertThat(bench.shardsOnRowStore()).isBetween(1L, 5L);
+    bench.command(Action.CUTOVER);
+    bench.runUntil(ShardState.MOVED);
+    bench.run(30_000);
+    assertThat(bench.allAre(ShardState.MOVED)).isTrue();
+  }
+
+  @Test
+  void aRowStoreThatTrailsUnderItsLoadIsNoExcuse() {
+    move();
+    bench.frozen.add(ROW_C);
+    bench.rowCapacity = 0;
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() == 0)).isLessThan(6000);
+  }
+
+  @Test
+  void aPromptFinishKeepsTheWayBackUntilPagesAreCalm() {
+    bench.rowCapacity = 5;
+    move();
+    bench.command(Action.FINISH);
+    bench.runUntil(() -> bench.shardsOnRowStore() < 8);
+    bench.rowCapacity = 8;
+    bench.runUntil(ShardState.FINISHED);
+  }
+
+  @Test
+  void aRollbackDuringARetreatEndsIdle() {
+    for (int delay = 0; delay < 600; delay += 50) {
+      Bench retreating = new Bench();
+      retreating.rowCapacity = 5;
+      retreating.command(Action.START);
+      retreating.runUntil(() -> retreating.shard(7).state() == ShardState.ROLLING_BACK);
+      retreating.run(delay);
+      retreating.command(Action.ROLLBACK);
+      retreating.runUntil(ShardState.IDLE);
+    }
+  }
+
+  @Test
+  void noShardIsSentBackToALostListCopy() {
+    move();
+    bench.restart(LIST);
+    bench.frozen.add(LIST);
+    bench.rowCapacity = 0;
+    assertEpochsStay();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageOfAllRowNodesIsNotTakenForOverload(boolean restarts) {
+    move();
+    bench.frozen.addAll(ROW_NODES);
+    bench.rowCapacity = 0;
+    bench.run(restarts ? 2000 : 8000);
+    if (restarts) {
+      ROW_NODES.forEach(bench::restart);
+    }
+    bench.frozen.clear();
+    bench.run(1500);
+    bench.rowCapacity = 8;
+    assertEpochsStay();
+  }
+
+  @Test
+  void aStallOfBothStoresSendsNothingBack() {
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() == 2);
+    bench.listCallMicros = 700_000;
+    bench.rowCallMicros = 900_000;
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3000);
+    assertEpochsStay();
+  }
+
+  @Test
+  void aMoveThatEndedLongAgoIsLeftToTheOperator() {
+    move();
+    bench.run(60_000);
+    bench.rowCapacity = 0;
+    assertEpochsStay();
+  }
+
+  @Test
+  void noisyMachinesDoNotHoldTheWaves() {
+    SplittableRandom random = new SplittableRandom(1);
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.command(Action.CUTOVER);
+    long took =
+        bench.runUntil(() -> {
+          bench.pageMicros = random.nextInt(25_000, 100_000);
+          bench.listCallMicros = random.nextInt(2000, 50_000);
+          bench.rowCallMicros = 2000 + random.nextInt(2000, 50_000);
+          return bench.allAre(ShardState.MOVED);
+        });
+    assertThat(took).isLessThan(3500);
+    assertEpochsStay();
+  }
+
+  @Test
+  void withoutTrafficTheWavesNeedNoEvidence() {
+    bench.callsPerStep = 0;
+    bench.run(10_000);
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.command(Action.CUTOVER);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(1200);
+    bench.command(Action.FINISH);
+    assertThat(bench.runUntil(ShardState.FINISHED)).isLessThan(600);
+  }
+
+  private void move() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  private void runUntilStopped() {
+    bench.runUntil(() -> {
+      mostOnRowStore = Math.max(mostOnRowStore, bench.shardsOnRowStore());
+      return bench.shard(7).detail().startsWith("cutovers have stopped");
+    });
+  }
+
+  private void assertEpochsStay() {
+    bench.run(20_000);
+    assertThat(bench.ledger.newest().epochs()).containsOnly(2);
+  }
+}

@@ -1,81 +1,92 @@
 package feedshift.views;
 
 import feedshift.runtime.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * One small part of the directory's indexes, for the authors that hash to it. Small parts keep each
- * rehash short. The caller holds its lock.
+ * One small part of the directory's indexes, for the authors that hash to it. It is three primitive
+ * arrays, so a collector has nothing to trace, and small parts keep each rehash short. The caller
+ * holds its lock.
  */
 final class AuthorIndex {
-  private static final long[] NONE = {};
+  private static final float MOST_LOAD = 0.8f;
+  private static final int FEWEST_SLOTS = 8;
 
-  /** Each author's posts as {@link SortKey}s by rising ordinal, followed by zeros. */
-  private final Long2ObjectOpenHashMap<long[]> postsByAuthor = new Long2ObjectOpenHashMap<>(2);
+  private final Long2IntOpenHashMap lastPosts = new Long2IntOpenHashMap(2, MOST_LOAD);
 
   /** Open addressing. A slot has half of an identity's hash above its ordinal plus one. */
-  private long[] slots = new long[4];
+  private long[] slots;
 
   private int used;
 
-  long[] postsOf(long author) {
-    return postsByAuthor.getOrDefault(author, NONE);
+  /** Parts start at different sizes, so that they do not all grow at the same moment. */
+  AuthorIndex(int part) {
+    slots = new long[FEWEST_SLOTS + part % FEWEST_SLOTS];
+    lastPosts.defaultReturnValue(PostDirectory.NO_POST);
   }
 
-  static int count(long[] posts) {
-    return Search.gallop(0, posts.length, i -> posts[i] != 0);
+  /** The author's post with the highest ordinal, or {@link PostDirectory#NO_POST}. */
+  int lastPost(long author) {
+    return lastPosts.get(author);
   }
 
-  void addPost(long author, long sortKey) {
-    long[] posts = postsOf(author);
-    int count = count(posts);
-    if (count == posts.length) {
-      posts = Arrays.copyOf(posts, count + 2 + count / 2);
-      postsByAuthor.put(author, posts);
-    }
-    posts[count] = sortKey;
+  /** Returns what {@link #lastPost} was until now. */
+  int addPost(long author, int ordinal) {
+    return lastPosts.put(author, ordinal);
   }
 
-  /** Marks a post whose identity other records share. */
-  void flag(long author, int ordinal) {
-    long[] posts = postsOf(author);
-    posts[Search.gallop(0, count(posts), i -> SortKey.ordinal(posts[i]) < ordinal)] |= SortKey.FLAG;
-  }
-
-  void addIdentity(long author, long id, int ordinal) {
-    if (++used > slots.length / 4 * 3) {
+  /** Returns whether another record may have this identity. */
+  boolean addIdentity(long author, long id, int ordinal) {
+    if (++used > slots.length * MOST_LOAD) {
       long[] old = slots;
-      slots = new long[2 * old.length];
+      slots = new long[old.length + old.length / 4];
       for (long slot : old) {
         if (slot != 0) {
           place(slot);
         }
       }
     }
-    place((long) hash(author, id) << 32 | (ordinal + 1L));
+    return place(hash(author, id) << 32 | (ordinal + 1L));
   }
 
   /** Adds every ordinal that may have this identity. */
   void candidates(long author, long id, IntArrayList into) {
-    int hash = hash(author, id);
-    for (int at = hash & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
-      if ((int) (slots[at] >>> 32) == hash) {
+    long hash = hash(author, id);
+    for (int at = home(hash); slots[at] != 0; at = following(at)) {
+      if (slots[at] >>> 32 == hash) {
         into.add((int) slots[at] - 1);
       }
     }
   }
 
-  private void place(long slot) {
-    int at = (int) (slot >>> 32) & (slots.length - 1);
-    while (slots[at] != 0) {
-      at = (at + 1) & (slots.length - 1);
-    }
-    slots[at] = slot;
+  long bytes() {
+    long authorSlots = HashCommon.arraySize(lastPosts.size(), MOST_LOAD);
+    return (long) Long.BYTES * slots.length + (Long.BYTES + Integer.BYTES) * authorSlots;
   }
 
-  private static int hash(long author, long id) {
-    return (int) Bytes.mix(author, id);
+  /** Returns whether it passed a slot with the same hash. */
+  private boolean place(long slot) {
+    long hash = slot >>> 32;
+    boolean hasMet = false;
+    int at = home(hash);
+    for (; slots[at] != 0; at = following(at)) {
+      hasMet |= slots[at] >>> 32 == hash;
+    }
+    slots[at] = slot;
+    return hasMet;
+  }
+
+  private int home(long hash) {
+    return (int) ((hash * slots.length) >>> 32);
+  }
+
+  private int following(int at) {
+    return at + 1 == slots.length ? 0 : at + 1;
+  }
+
+  private static long hash(long author, long id) {
+    return Bytes.mix(author, id) >>> 32;
   }
 }

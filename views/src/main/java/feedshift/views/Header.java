@@ -6,6 +6,7 @@ import feedshift.core.FeedKey;
 import feedshift.core.PostState;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
 
 /** What feeds need to know of a post or of a delete. Mutable, so that scans reuse one. */
 final class Header {
@@ -47,6 +48,11 @@ final class Header {
 
   boolean isInside(long[] positions) {
     return offset < positions[stream];
+  }
+
+  /** A hash of the feed entry that all nodes agree on. It is not negative. */
+  int fingerprint() {
+    return (int) Bytes.mix(Bytes.mix(time, id), Bytes.mix(author, restaurant)) & Integer.MAX_VALUE;
   }
 
   int compareInFeed(Header other) {

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 public final class PostDirectory implements FeedOrder {
   static final int NO_POST = -1;
 
-  private static final int INDEX_BYTES_PER_RECORD = 36;
   private static final int PARTS = 1024;
   private static final int ORDINALS_PER_MILESTONE = 4096;
   private static final int LONGEST_SAMPLE_SEARCH = 256;
@@ -32,14 +31,7 @@ public final class PostDirectory implements FeedOrder {
   /** For each stream, the offset after its last header. */
   private final long[] known;
 
-  /**
-   * For each ordinal, a hash of its feed entry that all nodes agree on; and, lowest bit, whether it
-   * is shared.
-   */
-  private final IntPages fingerprints = new IntPages();
-
-  /** Most comparisons end here, in a tenth of the memory that the headers take. */
-  private final IntPages timeSteps = new IntPages();
+  private final PostFacts facts = new PostFacts();
 
   /** What {@code known} was after each {@link #ORDINALS_PER_MILESTONE} ordinals. */
   private final List<long[]> milestones = new ArrayList<>();
@@ -60,7 +52,7 @@ public final class PostDirectory implements FeedOrder {
 
   private PostDirectory(int streams, HeaderFile headers) {
     known = new long[streams];
-    Arrays.setAll(parts, _ -> new AuthorIndex());
+    Arrays.setAll(parts, AuthorIndex::new);
     this.headers = headers;
     headers.load(header -> index(header, headers.size()));
     size = headers.size();
@@ -76,9 +68,15 @@ public final class PostDirectory implements FeedOrder {
     headers.limitCache(bytes);
   }
 
-  /** About how much heap the indexes take. */
+  /** How much heap the indexes take. */
   public long indexBytes() {
-    return (long) INDEX_BYTES_PER_RECORD * size();
+    long bytes = PostFacts.bytes(size());
+    for (AuthorIndex part : parts) {
+      synchronized (part) {
+        bytes += part.bytes();
+      }
+    }
+    return bytes;
   }
 
   /**
@@ -153,23 +151,18 @@ public final class PostDirectory implements FeedOrder {
     if ((ordinal + 1) % ORDINALS_PER_MILESTONE == 0) {
       milestones.add(known.clone());
     }
-    timeSteps.set(ordinal, SortKey.step(header.time));
-    long hash =
-        Bytes.mix(Bytes.mix(header.time, header.id), Bytes.mix(header.author, header.restaurant));
-    fingerprints.set(ordinal, (int) hash << 1);
+    boolean mayBeShared;
     AuthorIndex part = partOf(header.author);
     synchronized (part) {
-      part.addIdentity(header.author, header.id, ordinal);
-      if (!header.delete) {
-        part.addPost(header.author, SortKey.of(header.time, ordinal));
-      }
+      mayBeShared = part.addIdentity(header.author, header.id, ordinal);
+      int previousPost = header.delete ? NO_POST : part.addPost(header.author, ordinal);
+      // Inside the lock, since a reader may follow the link as soon as it is released.
+      facts.add(ordinal, header.time, previousPost, header.fingerprint());
+    }
+    if (mayBeShared) {
       findRecords(header.author, header.id, siblings);
       for (int i = 0; siblings.size() > 1 && i < siblings.size(); i++) {
-        int shared = siblings.getInt(i);
-        fingerprints.set(shared, fingerprints.get(shared) | 1);
-        if (!read(shared, sibling).delete) {
-          part.flag(header.author, shared);
-        }
+        facts.markShared(siblings.getInt(i));
       }
     }
   }
@@ -191,11 +184,11 @@ public final class PostDirectory implements FeedOrder {
 
   /** Whether other records have this one's identity: a delete, a twin or a rival post. */
   boolean isShared(int ordinal) {
-    return (fingerprints.get(ordinal) & 1) != 0;
+    return facts.isShared(ordinal);
   }
 
   int fingerprint(int ordinal) {
-    return fingerprints.get(ordinal) >>> 1;
+    return facts.fingerprint(ordinal);
   }
 
   /** Of one post's records, the one that feeds hold at these positions, or {@link #NO_POST}. */
@@ -238,26 +231,22 @@ public final class PostDirectory implements FeedOrder {
 
   /** Adds the {@link SortKey} of each of an author's posts that feeds hold at that moment. */
   void shownPosts(long author, Moment moment, long flag, LongArrayList into) {
-    long[] posts;
-    int count;
+    int last;
     AuthorIndex part = partOf(author);
     synchronized (part) {
-      posts = part.postsOf(author);
-      count = AuthorIndex.count(posts);
+      last = part.lastPost(author);
     }
     Header header = new Header();
-    for (int i = 0; i < count; i++) {
-      long key = posts[i];
-      int ordinal = SortKey.ordinal(key);
+    for (int ordinal = last; ordinal != NO_POST; ordinal = facts.previousPost(ordinal)) {
       boolean isShown =
           ordinal < moment.settled() || read(ordinal, header).isInside(moment.positions());
-      if (isShown && SortKey.isFlagged(key)) {
+      if (isShown && facts.isShared(ordinal)) {
         IntArrayList records = new IntArrayList();
         findRecords(author, read(ordinal, header).id, records);
         isShown = shown(records, moment.positions()) == ordinal;
       }
       if (isShown) {
-        into.add((key & ~SortKey.FLAG) | flag);
+        into.add(facts.sortKey(ordinal) | flag);
       }
     }
   }
@@ -268,8 +257,11 @@ public final class PostDirectory implements FeedOrder {
 
   @Override
   public int compare(int ordinal, int otherOrdinal) {
-    int byStep = timeSteps.get(otherOrdinal) - timeSteps.get(ordinal);
-    return byStep != 0 ? byStep : compareInStep(ordinal, otherOrdinal);
+    long key = facts.sortKey(ordinal);
+    long otherKey = facts.sortKey(otherOrdinal);
+    return SortKey.sameStep(key, otherKey)
+        ? compareInStep(ordinal, otherOrdinal)
+        : Long.compare(otherKey, key);
   }
 
   private int compareInStep(int ordinal, int otherOrdinal) {

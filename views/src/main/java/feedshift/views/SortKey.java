@@ -19,7 +19,12 @@ final class SortKey {
     return (long) step(time) << TIME_SHIFT | (long) ordinal << 1;
   }
 
-  static int step(long time) {
+  /** The key's time with another ordinal, and no flag. */
+  static long withOrdinal(long key, int ordinal) {
+    return key >>> TIME_SHIFT << TIME_SHIFT | (long) ordinal << 1;
+  }
+
+  private static int step(long time) {
     return Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE);
   }
 

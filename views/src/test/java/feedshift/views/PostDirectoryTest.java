@@ -6,6 +6,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
 import feedshift.simhost.SimDisk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,34 @@ class PostDirectoryTest {
                   .filter(post -> directory.read(post, new Header()).id != Long.MAX_VALUE - post))
           .isEmpty();
     }
+  }
+
+  @Test
+  void findsEveryAuthorsPostsAndDeletesAfterItsTablesHaveGrown() {
+    int authors = 40_000;
+    int posts = 8 * authors;
+    PostDirectory directory = PostDirectory.inMemory(1);
+    ByteWriter headers = new ByteWriter();
+    for (int offset = 0; offset < posts + authors; offset++) {
+      // The last round deletes the first round's posts.
+      Header header = header(offset % posts, offset >= posts, 0, offset);
+      header.author = offset % authors;
+      header.write(headers);
+    }
+    directory.learn(headers.toArray(), new IntArrayList());
+
+    PostDirectory.Moment end = directory.at(new long[] {posts + authors});
+    for (int author = 0; author < authors; author++) {
+      LongArrayList keys = new LongArrayList();
+      directory.shownPosts(author, end, 0, keys);
+      int first = author;
+      assertThat(keys.longStream().sorted().toArray())
+          .isEqualTo(
+              IntStream.range(1, 8)
+                  .mapToLong(round -> SortKey.of(TIME, first + round * authors))
+                  .toArray());
+    }
+    assertThat(directory.indexBytes() / directory.size()).isBetween(20L, 28L);
   }
 
   private static Header header(long id, boolean delete, int stream, long offset) {

@@ -9,6 +9,7 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 
@@ -142,20 +143,32 @@ final class PartitionWriter {
 
   /**
    * Silence cannot tell a frozen leader from one that holds appends back on purpose. So the leader
-   * is left only when another replica answers an empty append, which means that it leads.
+   * is left only when another replica answers an empty append. A deposed leader may do that too, so
+   * a second replica must name it in its refusal: those who elected its successor no longer do.
    */
   private void probe() {
+    BitSet claimed = new BitSet();
+    BitSet named = new BitSet();
     for (int replica : replicas) {
-      if (!answered || flights.isEmpty() || replica != flights.getFirst().node) {
-        loop.call(
-            replica,
-            LogApi.APPEND,
-            new LogApi.Append(partition, new byte[0]),
-            PROBE_TIMEOUT,
-            _ -> ledBy(replica),
-            _ -> {});
-      }
+      loop.call(
+          replica,
+          LogApi.APPEND,
+          new LogApi.Append(partition, new byte[0]),
+          PROBE_TIMEOUT,
+          _ -> noteLeader(replica, claimed, named),
+          refusal -> {
+            if (refusal.leader() != Refused.NO_LEADER && refusal.leader() != replica) {
+              noteLeader(refusal.leader(), named, claimed);
+            }
+          });
     }
+  }
+
+  private void noteLeader(int leader, BitSet evidence, BitSet otherEvidence) {
+    if (!evidence.get(leader) && otherEvidence.get(leader)) {
+      ledBy(leader);
+    }
+    evidence.set(leader);
   }
 
   private void ledBy(int leader) {

@@ -40,6 +40,10 @@ final class FakeCluster {
   Supplier<CompletableFuture<?>> beforeAppend = () -> CompletableFuture.completedFuture(true);
 
   int leader = 2;
+
+  /** A log replica that still thinks it leads, and can commit nothing; or -1. */
+  int deposed = -1;
+
   int oldestCut;
   long posts;
   long ownWritesWaitFor;
@@ -92,10 +96,13 @@ final class FakeCluster {
     host.serve(
         LogApi.APPEND,
         (_, append) -> {
-          requireLeader(node);
+          if (node != deposed) {
+            requireLeader(node);
+          }
           return append.events().length == 0
               ? CompletableFuture.completedFuture(append(node, append))
-              : beforeAppend.get().thenApply(_ -> append(node, append));
+              : (node == deposed ? new CompletableFuture<>() : beforeAppend.get())
+                  .thenApply(_ -> append(node, append));
         });
     serve(host, LogApi.OWN_WRITES, this::ownWrites);
     serve(host, LogApi.EVENTS, this::nextEvent);

@@ -117,6 +117,20 @@ class WritePathTest {
   }
 
   @Test
+  void aDeposedLeaderThatStillAnswersProbesIsNotFollowed() {
+    cluster.deposed = 2;
+    cluster.leader = 1;
+    sim.world.setDelay(2, 0, Duration.ofMillis(5), Duration.ZERO);
+    sim.world.runFor(Duration.ofSeconds(2));
+    assertThat(sim.write(checkin(1, 1)).millis()).isLessThan(50);
+
+    CompletableFuture<Boolean> slowSync = new CompletableFuture<>();
+    cluster.beforeAppend = () -> slowSync;
+    sim.world.after(Duration.ofMillis(400), () -> slowSync.complete(true));
+    assertThat(sim.write(checkin(1, 2)).number("/saved")).isOne();
+  }
+
+  @Test
   void oneRefusedAppendLeavesTheNextAlone() {
     CompletableFuture<Boolean> refused = new CompletableFuture<>();
     CompletableFuture<Boolean> accepted = new CompletableFuture<>();

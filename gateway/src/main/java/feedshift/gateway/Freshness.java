@@ -1,96 +1,90 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
-import feedshift.core.Layout;
-import feedshift.core.LogApi;
-import feedshift.core.LogApi.Saved;
-import feedshift.core.LogApi.SavedQuery;
+import feedshift.core.Role;
 import feedshift.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Keeps stale cuts from being shown. When control or a partition is down, the visible cut stands
- * still although it lacks saved events, so the gateway itself samples how far the log reaches.
+ * Keeps stale cuts from being shown. Under a fault or an overload the visible cut trails what is
+ * saved, so the gateway itself samples how far both data centers' logs reach.
+ *
+ * <p>The other side's events are not waited for while the two are <em>parted</em>: during a
+ * partition or an outage there, and the catch-up after it. Its silence is counted in samples of the
+ * home log and not in seconds, so that a stall on this side is never taken for a partition.
  */
 final class Freshness {
   private static final long PROMISE_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final Duration PERIOD = Duration.ofMillis(300);
-  private static final Duration RETRY = Duration.ofMillis(50);
+  private static final long SILENT_SAMPLES = Duration.ofMillis(1500).dividedBy(LogSampler.PERIOD);
 
-  /** For each partition, a home position that holds all that was acknowledged before a time. */
-  private record Sample(long nanos, long[] positions) {}
+  /** A link that answers this gateway but brings no event for so long is cut for other nodes. */
+  private static final long STUCK_SAMPLES = Duration.ofSeconds(10).dividedBy(LogSampler.PERIOD);
+
+  /** The promised ten seconds, less the time that it takes to notice the link's return. */
+  private static final long CATCH_UP_NANOS = Duration.ofSeconds(9).toNanos();
+
+  /** After a longer partition, the catch-up has no promised end. */
+  private static final long SHORT_PARTITION_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final GatewayNode node;
-  private final Loop loop;
-  private final Replicas<SavedQuery, Saved> replicas;
-
-  /** The recent ones, oldest first. */
-  private volatile List<Sample> samples = List.of();
+  private final LogSampler home;
+  private final LogSampler abroad;
+  private long silentSamples;
+  private long stuckSamples;
+  private long mirroredEvents;
+  private long firstCutOffAt;
+  private long lastCutOffAt;
+  private volatile boolean isParted;
 
   Freshness(GatewayNode node, Loop loop) {
     this.node = node;
-    this.loop = loop;
-    replicas = new Replicas<>(node, loop, new HedgeTimer(node.host(), loop), LogApi.SAVED);
+    home = new LogSampler(node, loop, node.dc(), this::reviewLink);
+    abroad = new LogSampler(node, loop, node.dc().other(), () -> silentSamples = 0);
   }
 
-  /** Whether the cut surely holds every event saved here three seconds ago. Thread-safe. */
+  /** Whether the cut surely holds every event that is due after three seconds. Thread-safe. */
   boolean holdsAt(Cut cut) {
-    for (Sample sample : samples) {
-      if (isRecent(sample)) {
-        return holds(cut, sample);
-      }
-    }
-    return false;
+    long due = node.host().nanoTime() - PROMISE_NANOS;
+    return home.holdsAllBefore(due, cut) && (isParted || abroad.holdsAllBefore(due, cut));
   }
 
   /** Call once, on the shared loop. */
   void sample() {
-    int partitions = node.layout().partitions();
-    Sample sample = new Sample(node.host().nanoTime(), new long[partitions]);
-    Runnable answered = new Countdown(partitions, () -> keep(sample));
-    for (int partition = 0; partition < partitions; partition++) {
-      ask(partition, sample, answered);
+    home.sample();
+    if (node.layout().nodes(node.dc().other(), Role.LOG).length == 0) {
+      isParted = true;
+      silentSamples = SILENT_SAMPLES;
+    } else {
+      abroad.sample();
     }
   }
 
-  private void ask(int partition, Sample sample, Runnable answered) {
-    HedgedCall.majority(
-        replicas,
-        new Route(node.layout().logReplicas(node.dc(), partition)),
-        loop.random().nextInt(Layout.RAFT_REPLICAS),
-        new SavedQuery(partition),
-        answers -> {
-          sample.positions()[partition] =
-              answers.stream().mapToLong(Saved::homePosition).max().orElseThrow();
-          answered.run();
-        },
-        _ -> loop.schedule(RETRY, () -> ask(partition, sample, answered)));
-  }
-
-  private void keep(Sample sample) {
-    List<Sample> kept = new ArrayList<>(samples);
-    kept.add(sample);
-    samples = kept.stream().filter(this::isRecent).toList();
-    loop.schedule(PERIOD.minusNanos(Math.min(PERIOD.toNanos(), age(sample))), this::sample);
-  }
-
-  private boolean holds(Cut cut, Sample sample) {
-    for (int partition = 0; partition < sample.positions().length; partition++) {
-      if (cut.positions()[node.layout().stream(node.dc(), partition)]
-          < sample.positions()[partition]) {
-        return false;
-      }
+  private void reviewLink() {
+    long now = node.host().nanoTime();
+    Cut cut = node.safeCut();
+    long mirrored =
+        IntStream.range(0, node.layout().partitions())
+            .mapToLong(number -> cut.positions()[node.layout().stream(node.dc().other(), number)])
+            .sum();
+    // A cut that trails at home too is held up on this side, and says nothing about the link.
+    boolean isStuck =
+        mirrored == mirroredEvents
+            && !abroad.holdsAllBefore(now - PROMISE_NANOS / 2, cut)
+            && home.holdsAllBefore(now - PROMISE_NANOS, cut);
+    mirroredEvents = mirrored;
+    stuckSamples = isStuck ? stuckSamples + 1 : 0;
+    if (++silentSamples > SILENT_SAMPLES || stuckSamples > STUCK_SAMPLES) {
+      firstCutOffAt = isParted ? firstCutOffAt : now;
+      lastCutOffAt = now;
+      isParted = true;
+    } else if (isParted) {
+      boolean hasCaughtUp =
+          abroad.holdsAllBefore(now - Math.min(now - lastCutOffAt, PROMISE_NANOS / 2), cut);
+      boolean isOverdue =
+          lastCutOffAt - firstCutOffAt <= SHORT_PARTITION_NANOS
+              && now - lastCutOffAt > CATCH_UP_NANOS;
+      isParted = !hasCaughtUp && !isOverdue;
     }
-    return true;
-  }
-
-  private boolean isRecent(Sample sample) {
-    return age(sample) <= PROMISE_NANOS;
-  }
-
-  private long age(Sample sample) {
-    return node.host().nanoTime() - sample.nanos();
   }
 }

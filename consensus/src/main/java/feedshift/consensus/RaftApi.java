@@ -56,8 +56,19 @@ final class RaftApi {
 
   record Survey(int group) {}
 
-  /** {@code mayFound}: the node is marked as part of a new cluster. */
-  record Status(Standing standing, int term, Position last, long committed, boolean mayFound) {}
+  /**
+   * One replica's state.
+   *
+   * @param isBlank it has no ballot, so its disk has not been in Raft yet
+   * @param mayFound the node is marked as part of a new cluster
+   */
+  record Status(
+      Standing standing,
+      int term,
+      Position last,
+      long committed,
+      boolean isBlank,
+      boolean mayFound) {}
 
   /** Asks for the entries after one that both logs hold. */
   record Copy(int group, Position after) {}

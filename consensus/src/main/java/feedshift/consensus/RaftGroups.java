@@ -46,7 +46,8 @@ public final class RaftGroups {
 
   /**
    * Lets this node's groups start from nothing. A group does so only when all its members answer
-   * and none has any data, so a marker that is left over does no harm.
+   * and none has any data, so a marker that is left over does no harm. On an empty disk, it also
+   * lets a group that has lost two disks go on from the third.
    */
   public static void markNewCluster(Disk nodeDisk) {
     marker(nodeDisk).replaceDurably(Method.NONE);

@@ -3,6 +3,7 @@ package feedshift.consensus;
 import feedshift.consensus.RaftApi.Standing;
 import feedshift.consensus.RaftApi.Status;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The restart rule: what a replica must hold before it enters Raft. Each of its forgotten promises
@@ -43,6 +44,16 @@ sealed interface RejoinPlan {
     }
     if (highestTerm == 0 && !mayFound) {
       return new Wait("no member has any data, and none is marked as part of a new cluster");
+    }
+    List<Status> blank =
+        Stream.concat(Stream.of(self), peers.stream())
+            .map(Answer::status)
+            .filter(Status::isBlank)
+            .toList();
+    if (blank.size() >= 2
+        && blank.stream().noneMatch(Status::mayFound)
+        && best.status().last().index() > 0) {
+      return new Wait("two members have lost their disks, and the third may lack saved entries");
     }
     if (peers.stream().noneMatch(peer -> peer.status().standing() == Standing.RESTARTED)) {
       for (Answer peer : peers) {

@@ -140,7 +140,8 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     } else {
       standing = remembersPromises ? Standing.AWAY : Standing.RESTARTED;
     }
-    return new Status(standing, state.term(), log.last(), log.committed(), mayFound);
+    return new Status(
+        standing, state.term(), log.last(), log.committed(), state.ballot().term() == 0, mayFound);
   }
 
   Entries serveCopy(RaftApi.Copy request) {

@@ -92,6 +92,21 @@ class RestartRuleTest {
   }
 
   @Test
+  void twoWipedMembersDoNotGoOnFromALaggingThird() {
+    group.form().write(10, 100);
+    world.partition(new int[] {2}, TestGroup.MEMBERS);
+    group.write(10, 100);
+    for (int node = 0; node <= 1; node++) {
+      world.kill(node);
+      world.disk(node).wipe();
+      group.start(node);
+    }
+    world.heal();
+
+    assertNeverCurrent(0, 1);
+  }
+
+  @Test
   void aReplicaStaysOutIfWhatItDeliveredIsOnNoDisk() {
     group.form().write(10, 100);
     group.start(1, group.lastIndex() + 5);

@@ -23,6 +23,7 @@ final class ControlLink {
   private final Partition partition;
   private final Loop loop;
   private final RecentEntries recent;
+  private final Witnesses witnesses;
   private final LeaderFinder control;
   private final long gapNanos;
 
@@ -40,10 +41,11 @@ final class ControlLink {
 
   private boolean stopped;
 
-  ControlLink(Partition partition, Loop loop, RecentEntries recent) {
+  ControlLink(Partition partition, Loop loop, RecentEntries recent, Witnesses witnesses) {
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
+    this.witnesses = witnesses;
     int[] controlNodes = partition.layout().nodes(partition.home(), Role.CONTROL);
     Arrays.stream(controlNodes).forEach(loop::keepWarm);
     control = new LeaderFinder(controlNodes);
@@ -95,6 +97,7 @@ final class ControlLink {
         TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
+          witnesses.saw(partition.homePosition(answer.visible()));
           reported = committed;
           orderedAt = now();
           noteContact();

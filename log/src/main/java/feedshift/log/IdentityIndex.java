@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
 final class IdentityIndex {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityIndex.class);
   static final String FOLDER = "identities";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<LogPoint> POSITION = Codec.of(LogPoint.class);
 
   private static final Table IDENTITIES =
@@ -117,12 +118,18 @@ final class IdentityIndex {
             parent.folder(FOLDER),
             List.of(IDENTITIES, TWINS),
             new RowStore.Options(memory, Duration.ofSeconds(30), () -> Pacer.NONE, onDamage));
-    ByteReader position = new ByteReader(store.position());
-    if (position.hasRemaining()) {
-      NewerFormat.check("the identity index", position.getByte(), VERSION);
-    }
-    batchStart = position.hasRemaining() ? POSITION.read(position) : LogPoint.START;
+    batchStart = pointOf(store.position());
     applied = batchStart;
+  }
+
+  private static LogPoint pointOf(byte[] position) {
+    if (position.length == 0) {
+      return LogPoint.START;
+    }
+    // Version 1 ends before the two checksums, and a zero byte reads as an unknown one.
+    ByteReader in = new ByteReader(Arrays.copyOf(position, position.length + 2));
+    NewerFormat.check("the identity index", in.getByte(), VERSION);
+    return POSITION.read(in);
   }
 
   /** How far the index reaches. Safe on any thread. */

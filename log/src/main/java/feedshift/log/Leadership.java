@@ -51,6 +51,7 @@ final class Leadership {
   private final IndexKeeper indexKeeper;
   private final Inbox inbox;
   private final DiskReserve diskReserve;
+  private final Witnesses witnesses;
   private final ControlLink control;
   private final Mirror mirror;
   private final Lane homeLane;
@@ -74,21 +75,22 @@ final class Leadership {
       IndexKeeper indexKeeper,
       RecentEntries recent,
       Inbox inbox,
-      DiskReserve diskReserve) {
+      DiskReserve diskReserve,
+      Witnesses witnesses) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;
     this.indexKeeper = indexKeeper;
     this.inbox = inbox;
     this.diskReserve = diskReserve;
+    this.witnesses = witnesses;
     tail = recent.committed();
     homeLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
     imports = new IngestThrottle(partition.host(), loop, this::appendWaiting);
     importPace = new ImportPace(partition.host().nanoTime());
-    control = new ControlLink(partition, loop, recent);
-    mirror =
-        new Mirror(partition, loop, partition.mirroredPosition(tail.place()), this::appendWaiting);
+    control = new ControlLink(partition, loop, recent, witnesses);
+    mirror = new Mirror(partition, loop, tail, this::appendWaiting);
     mirror.pull();
     control.report();
   }
@@ -104,6 +106,11 @@ final class Leadership {
     }
     if (!indexKeeper.isComplete()) {
       inbox.refuseAll(IdentityIndex.rebuilding());
+      return;
+    }
+    String objection = witnesses.objectionTo(tail);
+    if (objection != null) {
+      inbox.refuseAll(new Refused(Refused.Reason.NOT_READY, objection));
       return;
     }
     if (diskReserve.isBreached()) {

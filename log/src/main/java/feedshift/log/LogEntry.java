@@ -20,7 +20,7 @@ final class LogEntry {
   /** The verdict on a mirrored event whose content was already here. */
   static final long REPEAT = -2;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int VERDICT_BYTES = Integer.BYTES + Long.BYTES;
   private static final Dc[] STREAMS = Dc.values();
 
@@ -44,10 +44,17 @@ final class LogEntry {
 
   LogEntry(long index, byte[] bytes, int offset, int length) {
     ByteReader in = new ByteReader(bytes, offset, length);
-    NewerFormat.check("a log entry", in.getByte(), VERSION);
+    int version = in.getByte();
+    NewerFormat.check("a log entry", version, VERSION);
     this.bytes = bytes;
     stream = STREAMS[in.getIndex(STREAMS.length)];
-    after = new LogPoint(index, new Place(in.getVarLong(), in.getVarLong()), in.getVarLong());
+    after =
+        new LogPoint(
+            index,
+            new Place(in.getVarLong(), in.getVarLong()),
+            in.getVarLong(),
+            version > 1 ? in.getLong() : StreamChecksum.UNKNOWN,
+            version > 1 ? in.getLong() : StreamChecksum.UNKNOWN);
     count = in.getSize();
     verdictsAt = in.skip(in.getSize());
     eventsAt = in.position();
@@ -112,11 +119,13 @@ final class LogEntry {
     private final LogPoint before;
     private final ByteWriter verdicts = new ByteWriter();
     private final ByteWriter events;
+    private final StreamChecksum checksum;
     private int count;
 
     Builder(Dc stream, LogPoint before, int expectedBytes) {
       this.stream = stream;
       this.before = before;
+      checksum = new StreamChecksum(before.checksum(stream));
       events = new ByteWriter(expectedBytes + Long.BYTES * 2);
     }
 
@@ -134,6 +143,7 @@ final class LogEntry {
         verdicts.putInt(count).putLong(verdict);
       }
       events.putSized(event.array(), event.offset(), event.length());
+      checksum.add(event, nextOffset());
       count++;
     }
 
@@ -146,6 +156,8 @@ final class LogEntry {
               .putVarLong(after.east())
               .putVarLong(after.west())
               .putVarLong(before.eventBytes() + events.size())
+              .putLong(stream == Dc.EAST ? checksum.value() : before.eastChecksum())
+              .putLong(stream == Dc.WEST ? checksum.value() : before.westChecksum())
               .putVarLong(count)
               .putSized(verdicts.array(), 0, verdicts.size());
       byte[] entry = Arrays.copyOf(head.array(), head.size() + events.size());

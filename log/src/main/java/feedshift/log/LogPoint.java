@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import feedshift.core.Dc;
 import feedshift.core.LogApi.Place;
 
 /**
@@ -7,7 +8,14 @@ import feedshift.core.LogApi.Place;
  *
  * @param index the entry's Raft index
  * @param eventBytes the size of all events up to here
+ * @param eastChecksum that stream's {@link StreamChecksum} up to here
  */
-public record LogPoint(long index, Place place, long eventBytes) {
-  static final LogPoint START = new LogPoint(0, Places.START, 0);
+public record LogPoint(
+    long index, Place place, long eventBytes, long eastChecksum, long westChecksum) {
+  static final LogPoint START =
+      new LogPoint(0, Places.START, 0, StreamChecksum.OF_NO_EVENTS, StreamChecksum.OF_NO_EVENTS);
+
+  long checksum(Dc stream) {
+    return stream == Dc.EAST ? eastChecksum : westChecksum;
+  }
 }

@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.consensus.ReplicatedLog;
+import feedshift.core.Dc;
 import feedshift.core.LogApi.Place;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
@@ -71,6 +72,17 @@ final class LogReader {
       }
     }
     throw new IllegalStateException("the range ends after the last committed entry");
+  }
+
+  /** The {@link StreamChecksum} of a stream up to a committed position. */
+  long checksumAt(Dc stream, long position) {
+    LogPoint after = find(point -> point.place().position(stream) >= position);
+    StreamChecksum checksum = new StreamChecksum(after.checksum(stream));
+    forEach(
+        Places.with(after.place(), stream, position),
+        after.place(),
+        (event, _, offset, _) -> checksum.remove(event, offset));
+    return checksum.value();
   }
 
   private static boolean finishes(LogPoint point, Place from, Place to) {

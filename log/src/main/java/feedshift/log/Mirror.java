@@ -1,6 +1,8 @@
 package feedshift.log;
 
+import feedshift.core.EventView;
 import feedshift.core.Role;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -22,6 +24,7 @@ final class Mirror {
   private final int[] sources;
   private final int maxBytes;
   private final ArrayDeque<SizedEvents> slices = new ArrayDeque<>();
+  private final StreamChecksum checksum;
   private long heldBytes;
   private long position;
   private int source;
@@ -32,10 +35,11 @@ final class Mirror {
   private boolean pulling;
   private boolean stopped;
 
-  Mirror(Partition partition, Loop loop, long position, Runnable onArrival) {
+  Mirror(Partition partition, Loop loop, LogPoint start, Runnable onArrival) {
     this.partition = partition;
     this.loop = loop;
-    this.position = position;
+    position = partition.mirroredPosition(start.place());
+    checksum = new StreamChecksum(start.checksum(partition.remote()));
     this.onArrival = onArrival;
     sources =
         partition.layout().nodes(partition.remote(), Role.LOG).length == 0
@@ -68,7 +72,7 @@ final class Mirror {
     loop.call(
         sources[source],
         MirrorApi.PULL,
-        new MirrorApi.Pull(partition.number(), position, askBytes),
+        new MirrorApi.Pull(partition.number(), position, checksum.value(), askBytes),
         TIMEOUT,
         this::answered,
         this::refused);
@@ -78,10 +82,13 @@ final class Mirror {
     if (answer.slices().isEmpty()) {
       scout();
     }
+    EventView event = new EventView();
     for (SizedEvents slice : answer.slices()) {
       slices.add(slice);
       heldBytes += slice.bytes().length;
-      position += slice.count();
+      for (ByteReader in = new ByteReader(slice.bytes()); in.hasRemaining(); ) {
+        checksum.add(event.wrapNext(in), position++);
+      }
     }
     askBytes = Math.min(askBytes * 2, maxBytes);
     pullAgain();
@@ -97,7 +104,7 @@ final class Mirror {
     loop.call(
         sources[other],
         MirrorApi.PULL,
-        new MirrorApi.Pull(partition.number(), position, 1),
+        new MirrorApi.Pull(partition.number(), position, checksum.value(), 1),
         TIMEOUT,
         answer -> source = answer.slices().isEmpty() ? source : other,
         _ -> {});

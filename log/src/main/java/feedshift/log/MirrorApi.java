@@ -22,8 +22,12 @@ public final class MirrorApi {
 
   private MirrorApi() {}
 
-  /** Asks for the events from a position of the callee's home stream, up to about a size. */
-  public record Pull(int partition, long position, int maxBytes) {}
+  /**
+   * Asks for the events from a position of the callee's home stream, up to about a size.
+   *
+   * @param checksum the {@link StreamChecksum} of the events that the caller has
+   */
+  public record Pull(int partition, long position, long checksum, int maxBytes) {}
 
   /** Consecutive events, in the slices that become entries. None if there was no news. */
   public record Pulled(List<SizedEvents> slices) {}

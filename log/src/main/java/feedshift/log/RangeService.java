@@ -40,6 +40,7 @@ final class RangeService {
   private final LogReader reader;
   private final IndexKeeper indexKeeper;
   private final Waiters waiters;
+  private final Witnesses witnesses;
   private final Caches caches;
   private final long chunkBytes;
   private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
@@ -51,12 +52,14 @@ final class RangeService {
       LogReader reader,
       IndexKeeper indexKeeper,
       Waiters waiters,
+      Witnesses witnesses,
       Caches caches) {
     this.partition = partition;
     this.recent = recent;
     this.reader = reader;
     this.indexKeeper = indexKeeper;
     this.waiters = waiters;
+    this.witnesses = witnesses;
     this.caches = caches;
     chunkBytes = Math.min(CHUNK_BYTES, partition.host().heapBytes() / 16);
   }
@@ -88,6 +91,11 @@ final class RangeService {
   }
 
   CompletableFuture<MirrorApi.Pulled> pull(MirrorApi.Pull pull) {
+    LogPoint end = recent.committed();
+    witnesses.saw(pull.position());
+    if (partition.homePosition(end.place()) == pull.position()) {
+      witnesses.compare(pull.checksum(), end.checksum(partition.home()));
+    }
     return waiters
         .await(
             () -> partition.homePosition(recent.committed().place()) > pull.position(),
@@ -178,6 +186,9 @@ final class RangeService {
   }
 
   private MirrorApi.Pulled readHomeEvents(MirrorApi.Pull pull) {
+    if (pull.position() > 0) {
+      witnesses.compare(pull.checksum(), reader.checksumAt(partition.home(), pull.position()));
+    }
     Place end = recent.committed().place();
     Place from = Places.with(end, partition.home(), pull.position());
     int maxBytes = Math.clamp(pull.maxBytes(), 1, MirrorApi.MAX_BYTES);

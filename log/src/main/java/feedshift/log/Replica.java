@@ -31,6 +31,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final RangeService ranges;
   private final Inbox inbox;
   private final DiskReserve diskReserve;
+  private final Witnesses witnesses;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -55,9 +56,16 @@ final class Replica implements ReplicatedLog.Listener {
             Math.min(partition.heapShare(8), 64 << 20));
     waiters = new Waiters(host);
     ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
+    witnesses = new Witnesses(partition);
     ranges =
         new RangeService(
-            partition, recent, new LogReader(this::log, recent), indexKeeper, waiters, caches);
+            partition,
+            recent,
+            new LogReader(this::log, recent),
+            indexKeeper,
+            waiters,
+            witnesses,
+            caches);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
@@ -92,7 +100,10 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   boolean isReady() {
-    return ownWrites.isReady() && indexKeeper.isComplete() && log().leader() != Refused.NO_LEADER;
+    return ownWrites.isReady()
+        && indexKeeper.isComplete()
+        && log().leader() != Refused.NO_LEADER
+        && (!isLeading() || witnesses.objectionTo(recent.committed()) == null);
   }
 
   /** Safe on any thread. */
@@ -151,7 +162,9 @@ final class Replica implements ReplicatedLog.Listener {
       previous.end(notLeader());
     }
     if (leading) {
-      leadership = new Leadership(partition, loop, log(), indexKeeper, recent, inbox, diskReserve);
+      leadership =
+          new Leadership(
+              partition, loop, log(), indexKeeper, recent, inbox, diskReserve, witnesses);
     }
     loop.execute(this::appendWaiting);
   }
@@ -177,8 +190,11 @@ final class Replica implements ReplicatedLog.Listener {
 
   private void handOverIfUnfit(ControlLink control) {
     long now = partition.host().nanoTime();
+    String objection = witnesses.objectionTo(recent.committed());
     String flaw;
-    if (!indexKeeper.isComplete()) {
+    if (objection != null) {
+      flaw = objection;
+    } else if (!indexKeeper.isComplete()) {
       flaw = "its identity index is being rebuilt";
     } else if (diskReserve.isBreached()) {
       flaw = "its disk is nearly full";

@@ -1,0 +1,54 @@
+package feedshift.log;
+
+import feedshift.runtime.Refused;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What control and the other data center know of a partition's home stream. If two replicas lose
+ * saved events, the log contradicts them, and must not hand out those offsets again. Thread-safe.
+ */
+final class Witnesses {
+  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+  private static final String DIVERGED =
+      "the other data center holds other events at the same offsets, so this log has lost saved events";
+
+  private final Partition partition;
+  private final AtomicLong furthest = new AtomicLong();
+  private volatile boolean hasDiverged;
+
+  Witnesses(Partition partition) {
+    this.partition = partition;
+  }
+
+  /** Someone has seen the home stream committed up to here. */
+  void saw(long position) {
+    furthest.accumulateAndGet(position, Math::max);
+  }
+
+  /** Refuses, if the mirror's checksum of the home stream is not this log's. */
+  void compare(long theirChecksum, long ownChecksum) {
+    if (StreamChecksum.differ(theirChecksum, ownChecksum)) {
+      if (!hasDiverged) {
+        LOG.error("Partition {} takes no more writes: {}", partition.number(), DIVERGED);
+      }
+      hasDiverged = true;
+      throw new Refused(Refused.Reason.FAILED, DIVERGED);
+    }
+  }
+
+  /**
+   * Why a leader whose log ends here must not append, or null. A deposed leader is short too, and
+   * loses nothing by refusing.
+   */
+  @Nullable String objectionTo(LogPoint end) {
+    if (hasDiverged) {
+      return DIVERGED;
+    }
+    return partition.homePosition(end.place()) < furthest.get()
+        ? "its log lacks events that were saved, as control or the other data center knows"
+        : null;
+  }
+}

@@ -1,0 +1,78 @@
+package feedshift.log;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.log.TestCluster.CLIENT;
+import static feedshift.log.TestCluster.EAST_LOG;
+import static feedshift.log.TestCluster.WEST_LOG;
+import static feedshift.log.TestCluster.checkIns;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.ControlApi.LogOrders;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Place;
+import feedshift.runtime.Refused;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The east's log goes back to old disks, with 10 of the 20 events that the west has mirrored. */
+class LostDisksTest {
+  private final TestCluster cluster = new TestCluster(3);
+  private final SimWorld world = cluster.world;
+
+  @BeforeEach
+  void loseSavedEventsDuringAPartition() {
+    cluster.append(EAST, checkIns(0, 10));
+    world.runFor(Duration.ofSeconds(1));
+    List<SimDisk.Snapshot> old =
+        Arrays.stream(EAST_LOG).mapToObj(node -> world.disk(node).snapshot()).toList();
+    cluster.append(EAST, checkIns(10, 10));
+    cluster.awaitReported(WEST, 20, 0);
+    Arrays.stream(EAST_LOG).forEach(world::kill);
+    world.partition(EAST_LOG, WEST_LOG);
+    for (int node : EAST_LOG) {
+      world.disk(node).restore(old.get(node));
+      cluster.boot(node);
+    }
+    cluster.awaitReady();
+  }
+
+  @Test
+  void theWestKeepsTheOffsetsFromBeingUsedAgain() {
+    world.heal();
+    assertWritesAreRefused("lacks events that were saved");
+  }
+
+  @Test
+  void soDoesControl() {
+    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0), 0, 0);
+    assertWritesAreRefused("lacks events that were saved");
+  }
+
+  /** With 10 more events the lengths agree, and so does the last event. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void offsetsThatWereUsedAgainAreNoticedWhenTheLinkReturns(int further) {
+    cluster.append(EAST, checkIns(100, 9));
+    cluster.append(EAST, checkIns(19, 1 + further));
+    world.heal();
+    assertWritesAreRefused("other events at the same offsets");
+    assertThat(cluster.reported[WEST.ordinal()]).isEqualTo(new Place(20, 0));
+  }
+
+  private void assertWritesAreRefused(String reason) {
+    world.runFor(Duration.ofSeconds(10));
+    LogApi.Append write = TestCluster.request(checkIns(200, 1));
+    assertThatThrownBy(() -> world.call(CLIENT, cluster.leader(EAST), LogApi.APPEND, write))
+        .isInstanceOf(Refused.class)
+        .hasMessageContaining(reason);
+  }
+}

@@ -26,6 +26,8 @@ final class JavaOptions implements Runnable {
                 "-XX:+PerfDisableSharedMem"));
     if (heapMb >= PAUSE_FREE_HEAP_MB) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
+      // The node sets the priority of its compiler threads once, as it starts.
+      options.add("-XX:-UseDynamicNumberOfCompilerThreads");
     } else {
       // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
       options.addAll(

@@ -64,6 +64,7 @@ final class NodeCommand implements Callable<Integer> {
         node.port(),
         ProcessHandle.current().pid());
     RealHost host = new RealHost(layout, number);
+    host.tuneProcess();
     AtomicBoolean isRunning = new AtomicBoolean();
     Runtime.getRuntime()
         .addShutdownHook(

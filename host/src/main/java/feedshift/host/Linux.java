@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The few system calls that Java does not offer. Only speed and measurements depend on them. */
@@ -31,11 +33,23 @@ final class Linux {
     }
   }
 
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+
+  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final int THREAD_CPU_CLOCK = 6;
   private static final int PRIO_PROCESS = 0;
   private static final int PR_SET_TIMERSLACK = 29;
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_POPULATE_WRITE = 23;
+  private static final int MADV_COLLAPSE = 25;
   private static final int PAGE_BYTES = 4096;
   private static final int O_RDONLY = 0;
+  private static final int O_RDWR = 2;
+  private static final int PROT_NONE = 0;
+  private static final int PROT_READ_WRITE = 3;
+  private static final int MAP_SHARED_FIXED = 0x11;
+  private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+  private static final long MAP_FAILED = -1;
   private static final int POSIX_FADV_DONTNEED = 4;
 
   private Linux() {}
@@ -58,11 +72,33 @@ final class Linux {
 
   /** Whether the thread has a core or waits for one. False once it has ended. */
   static boolean isRunnable(int threadId) {
+    String stat = aboutThread(threadId, "stat");
+    return stat.startsWith(") R", stat.lastIndexOf(')'));
+  }
+
+  /** The processor time that a thread of this process has had, or 0 once it has ended. */
+  static long cpuNanos(int threadId) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment time = arena.allocate(JAVA_LONG, 2);
+      call("clock_gettime", ~threadId << 3 | THREAD_CPU_CLOCK, time);
+      return TimeUnit.SECONDS.toNanos(time.getAtIndex(JAVA_LONG, 0))
+          + time.getAtIndex(JAVA_LONG, 1);
+    }
+  }
+
+  /** This process's threads whose names start so. The kernel keeps 15 letters of a name. */
+  static IntStream threadsNamed(String start) {
+    return Stream.ofNullable(THREADS.toFile().list())
+        .flatMap(Stream::of)
+        .mapToInt(Integer::parseInt)
+        .filter(threadId -> aboutThread(threadId, "comm").startsWith(start));
+  }
+
+  private static String aboutThread(int threadId, String file) {
     try {
-      String stat = Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"));
-      return stat.startsWith(") R", stat.lastIndexOf(')'));
-    } catch (IOException e) {
-      return false;
+      return Files.readString(THREADS.resolve(Integer.toString(threadId), file));
+    } catch (IOException ended) {
+      return "";
     }
   }
 
@@ -89,6 +125,40 @@ final class Linux {
     }
   }
 
+  /**
+   * Gives a memory file all its pages, huge ones where the kernel can, and leaves its content as it
+   * is. Others may use the file meanwhile. Returns how many bytes have pages now.
+   */
+  static long populate(Path memoryFile, long bytes) {
+    int descriptor;
+    try (Arena arena = Arena.ofConfined()) {
+      descriptor = call("open", arena.allocateFrom(memoryFile.toString()), O_RDWR);
+    }
+    // Twice the size, since a huge page needs an aligned address.
+    long room = wideCall("mmap", 0L, 2 * HUGE_PAGE_BYTES, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+    long done = 0;
+    if (room != MAP_FAILED) {
+      long window = Math.ceilDiv(room, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+      while (done + HUGE_PAGE_BYTES <= bytes && populateThrough(window, descriptor, done)) {
+        done += HUGE_PAGE_BYTES;
+      }
+      call("munmap", room, 2 * HUGE_PAGE_BYTES);
+    }
+    call("close", descriptor);
+    return done;
+  }
+
+  private static boolean populateThrough(long window, int descriptor, long offset) {
+    long mapped =
+        wideCall(
+            "mmap", window, HUGE_PAGE_BYTES, PROT_READ_WRITE, MAP_SHARED_FIXED, descriptor, offset);
+    // The kernel collapses only a range that has at least one page.
+    return mapped == window
+        && call("madvise", window, (long) PAGE_BYTES, MADV_POPULATE_WRITE) == 0
+        && (call("madvise", window, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0
+            || call("madvise", window, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) == 0);
+  }
+
   static long residentBytes() throws IOException {
     for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
       if (line.startsWith("VmRSS:")) {
@@ -100,6 +170,11 @@ final class Linux {
 
   /** Calls a C function that returns an int. One that the system lacks fails with -1. */
   private static int call(String function, Object... arguments) {
+    return (int) wideCall(function, arguments);
+  }
+
+  /** The same for one that returns an address. An int is the lower half of the same register. */
+  private static long wideCall(String function, Object... arguments) {
     Linker linker = Linker.nativeLinker();
     Optional<MemorySegment> address = linker.defaultLookup().find(function);
     if (address.isEmpty()) {
@@ -107,9 +182,9 @@ final class Linux {
     }
     MemoryLayout[] layouts = Stream.of(arguments).map(Linux::layoutOf).toArray(MemoryLayout[]::new);
     try {
-      return (int)
+      return (long)
           linker
-              .downcallHandle(address.get(), FunctionDescriptor.of(JAVA_INT, layouts))
+              .downcallHandle(address.get(), FunctionDescriptor.of(JAVA_LONG, layouts))
               .invokeWithArguments(arguments);
     } catch (Throwable e) {
       throw new IllegalStateException(function + " could not be called", e);

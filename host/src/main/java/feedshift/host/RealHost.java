@@ -30,6 +30,7 @@ public final class RealHost implements Host, AutoCloseable {
   private static final int CRASH_EXIT_CODE = 70;
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
+  private static final String OPTIMIZER_THREAD = "C2 Compiler";
 
   private final int node;
   private final int cores;
@@ -66,7 +67,7 @@ public final class RealHost implements Host, AutoCloseable {
     }
     workers = threads.pool("worker", cores, () -> {});
     backgroundPriority = new BackgroundPriority(threads, metrics);
-    background = threads.pool("background", Math.max(1, cores - 1), backgroundPriority::enroll);
+    background = threads.pool("background", Math.max(1, cores - 1), () -> backgroundPriority.enroll(Linux.threadId()));
     transport.traffic().register(metrics);
     transport.encryption().register(metrics);
   }
@@ -137,6 +138,15 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
     server.serve(method, handler);
+  }
+
+  /**
+   * For a node that has the process to itself: prepares the heap, and makes the optimizing compiler
+   * background work. At a cutover it would otherwise take cores from reads for seconds.
+   */
+  public void tuneProcess() {
+    HeapPages.prepareInBackground();
+    Linux.threadsNamed(OPTIMIZER_THREAD).forEach(backgroundPriority::enroll);
   }
 
   /** Serves metrics and readiness over plain HTTP, for as long as the process lives. */

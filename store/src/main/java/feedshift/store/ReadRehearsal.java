@@ -36,7 +36,7 @@ final class ReadRehearsal {
   /** The optimizing compiler takes a method after 5,000 calls. */
   private static final int PAGES = 7000;
 
-  private static final int PAGES_AT_ONCE = 12;
+  private static final int PAGES_AT_ONCE = 4;
   private static final int PAGE_ENTRIES = 51;
   private static final Duration LONGEST = Duration.ofSeconds(30);
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);

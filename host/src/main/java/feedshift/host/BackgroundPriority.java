@@ -12,22 +12,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps background threads on spare processor time while there is some, and lends a thread fair
- * turns while it gets none, so that its work always ends. A process that may not raise a thread's
- * priority again keeps them at a fixed, lower share instead.
+ * Keeps background threads out of the way. They get a small share of a busy core. On a node that
+ * nobody waits for, they get only idle cores, except for {@link Loans}. That would not do
+ * elsewhere: a thread that has no core holds up the JVM's safepoints and locks, for seconds.
  */
 final class BackgroundPriority implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundPriority.class);
 
-  /** A quarter of a core that one other thread wants. */
-  private static final int FIXED_NICENESS = 5;
-
-  private record Watched(int threadId, Loans loans) {}
+  /** A tenth of a core that one other thread wants. */
+  static final int NICENESS = 10;
 
   private final List<Watched> watched = new CopyOnWriteArrayList<>();
   private final ScheduledThreadPoolExecutor watchdog;
   private final Counter lentSeconds;
   private final boolean mayRaise;
+  private volatile boolean isOnStandby;
 
   @SuppressWarnings("FutureReturnValueIgnored") // the task is guarded
   BackgroundPriority(Threads threads, PrometheusRegistry metrics) {
@@ -46,19 +45,19 @@ final class BackgroundPriority implements AutoCloseable {
           () -> threads.guard(this::look), 0, Loans.LOOK_MILLIS, TimeUnit.MILLISECONDS);
     } else {
       LOG.info(
-          "Background work keeps a fixed low priority. With a nice limit of 20 it would yield more");
+          "A backfill keeps a fixed low priority. With a nice limit of 20 it would yield more");
     }
   }
 
   /** Makes a thread of this process a background thread. */
-  void enroll(int threadId) {
-    if (mayRaise) {
-      Linux.setPolicy(threadId, Linux.Policy.IDLE);
-      watched.add(new Watched(threadId, new Loans()));
-    } else {
-      Linux.setPolicy(threadId, Linux.Policy.BATCH);
-      Linux.setNiceness(threadId, FIXED_NICENESS);
-    }
+  void enroll(int threadId, int niceness) {
+    Linux.demote(threadId, Linux.Policy.BATCH, niceness);
+    watched.add(new Watched(threadId, niceness));
+  }
+
+  /** Takes effect at the next look, unless the process may not raise a thread's priority again. */
+  void setStandby(boolean isOnStandby) {
+    this.isOnStandby = isOnStandby;
   }
 
   @Override
@@ -75,25 +74,36 @@ final class BackgroundPriority implements AutoCloseable {
         .newThread(outcome::join)
         .start();
     outcome.complete(
-        Linux.setPolicy(threadId.join(), Linux.Policy.IDLE)
-            && Linux.setPolicy(threadId.join(), Linux.Policy.BATCH));
+        Linux.demote(threadId.join(), Linux.Policy.IDLE, 0)
+            && Linux.demote(threadId.join(), Linux.Policy.BATCH, 0));
     return outcome.join();
   }
 
   private void look() {
-    boolean isAnyLent = false;
-    for (Watched thread : watched) {
-      int id = thread.threadId();
-      boolean wasLent = thread.loans().isLent();
-      thread.loans().look(Linux.isRunnable(id), () -> Linux.cpuNanos(id));
-      boolean isLent = thread.loans().isLent();
-      if (isLent != wasLent) {
-        Linux.setPolicy(id, isLent ? Linux.Policy.BATCH : Linux.Policy.IDLE);
-      }
-      isAnyLent |= isLent;
-    }
-    if (isAnyLent) {
+    watched.forEach(Watched::look);
+    if (isOnStandby && watched.stream().anyMatch(thread -> thread.loans.isLent())) {
       lentSeconds.inc(Loans.LOOK_MILLIS / 1000.0);
+    }
+  }
+
+  private final class Watched {
+    private final int threadId;
+    private final int niceness;
+    private final Loans loans = new Loans();
+    private Linux.Policy policy = Linux.Policy.BATCH;
+
+    Watched(int threadId, int niceness) {
+      this.threadId = threadId;
+      this.niceness = niceness;
+    }
+
+    void look() {
+      loans.look(isOnStandby && Linux.isRunnable(threadId), () -> Linux.cpuNanos(threadId));
+      Linux.Policy wanted = isOnStandby && !loans.isLent() ? Linux.Policy.IDLE : Linux.Policy.BATCH;
+      if (policy != wanted) {
+        policy = wanted;
+        Linux.demote(threadId, wanted, niceness);
+      }
     }
   }
 }

@@ -20,8 +20,6 @@ final class HeapPages {
   /** ZGC keeps the heap in a memory file of this name. Other collectors' heaps are left alone. */
   private static final String HEAP_FILE = "/memfd:java_heap";
 
-  private static final int NICENESS = 5;
-
   private HeapPages() {}
 
   static void prepareInBackground() {
@@ -30,8 +28,7 @@ final class HeapPages {
 
   private static void prepare() {
     // Not the idle priority: the kernel locks each page while it works on it.
-    Linux.setPolicy(Linux.threadId(), Linux.Policy.BATCH);
-    Linux.setNiceness(Linux.threadId(), NICENESS);
+    Linux.demote(Linux.threadId(), Linux.Policy.BATCH, BackgroundPriority.NICENESS);
     long began = System.nanoTime();
     heapFile()
         .ifPresent(file -> {

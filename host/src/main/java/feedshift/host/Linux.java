@@ -12,6 +12,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -37,7 +38,15 @@ final class Linux {
 
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int THREAD_CPU_CLOCK = 6;
-  private static final int PRIO_PROCESS = 0;
+
+  /** The call's number on each processor, since older C libraries have no function for it. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
+
+  private static final int SCHED_ATTR_BYTES = 48;
+
+  /** The kernel's own turns last up to 3 ms. */
+  private static final long LONG_TURN_NANOS = 3_200_000;
+
   private static final int PR_SET_TIMERSLACK = 29;
   private static final int MADV_RANDOM = 1;
   private static final int MADV_POPULATE_WRITE = 23;
@@ -59,15 +68,21 @@ final class Linux {
     return call("gettid");
   }
 
-  /** False if the system refuses. */
-  static boolean setPolicy(int threadId, Policy policy) {
+  /**
+   * Sets how a thread shares its core, or returns false if the system refuses. From Linux 6.12 on,
+   * any thread that wakes can take the core from it, because its turns are longer than theirs.
+   */
+  static boolean demote(int threadId, Policy policy, int niceness) {
+    Long schedSetattr = SCHED_SETATTR.get(System.getProperty("os.arch"));
     try (Arena arena = Arena.ofConfined()) {
-      return call("sched_setscheduler", threadId, policy.number, arena.allocate(JAVA_INT)) == 0;
+      MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+      attributes.set(JAVA_INT, 4, policy.number);
+      attributes.set(JAVA_INT, 16, niceness);
+      attributes.set(JAVA_LONG, 24, LONG_TURN_NANOS);
+      return schedSetattr != null
+          && call("syscall", schedSetattr, (long) threadId, attributes, 0L) == 0;
     }
-  }
-
-  static void setNiceness(int threadId, int niceness) {
-    call("setpriority", PRIO_PROCESS, threadId, niceness);
   }
 
   /** Whether the thread has a core or waits for one. False once it has ended. */

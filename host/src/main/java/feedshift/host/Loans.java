@@ -14,9 +14,9 @@ final class Loans {
   private static final int JUDGED_LOOKS = 2;
   private static final int LONGEST_LOOKS = 32;
 
-  /** A tenth of a core. A thread that wants one all the time and gets less is starving. */
+  /** A twentieth of a core. A thread that wants one all the time and gets less is starving. */
   private static final long LEAST_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(JUDGED_LOOKS * LOOK_MILLIS) / 10;
+      TimeUnit.MILLISECONDS.toNanos(JUDGED_LOOKS * LOOK_MILLIS) / 20;
 
   private int runnableLooks;
   private long cpuNanosBefore;

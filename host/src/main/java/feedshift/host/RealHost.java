@@ -67,7 +67,11 @@ public final class RealHost implements Host, AutoCloseable {
     }
     workers = threads.pool("worker", cores, () -> {});
     backgroundPriority = new BackgroundPriority(threads, metrics);
-    background = threads.pool("background", Math.max(1, cores - 1), () -> backgroundPriority.enroll(Linux.threadId()));
+    background =
+        threads.pool(
+            "background",
+            Math.max(1, cores - 1),
+            () -> backgroundPriority.enroll(Linux.threadId(), BackgroundPriority.NICENESS));
     transport.traffic().register(metrics);
     transport.encryption().register(metrics);
   }
@@ -123,6 +127,11 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
+  public void setStandby(boolean isOnStandby) {
+    backgroundPriority.setStandby(isOnStandby);
+  }
+
+  @Override
   public void rest(long nanos) {
     long end = System.nanoTime() + nanos;
     for (long left = nanos; left > 0 && !closed; left = end - System.nanoTime()) {
@@ -141,12 +150,12 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   /**
-   * For a node that has the process to itself: prepares the heap, and makes the optimizing compiler
-   * background work. At a cutover it would otherwise take cores from reads for seconds.
+   * For a node that has the process to itself: prepares the heap, and has the optimizing compiler
+   * yield too. Before a cutover it would otherwise take cores from other nodes for seconds.
    */
   public void tuneProcess() {
     HeapPages.prepareInBackground();
-    Linux.threadsNamed(OPTIMIZER_THREAD).forEach(backgroundPriority::enroll);
+    Linux.threadsNamed(OPTIMIZER_THREAD).forEach(id -> backgroundPriority.enroll(id, 0));
   }
 
   /** Serves metrics and readiness over plain HTTP, for as long as the process lives. */

@@ -23,6 +23,7 @@ class BackgroundPriorityTest {
     AtomicBoolean isOver = new AtomicBoolean();
     try (TestCluster cluster = new TestCluster(folder)) {
       RealHost host = cluster.start(TestCluster.ROW);
+      host.setStandby(true);
       for (int i = 0; i < 2; i++) {
         Thread.ofPlatform().daemon().start(() -> spinOnFirstCore(isOver::get));
       }

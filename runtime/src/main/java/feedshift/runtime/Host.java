@@ -34,8 +34,11 @@ public interface Host {
   /** Threads for urgent work that would hold up a loop. */
   Executor workers();
 
-  /** Threads for replay, compaction and digests, which yield to all others unless they starve. */
+  /** Threads for replay, compaction and digests, which get a small share of a busy core. */
   Executor background();
+
+  /** Says whether no request waits for this node, so that background work may yield entirely. */
+  default void setStandby(boolean isOnStandby) {}
 
   /** Rests the calling background thread. A simulation returns at once. */
   void rest(long nanos);

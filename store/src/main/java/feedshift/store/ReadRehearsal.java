@@ -47,6 +47,7 @@ final class ReadRehearsal {
   private final Layout layout;
   private final Role role;
   private final Copies copies;
+  private final Throttle throttle;
   private List<SampledPost> posts = List.of();
   private boolean isWanted;
   private boolean isUnderWay;
@@ -54,12 +55,13 @@ final class ReadRehearsal {
   private int asked;
   private int answered;
 
-  ReadRehearsal(StoreNode node, Copies copies) {
+  ReadRehearsal(StoreNode node, Copies copies, Throttle throttle) {
     host = node.host();
     loop = node.loop();
     layout = node.layout();
     role = node.role();
     this.copies = copies;
+    this.throttle = throttle;
     isWanted = host.gainsFromRehearsal();
     host.serve(
         StoreApi.SAMPLE,
@@ -172,6 +174,7 @@ final class ReadRehearsal {
       }
     }
     boolean withBodies = loop.random().nextInt(4) > 0;
+    long sent = host.nanoTime();
     loop.call(
         host.node(),
         StoreApi.REHEARSE_GATHER,
@@ -185,7 +188,9 @@ final class ReadRehearsal {
         CALL_TIMEOUT,
         _ -> {
           answered++;
-          nextPage();
+          // A page is two calls, of about the same length.
+          long rest = throttle.restAfter(2 * (host.nanoTime() - sent));
+          loop.schedule(Duration.ofNanos(rest), this::nextPage);
         },
         _ -> nextPage());
   }

@@ -33,6 +33,7 @@ public final class StoreRole {
   private final Host host;
   private final Loop loop;
   private final Role role;
+  private final boolean isOnlyRow;
   private final Duration slack;
   private final LeaderFinder control;
   private final Throttle throttle;
@@ -54,6 +55,7 @@ public final class StoreRole {
   private StoreRole(Host host, Layout layout, Role role) {
     this.host = host;
     this.role = role;
+    isOnlyRow = layout.node(host.node()).roles().equals(List.of(Role.ROW));
     slack = Duration.ofMillis(layout.slackMillis());
     loop = host.newLoop(role.toString());
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
@@ -72,7 +74,7 @@ public final class StoreRole {
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(host, loop, throttle, advancer, this::report);
     reads = new ReadService(node, copies);
-    rehearsal = new ReadRehearsal(node, copies);
+    rehearsal = new ReadRehearsal(node, copies, throttle);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -131,6 +133,10 @@ public final class StoreRole {
     }
     reads.retryWaiting();
     Cut newest = cuts.newest();
+    if (isOnlyRow && newest != null) {
+      host.setStandby(
+          wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role));
+    }
     isReady =
         newest != null
             && copies.all().size() == wanted.cardinality()

@@ -39,8 +39,18 @@ public final class Counters {
   private Counters() {}
 
   public static void count(EventView event, Sink sink) {
+    sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
+    countForOthers(event, sink);
+  }
+
+  /** The counter that every event raises for its actor. */
+  public static int actorSlot(EventType type) {
+    return type.ordinal();
+  }
+
+  /** Raises all but the actor's counter. */
+  public static void countForOthers(EventView event, Sink sink) {
     int type = event.type().ordinal();
-    sink.raise(Subject.USER, event.actor(), 0, type);
     switch (event.type()) {
       case REVIEW, PHOTO, CHECKIN -> sink.raise(Subject.RESTAURANT, event.subject(), 0, type);
       case LIKE, UNLIKE ->

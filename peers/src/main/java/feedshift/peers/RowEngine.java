@@ -180,10 +180,10 @@ final class RowEngine implements Engine {
   }
 
   private static void addCounters(long row, long column, long counts, CellSink out) {
-    int[] slots =
-        IntStream.range(0, Counts.SLOTS).map(slot -> (int) Counts.slot(counts, slot)).toArray();
+    long[] slots =
+        IntStream.range(0, Counts.SLOTS).mapToLong(slot -> Counts.slot(counts, slot)).toArray();
     ByteWriter cell = new ByteWriter();
-    CounterCell.write(slots, 0, slots.length, cell);
+    CounterCell.write(slots, cell);
     out.add(row, column, cell.array(), 0, cell.size());
   }
 

@@ -68,6 +68,15 @@ public final class ByteReader {
     return Bytes.getLong(bytes, skip(Long.BYTES));
   }
 
+  public long getLowBytes(int count) {
+    int at = skip(count);
+    long word =
+        at + Long.BYTES <= bytes.length
+            ? Bytes.getLong(bytes, at)
+            : Bytes.getLong(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
+    return word & ((1L << (Byte.SIZE * count)) - 1);
+  }
+
   public long getVarLong() {
     long value = 0;
     for (int shift = 0, at = position; shift < Long.SIZE && at < end; shift += 7) {

@@ -53,6 +53,13 @@ public final class ByteWriter {
     return this;
   }
 
+  /** The lowest {@code count} bytes of a number, fewer than eight. */
+  public ByteWriter putLowBytes(long value, int count) {
+    putLong(value);
+    size -= Long.BYTES - count;
+    return this;
+  }
+
   /** Seven bits a byte: short for small non-negative numbers. */
   public ByteWriter putVarLong(long value) {
     ensure(10);

@@ -19,7 +19,7 @@ final class StepPlanner {
   private static final int MOST_BUILDERS = 8;
 
   /** An estimate, over all shards. If it is too low, the spool overflows as usual. */
-  private static final int CHANGE_BYTES_PER_EVENT = 56;
+  private static final int CHANGE_BYTES_PER_EVENT = 46;
 
   private final StoreNode node;
   private final Host host;

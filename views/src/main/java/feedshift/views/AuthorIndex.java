@@ -1,89 +1,139 @@
 package feedshift.views;
 
 import feedshift.runtime.Bytes;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * One small part of the directory's indexes, for the authors that hash to it. It is three primitive
- * arrays, so a collector has nothing to trace, and small parts keep each rehash short. The caller
- * holds its lock.
+ * One small part of the directory's indexes, for the authors that hash to it. It is two tables with
+ * open addressing, so a collector has nothing to trace, and small parts keep each rehash short. The
+ * caller holds its lock, except to touch it.
  */
 final class AuthorIndex {
-  private static final float MOST_LOAD = 0.8f;
   private static final int FEWEST_SLOTS = 8;
 
-  private final Long2IntOpenHashMap lastPosts = new Long2IntOpenHashMap(2, MOST_LOAD);
+  /** A slot has half of an identity's hash above its ordinal plus one. */
+  private long[] identities;
 
-  /** Open addressing. A slot has half of an identity's hash above its ordinal plus one. */
-  private long[] slots;
+  /** A slot is two longs: an author, and the ordinal of their last post plus one. */
+  private long[] authors;
 
-  private int used;
+  private int identityCount;
+  private int authorCount;
 
   /** Parts start at different sizes, so that they do not all grow at the same moment. */
   AuthorIndex(int part) {
-    slots = new long[FEWEST_SLOTS + part % FEWEST_SLOTS];
-    lastPosts.defaultReturnValue(PostDirectory.NO_POST);
+    identities = new long[FEWEST_SLOTS + part % FEWEST_SLOTS];
+    authors = new long[2 * identities.length];
   }
 
   /** The author's post with the highest ordinal, or {@link PostDirectory#NO_POST}. */
   int lastPost(long author) {
-    return lastPosts.get(author);
+    return (int) authors[find(author) + 1] - 1;
   }
 
   /** Returns what {@link #lastPost} was until now. */
   int addPost(long author, int ordinal) {
-    return lastPosts.put(author, ordinal);
+    int previous = lastPost(author);
+    if (previous == PostDirectory.NO_POST && isCrowded(++authorCount, authors.length / 2)) {
+      long[] old = authors;
+      authors = new long[2 * grown(old.length / 2)];
+      for (int at = 0; at < old.length; at += 2) {
+        if (old[at + 1] != 0) {
+          placeAuthor(old[at], old[at + 1]);
+        }
+      }
+    }
+    placeAuthor(author, ordinal + 1L);
+    return previous;
   }
 
   /** Returns whether another record may have this identity. */
   boolean addIdentity(long author, long id, int ordinal) {
-    if (++used > slots.length * MOST_LOAD) {
-      long[] old = slots;
-      slots = new long[old.length + old.length / 4];
+    if (isCrowded(++identityCount, identities.length)) {
+      long[] old = identities;
+      identities = new long[grown(old.length)];
       for (long slot : old) {
         if (slot != 0) {
-          place(slot);
+          placeIdentity(slot);
         }
       }
     }
-    return place(hash(author, id) << 32 | (ordinal + 1L));
+    return placeIdentity(hash(author, id) << 32 | (ordinal + 1L));
   }
 
   /** Adds every ordinal that may have this identity. */
   void candidates(long author, long id, IntArrayList into) {
     long hash = hash(author, id);
-    for (int at = home(hash); slots[at] != 0; at = following(at)) {
-      if (slots[at] >>> 32 == hash) {
-        into.add((int) slots[at] - 1);
+    int slots = identities.length;
+    for (int at = home(hash, slots); identities[at] != 0; at = following(at, slots)) {
+      if (identities[at] >>> 32 == hash) {
+        into.add((int) identities[at] - 1);
       }
     }
   }
 
+  long touchAuthor(long author) {
+    long[] table = authors;
+    return table[2 * home(hash(author), table.length / 2)];
+  }
+
+  long touchIdentity(long author, long id) {
+    long[] table = identities;
+    int at = home(hash(author, id), table.length);
+    // A search for a free slot often runs into the next cache line.
+    return table[at] + table[Math.min(at + 7, table.length - 1)];
+  }
+
   long bytes() {
-    long authorSlots = HashCommon.arraySize(lastPosts.size(), MOST_LOAD);
-    return (long) Long.BYTES * slots.length + (Long.BYTES + Integer.BYTES) * authorSlots;
+    return (long) Long.BYTES * (identities.length + authors.length);
+  }
+
+  /** Where the author's slot starts, or the free one that they would take. */
+  private int find(long author) {
+    int slots = authors.length / 2;
+    int at = home(hash(author), slots);
+    while (authors[2 * at + 1] != 0 && authors[2 * at] != author) {
+      at = following(at, slots);
+    }
+    return 2 * at;
+  }
+
+  private void placeAuthor(long author, long value) {
+    int at = find(author);
+    authors[at] = author;
+    authors[at + 1] = value;
   }
 
   /** Returns whether it passed a slot with the same hash. */
-  private boolean place(long slot) {
+  private boolean placeIdentity(long slot) {
     long hash = slot >>> 32;
     boolean hasMet = false;
-    int at = home(hash);
-    for (; slots[at] != 0; at = following(at)) {
-      hasMet |= slots[at] >>> 32 == hash;
+    int at = home(hash, identities.length);
+    for (; identities[at] != 0; at = following(at, identities.length)) {
+      hasMet |= identities[at] >>> 32 == hash;
     }
-    slots[at] = slot;
+    identities[at] = slot;
     return hasMet;
   }
 
-  private int home(long hash) {
-    return (int) ((hash * slots.length) >>> 32);
+  private static boolean isCrowded(int used, int slots) {
+    return 5L * used > 4L * slots;
   }
 
-  private int following(int at) {
-    return at + 1 == slots.length ? 0 : at + 1;
+  private static int grown(int slots) {
+    return slots + slots / 4;
+  }
+
+  private static int home(long hash, int slots) {
+    return (int) ((hash * slots) >>> 32);
+  }
+
+  private static int following(int at, int slots) {
+    return at + 1 == slots ? 0 : at + 1;
+  }
+
+  private static long hash(long author) {
+    return Bytes.mix(author) >>> 32;
   }
 
   private static long hash(long author, long id) {

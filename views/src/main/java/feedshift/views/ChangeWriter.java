@@ -8,6 +8,7 @@ import feedshift.core.PostState;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first half of the derivation, which runs on a log node: it sorts events' effects by shard.
@@ -15,17 +16,16 @@ import java.util.Arrays;
  */
 public final class ChangeWriter {
   private static final byte[] NOTHING = {};
+  private static final Counters.Subject[] SUBJECTS = Counters.Subject.values();
 
   private final ByteWriter headers = new ByteWriter();
-  private final Header header = new Header();
-  private final ByteWriter[][] sections;
-  private final Counters.Sink counters = this::raise;
+  private Header lastHeader = new Header();
+  private final @Nullable Slice[] slices;
+  private final Counters.Sink counters =
+      (subject, key, post, slot) -> sliceOf(key).counters[subject.ordinal()].raise(key, post, slot);
 
   public ChangeWriter(int shards) {
-    sections = new ByteWriter[ShardChanges.Section.values().length][shards];
-    for (ByteWriter[] section : sections) {
-      Arrays.setAll(section, _ -> new ByteWriter(0));
-    }
+    slices = new Slice[shards];
   }
 
   /**
@@ -34,62 +34,69 @@ public final class ChangeWriter {
    * @param counts false for a repeat: all effects but the counters' are idempotent
    */
   public void add(EventView event, int stream, long offset, boolean counts) {
+    EventType type = event.type();
+    if (type == EventType.FOLLOW || type == EventType.UNFOLLOW) {
+      Slice slice = sliceOf(event.actor());
+      slice.lastFollow.write(event, counts, slice.follows);
+      if (counts) {
+        Counters.countForOthers(event, counters);
+      }
+      return;
+    }
     if (counts) {
       Counters.count(event, counters);
     }
-    switch (event.type()) {
-      case LIKE, UNLIKE -> {}
-      case FOLLOW, UNFOLLOW ->
-          section(ShardChanges.Section.FOLLOWS, event.actor())
-              .putLong(event.subject())
-              .putLong(event.actor())
-              .putVarLong(FollowCell.stamp(event.time(), event.type() == EventType.FOLLOW))
-              .putLong(event.id());
-      case REVIEW, PHOTO, CHECKIN, EDIT, DELETE -> {
-        PostState.of(event, section(ShardChanges.Section.POST_STATES, event.actor()));
-        if (event.type() != EventType.EDIT) {
-          header.set(event, stream, offset).write(headers);
-        }
-      }
+    if (type != EventType.LIKE && type != EventType.UNLIKE) {
+      PostState.of(event, sliceOf(event.actor()).postStates);
+    }
+    if (type.isPost() || type == EventType.DELETE) {
+      Header header = new Header().set(event, stream, offset);
+      header.write(lastHeader, headers);
+      lastHeader = header;
     }
   }
 
   public ChangeSet finish() {
-    byte[][] shards = new byte[sections[0].length][];
-    Arrays.setAll(shards, this::slice);
+    byte[][] shards = new byte[slices.length][];
+    ByteWriter scratch = new ByteWriter();
+    for (int shard = 0; shard < shards.length; shard++) {
+      Slice slice = slices[shard];
+      shards[shard] = slice == null ? NOTHING : slice.toArray(scratch.clear());
+    }
     return new ChangeSet(headers.toArray(), shards);
   }
 
-  /** A shard's sections, each with its length in front. */
-  private byte[] slice(int shard) {
-    int size = 0;
-    for (ByteWriter[] section : sections) {
-      size += section[shard].size();
-    }
-    if (size == 0) {
-      return NOTHING;
-    }
-    byte[] slice = new byte[size + sections.length * Integer.BYTES];
-    int at = 0;
-    for (ByteWriter[] section : sections) {
-      ByteWriter bytes = section[shard];
-      Bytes.setInt(slice, at, bytes.size());
-      System.arraycopy(bytes.array(), 0, slice, at + Integer.BYTES, bytes.size());
-      at += Integer.BYTES + bytes.size();
+  private Slice sliceOf(long subject) {
+    int shard = Layout.bucket(subject, slices.length);
+    Slice slice = slices[shard];
+    if (slice == null) {
+      slice = new Slice();
+      slices[shard] = slice;
     }
     return slice;
   }
 
-  private void raise(Counters.Subject subject, long key, long post, int slot) {
-    ByteWriter out =
-        section(ShardChanges.Section.counting(subject), key).putLong(key).putByte(slot);
-    if (subject == Counters.Subject.POST) {
-      out.putLong(post);
-    }
-  }
+  /** One shard's changes. */
+  private static final class Slice {
+    final ByteWriter follows = new ByteWriter(0);
+    final FollowChange lastFollow = new FollowChange();
+    final ByteWriter postStates = new ByteWriter(0);
+    final CounterChanges[] counters = new CounterChanges[SUBJECTS.length];
 
-  private ByteWriter section(ShardChanges.Section section, long subject) {
-    ByteWriter[] shards = sections[section.ordinal()];
-    return shards[Layout.bucket(subject, shards.length)];
+    Slice() {
+      Arrays.setAll(counters, subject -> new CounterChanges(SUBJECTS[subject]));
+    }
+
+    /** The {@link ShardChanges.Section}s, each with its length in front. */
+    byte[] toArray(ByteWriter out) {
+      out.putInt(follows.size()).put(follows.array(), 0, follows.size());
+      out.putInt(postStates.size()).put(postStates.array(), 0, postStates.size());
+      for (CounterChanges section : counters) {
+        int start = out.putInt(0).size();
+        section.write(out);
+        Bytes.setInt(out.array(), start - Integer.BYTES, out.size() - start);
+      }
+      return out.toArray();
+    }
   }
 }

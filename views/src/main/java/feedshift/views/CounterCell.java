@@ -7,14 +7,14 @@ import feedshift.runtime.ByteWriter;
 public final class CounterCell {
   private CounterCell() {}
 
-  public static void write(int[] counts, int from, int slots, ByteWriter out) {
+  public static void write(long[] counts, ByteWriter out) {
     long mask = 0;
-    for (int slot = 0; slot < slots; slot++) {
-      mask |= counts[from + slot] == 0 ? 0 : 1L << slot;
+    for (int slot = 0; slot < counts.length; slot++) {
+      mask |= counts[slot] == 0 ? 0 : 1L << slot;
     }
     out.putVarLong(mask);
     for (; mask != 0; mask &= mask - 1) {
-      out.putVarLong(counts[from + Long.numberOfTrailingZeros(mask)]);
+      out.putVarLong(counts[Long.numberOfTrailingZeros(mask)]);
     }
   }
 

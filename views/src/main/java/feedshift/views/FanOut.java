@@ -3,6 +3,7 @@ package feedshift.views;
 import feedshift.engine.CellSink;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,7 +14,7 @@ import java.util.function.IntToLongFunction;
  * gets the author's changes. A gained follower gets the author's posts as of the end. A lost one
  * drops them as of the start: the end would strand a post that was deleted in the same range.
  */
-final class FanOut {
+final class FanOut implements FeedWriter.Expander {
   /** Past one lookup for this many bytes of the store, reading all its follows is quicker. */
   private static final int STORE_BYTES_PER_LOOKUP = 2048;
 
@@ -23,13 +24,13 @@ final class FanOut {
   private final PostChanges.Finder finder;
   private final FollowChanges follows;
   private final Pacer pacer;
-  private final long[] expected = new long[64];
+  private final long[] expected = new long[Touches.BATCH];
 
   /** Records of a user and a {@link Span} for their home feed. */
   final Records deliveries;
 
   /** The keys of whole authors, for gained and lost followers. */
-  final LongArrayList pool = new LongArrayList();
+  private final LongArrayList pool = new LongArrayList();
 
   FanOut(PostChanges posts, FollowChanges follows, Pacer pacer) {
     this.posts = posts;
@@ -77,7 +78,11 @@ final class FanOut {
 
   /** Serves the pairs that the range has events for. */
   void joinChanged() {
+    int expectedUntil = posts.isFromStart ? follows.size() : 0;
     for (int pair = 0; pair < follows.size(); ) {
+      if (pair >= expectedUntil) {
+        expectedUntil = expectWholeAuthors(pair);
+      }
       long author = follows.followee(pair);
       long changes = finder.spanOf(author);
       long gained = Span.EMPTY;
@@ -97,6 +102,35 @@ final class FanOut {
         pace(pair);
       }
     }
+  }
+
+  /** Names the next authors who gain or lose a follower, and returns the pair after theirs. */
+  private int expectWholeAuthors(int from) {
+    int count = 0;
+    int pair = from;
+    for (; pair < follows.size() && count < expected.length; pair++) {
+      if (follows.followedBefore(pair) != follows.followsAfter(pair)
+          && (count == 0 || expected[count - 1] != follows.followee(pair))) {
+        expected[count++] = follows.followee(pair);
+      }
+    }
+    posts.directory.expectPostsOf(expected, count);
+    return pair;
+  }
+
+  @Override
+  public void expand(long span, LongArrayList into) {
+    into.addElements(into.size(), keysOf(span), Span.start(span), Span.length(span));
+  }
+
+  @Override
+  public long touch(long span) {
+    long[] keys = keysOf(span);
+    return keys[Span.start(span)] + keys[Span.start(span) + Span.length(span) - 1];
+  }
+
+  private long[] keysOf(long span) {
+    return Span.isInPool(span) ? pool.elements() : posts.keys;
   }
 
   /** Adds a span of post changes to the user's home feed. */

@@ -13,6 +13,10 @@ import java.util.List;
  */
 final class FeedMerger implements Table.RowMerger {
   private static final int MOST_KEPT_ENTRIES = 1 << 16;
+  private static final int EXPECTED_ENTRIES = 256;
+
+  /** With so many new entries, touching all the old ones is quicker than missing on some. */
+  private static final int DENSE_FROM_ONE_IN = 16;
 
   private static final class Buffers {
     final IntArrayList older = new IntArrayList();
@@ -59,7 +63,16 @@ final class FeedMerger implements Table.RowMerger {
     if (!newer.isEmpty() && compare(newer.getInt(newer.size() - 1), older.getInt(0)) < 0) {
       out.addElements(0, newer.elements(), 0, newer.size());
     } else {
+      boolean isDense = newer.size() > 2 && newer.size() > older.size() / DENSE_FROM_ONE_IN;
+      int expected = 0;
       for (int i = 0; i < newer.size(); i++) {
+        if (i % EXPECTED_ENTRIES == 0) {
+          order.expect(newer.elements(), i, Math.min(newer.size(), i + EXPECTED_ENTRIES));
+        }
+        if (isDense && taken >= expected) {
+          expected = Math.min(older.size(), taken + EXPECTED_ENTRIES);
+          order.expect(older.elements(), taken, expected);
+        }
         int entry = newer.getInt(i);
         int place = placeOf(entry, older, taken);
         out.addElements(out.size(), older.elements(), taken, place - taken);

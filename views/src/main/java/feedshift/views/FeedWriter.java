@@ -1,6 +1,7 @@
 package feedshift.views;
 
 import feedshift.engine.CellSink;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -35,6 +36,11 @@ final class FeedWriter {
   @FunctionalInterface
   interface Expander {
     void expand(long delivery, LongArrayList into);
+
+    /** See {@link Touches}. */
+    default long touch(long delivery) {
+      return 0;
+    }
   }
 
   /**
@@ -46,11 +52,22 @@ final class FeedWriter {
       end = deliveries.endOfGroup(start);
       keys.clear();
       for (int delivery = start; delivery < end; delivery++) {
+        if (delivery % Touches.BATCH == 0) {
+          touch(deliveries, delivery, expander);
+        }
         expander.expand(deliveries.get(delivery, 1), keys);
       }
       writeRow(deliveries.get(start, 0));
     }
     return rows.size() > MOST_LISTED_ROWS ? null : rows.toLongArray();
+  }
+
+  private static void touch(Records deliveries, int from, Expander expander) {
+    long sum = 0;
+    for (int i = from, end = Math.min(deliveries.size(), from + Touches.BATCH); i < end; i++) {
+      sum += expander.touch(deliveries.get(i, 1));
+    }
+    Touches.keep(sum);
   }
 
   private void writeRow(long row) {

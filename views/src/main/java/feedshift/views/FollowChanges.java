@@ -13,7 +13,6 @@ final class FollowChanges {
   private static final int FOLLOWER = 1;
   private static final int STAMP = 2;
   private static final int ID = 3;
-  private static final int SMALLEST_CHANGE_BYTES = 30;
 
   private final Records pairs;
 
@@ -21,14 +20,14 @@ final class FollowChanges {
   private final BitSet followedBefore = new BitSet();
 
   FollowChanges(ShardChanges changes) {
-    pairs = new Records(4, changes.bytes(ShardChanges.Section.FOLLOWS) / SMALLEST_CHANGE_BYTES);
+    pairs = new Records(4, changes.bytes(ShardChanges.Section.FOLLOWS) / FollowChange.LEAST_BYTES);
     changes.forEach(
         ShardChanges.Section.FOLLOWS,
         (_, in) -> {
-          while (in.hasRemaining()) {
-            int pair = pairs.add(in.getLong(), in.getLong());
-            pairs.set(pair, STAMP, in.getVarLong());
-            pairs.set(pair, ID, in.getLong());
+          for (FollowChange change = new FollowChange(); change.next(in); ) {
+            int pair = pairs.add(change.followee, change.follower);
+            pairs.set(pair, STAMP, change.stamp);
+            pairs.set(pair, ID, change.id);
           }
         });
     pairs.sort(2, changes.pacer());

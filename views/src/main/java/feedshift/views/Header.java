@@ -29,20 +29,21 @@ final class Header {
     return this;
   }
 
-  void write(ByteWriter out) {
-    out.putLong(author).putLong(id).putLong(restaurant).putVarLong(time);
-    out.putVarLong(2L * stream + (delete ? 1 : 0)).putVarLong(offset);
+  /** Time and offset travel as steps from the header before, which for the first is a new one. */
+  void write(Header last, ByteWriter out) {
+    out.putLong(author).putLong(id).putLong(restaurant).putSignedVarLong(time - last.time);
+    out.putVarLong(2L * stream + (delete ? 1 : 0)).putSignedVarLong(offset - last.offset);
   }
 
-  Header read(ByteReader in) {
+  Header read(Header last, ByteReader in) {
     author = in.getLong();
     id = in.getLong();
     restaurant = in.getLong();
-    time = in.getVarLong();
+    time = last.time + in.getSignedVarLong();
     long streamAndKind = in.getVarLong();
     stream = (int) (streamAndKind >>> 1);
     delete = (streamAndKind & 1) != 0;
-    offset = in.getVarLong();
+    offset = last.offset + in.getSignedVarLong();
     return this;
   }
 

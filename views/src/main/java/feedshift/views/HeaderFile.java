@@ -133,6 +133,13 @@ final class HeaderFile {
     return into;
   }
 
+  /** Reads both ends of a record, which may lie in two cache lines. */
+  long touch(int ordinal) {
+    MemorySegment page = pages[ordinal >>> PAGE_BITS];
+    long at = (long) (ordinal % PAGE_RECORDS) * RECORD_BYTES;
+    return page.get(LONG, at) + page.get(INT, at + 40);
+  }
+
   private boolean tryRead(int ordinal, Header into) {
     MemorySegment page = pages[ordinal >>> PAGE_BITS];
     long at = (long) (ordinal % PAGE_RECORDS) * RECORD_BYTES;

@@ -2,6 +2,7 @@ package feedshift.views;
 
 import feedshift.core.PostState;
 import feedshift.core.StoreApi;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DiskFile;
@@ -36,6 +37,7 @@ public final class PostDirectory implements FeedOrder {
   /** What {@code known} was after each {@link #ORDINALS_PER_MILESTONE} ordinals. */
   private final List<long[]> milestones = new ArrayList<>();
 
+  private final Header[] arriving = new Header[Touches.BATCH];
   private final IntArrayList siblings = new IntArrayList();
   private final Header sibling = new Header();
   private volatile int size;
@@ -53,6 +55,7 @@ public final class PostDirectory implements FeedOrder {
   private PostDirectory(int streams, HeaderFile headers) {
     known = new long[streams];
     Arrays.setAll(parts, AuthorIndex::new);
+    Arrays.setAll(arriving, _ -> new Header());
     this.headers = headers;
     headers.load(header -> index(header, headers.size()));
     size = headers.size();
@@ -70,7 +73,7 @@ public final class PostDirectory implements FeedOrder {
 
   /** How much heap the indexes take. */
   public long indexBytes() {
-    long bytes = PostFacts.bytes(size());
+    long bytes = facts.bytes();
     for (AuthorIndex part : parts) {
       synchronized (part) {
         bytes += part.bytes();
@@ -84,22 +87,38 @@ public final class PostDirectory implements FeedOrder {
    * start after the end of those learnt before.
    */
   public synchronized void learn(byte[] bytes, IntArrayList ordinals) {
-    Header header = new Header();
+    Header last = new Header();
     for (ByteReader in = new ByteReader(bytes); in.hasRemaining(); ) {
-      header.read(in);
-      if (header.delete && followsDelete(header)) {
-        continue;
+      int count = 0;
+      for (; count < arriving.length && in.hasRemaining(); count++) {
+        last = arriving[count].read(last, in);
       }
-      if (header.isInside(known)) {
-        ordinals.add(ordinalOf(header));
-      } else {
-        int ordinal = headers.append(header);
-        index(header, ordinal);
-        ordinals.add(ordinal);
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        Header header = arriving[i];
+        AuthorIndex part = partOf(header.author);
+        sum += part.touchAuthor(header.author) + part.touchIdentity(header.author, header.id);
+      }
+      Touches.keep(sum);
+      for (int i = 0; i < count; i++) {
+        learn(arriving[i], ordinals);
       }
     }
     headers.flush();
     size = headers.size();
+  }
+
+  private void learn(Header header, IntArrayList ordinals) {
+    if (header.delete && followsDelete(header)) {
+      return;
+    }
+    if (header.isInside(known)) {
+      ordinals.add(ordinalOf(header));
+    } else {
+      int ordinal = headers.append(header);
+      index(header, ordinal);
+      ordinals.add(ordinal);
+    }
   }
 
   /** Up to {@code most} posts, evenly spread, by the authors that pass the test. */
@@ -229,15 +248,44 @@ public final class PostDirectory implements FeedOrder {
     return new Moment(positions, passed * ORDINALS_PER_MILESTONE);
   }
 
-  /** Adds the {@link SortKey} of each of an author's posts that feeds hold at that moment. */
-  void shownPosts(long author, Moment moment, long flag, LongArrayList into) {
-    int last;
+  /**
+   * A hint that {@link #shownPosts} is about to be asked for the first {@code count} authors. It
+   * walks their chains side by side, where each alone would wait for one miss after another.
+   */
+  void expectPostsOf(long[] authors, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += partOf(authors[i]).touchAuthor(authors[i]);
+    }
+    Touches.keep(sum);
+    int[] chains = new int[count];
+    Arrays.setAll(chains, i -> lastPost(authors[i]));
+    for (int left = count, depth = 0; left > 1 && depth < Touches.BATCH; depth++) {
+      int unended = 0;
+      for (int i = 0; i < left; i++) {
+        chains[unended] = chains[i];
+        unended += chains[i] == NO_POST ? 0 : 1;
+      }
+      left = unended;
+      for (int i = 0; i < left; i++) {
+        chains[i] = facts.previousPost(chains[i]);
+      }
+    }
+  }
+
+  private int lastPost(long author) {
     AuthorIndex part = partOf(author);
     synchronized (part) {
-      last = part.lastPost(author);
+      return part.lastPost(author);
     }
+  }
+
+  /** Adds the {@link SortKey} of each of an author's posts that feeds hold at that moment. */
+  void shownPosts(long author, Moment moment, long flag, LongArrayList into) {
     Header header = new Header();
-    for (int ordinal = last; ordinal != NO_POST; ordinal = facts.previousPost(ordinal)) {
+    for (int ordinal = lastPost(author);
+        ordinal != NO_POST;
+        ordinal = facts.previousPost(ordinal)) {
       boolean isShown =
           ordinal < moment.settled() || read(ordinal, header).isInside(moment.positions());
       if (isShown && facts.isShared(ordinal)) {
@@ -246,7 +294,7 @@ public final class PostDirectory implements FeedOrder {
         isShown = shown(records, moment.positions()) == ordinal;
       }
       if (isShown) {
-        into.add(facts.sortKey(ordinal) | flag);
+        into.add(SortKey.ofStep(facts.step(ordinal), ordinal) | flag);
       }
     }
   }
@@ -257,11 +305,26 @@ public final class PostDirectory implements FeedOrder {
 
   @Override
   public int compare(int ordinal, int otherOrdinal) {
-    long key = facts.sortKey(ordinal);
-    long otherKey = facts.sortKey(otherOrdinal);
-    return SortKey.sameStep(key, otherKey)
-        ? compareInStep(ordinal, otherOrdinal)
-        : Long.compare(otherKey, key);
+    int byStep = facts.step(otherOrdinal) - facts.step(ordinal);
+    return byStep != 0 ? byStep : compareInStep(ordinal, otherOrdinal);
+  }
+
+  @Override
+  public void expect(int[] entries, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += facts.step(FeedCells.ordinal(entries[i]));
+    }
+    Touches.keep(sum);
+  }
+
+  /** A hint that the headers of the first {@code count} ordinals are about to be read. */
+  void expectHeaders(int[] ordinals, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += headers.touch(ordinals[i]);
+    }
+    Touches.keep(sum);
   }
 
   private int compareInStep(int ordinal, int otherOrdinal) {

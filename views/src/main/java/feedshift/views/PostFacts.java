@@ -7,63 +7,72 @@ import java.util.Arrays;
  * rarely read a header. One thread writes, and any thread reads the ordinals it was handed.
  */
 final class PostFacts {
-  private static final int PAGE_BITS = 14;
+  /** So few pages that their bounds stay in the processor's cache. The first one starts small. */
+  private static final int PAGE_BITS = 19;
+
   private static final int PAGE_RECORDS = 1 << PAGE_BITS;
-  private static final int PAGE_MASK = PAGE_RECORDS - 1;
+  private static final int FIRST_RECORDS = 256;
+
+  private static final int STEP = 0;
+  private static final int FINGERPRINT = 1;
 
   /**
-   * A link is a {@link SortKey} with, in place of its own ordinal, one more than that of the
-   * author's previous post. So an author's posts need no array of their own.
+   * The author's previous post, so that an author's posts need no array of their own; and, lowest
+   * bit, whether the record is shared.
    */
-  private volatile long[][] links = new long[16][];
+  private static final int LINK = 2;
 
-  /** Apart from the links, since a digest reads them at random for every feed entry. */
-  private volatile int[][] fingerprints = new int[16][];
+  private static final int FIELDS = 3;
+
+  private volatile int[][] pages = {new int[FIRST_RECORDS * FIELDS]};
 
   /** Adds the next ordinal. */
   void add(int ordinal, long time, int previousPost, int fingerprint) {
-    int page = ordinal >>> PAGE_BITS;
-    if ((ordinal & PAGE_MASK) == 0) {
-      links = withPage(links, page, new long[PAGE_RECORDS]);
-      fingerprints = withPage(fingerprints, page, new int[PAGE_RECORDS]);
+    int index = ordinal >>> PAGE_BITS;
+    int at = startOf(ordinal);
+    if (index == pages.length || at == pages[index].length) {
+      int[][] grown = Arrays.copyOf(pages, index + 1);
+      grown[index] = index == 0 ? Arrays.copyOf(grown[0], 2 * at) : new int[PAGE_RECORDS * FIELDS];
+      pages = grown;
     }
-    links[page][ordinal & PAGE_MASK] = SortKey.of(time, previousPost + 1);
-    fingerprints[page][ordinal & PAGE_MASK] = fingerprint;
+    int[] page = pages[index];
+    page[at + STEP] = SortKey.step(time);
+    page[at + FINGERPRINT] = fingerprint;
+    page[at + LINK] = (previousPost + 1) << 1;
   }
 
   void markShared(int ordinal) {
-    links[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] |= SortKey.FLAG;
+    pages[ordinal >>> PAGE_BITS][startOf(ordinal) + LINK] |= 1;
   }
 
   /** Whether other records have this one's identity: a delete, a twin or a rival post. */
   boolean isShared(int ordinal) {
-    return SortKey.isFlagged(link(ordinal));
+    return (get(ordinal, LINK) & 1) != 0;
   }
 
   /** The same author's post with the next lower ordinal, or {@link PostDirectory#NO_POST}. */
   int previousPost(int ordinal) {
-    return SortKey.ordinal(link(ordinal)) - 1;
+    return (get(ordinal, LINK) >>> 1) - 1;
   }
 
-  long sortKey(int ordinal) {
-    return SortKey.withOrdinal(link(ordinal), ordinal);
+  /** The time, as {@link SortKey#step} gives it. */
+  int step(int ordinal) {
+    return get(ordinal, STEP);
   }
 
   int fingerprint(int ordinal) {
-    return fingerprints[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+    return get(ordinal, FINGERPRINT);
   }
 
-  static long bytes(int records) {
-    return Math.ceilDiv(records, PAGE_RECORDS) * (long) PAGE_RECORDS * (Long.BYTES + Integer.BYTES);
+  long bytes() {
+    return Arrays.stream(pages).mapToLong(page -> (long) Integer.BYTES * page.length).sum();
   }
 
-  private long link(int ordinal) {
-    return links[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK];
+  private int get(int ordinal, int field) {
+    return pages[ordinal >>> PAGE_BITS][startOf(ordinal) + field];
   }
 
-  private static <T> T[] withPage(T[] pages, int index, T page) {
-    T[] grown = index < pages.length ? pages : Arrays.copyOf(pages, 2 * index);
-    grown[index] = page;
-    return grown;
+  private static int startOf(int ordinal) {
+    return (ordinal & (PAGE_RECORDS - 1)) * FIELDS;
   }
 }

@@ -3,10 +3,14 @@ package feedshift.views;
 import feedshift.runtime.Pacer;
 import java.util.Arrays;
 
-/** A growing array of records of a few longs each, which sorts by its leading fields. */
+/** A growing array of records of two to four longs each, which sorts by its leading fields. */
 final class Records {
   private static final int SMALL = 24;
-  private static final int MOST_RADIX_BITS = 10;
+  private static final int MOST_RADIX_BITS = 11;
+
+  /** Up to this many records, growth doubles. */
+  private static final int SMALL_GROWTH = 1 << 16;
+
   private static final int PACE_MASK = (1 << 16) - 1;
 
   private final int width;
@@ -14,8 +18,22 @@ final class Records {
   private int size;
 
   Records(int width, long expected) {
+    this(width, new long[Math.toIntExact(Math.max(expected, 4) * width)]);
+  }
+
+  private Records(int width, long[] fields) {
     this.width = width;
-    fields = new long[Math.toIntExact(Math.max(expected, 4) * width)];
+    this.fields = fields;
+  }
+
+  /** Takes over an array of records, and keeps those in which one field is not zero. */
+  static Records withNonZero(long[] fields, int width, int field) {
+    Records records = new Records(width, fields);
+    for (int at = 0; at < fields.length; at += width) {
+      records.move(fields, at, fields, records.size * width);
+      records.size += fields[at + field] == 0 ? 0 : 1;
+    }
+    return records;
   }
 
   int size() {
@@ -33,7 +51,10 @@ final class Records {
   /** Adds a record with its first two fields, and returns its index. */
   int add(long first, long second) {
     if ((size + 1) * width > fields.length) {
-      fields = Arrays.copyOf(fields, Math.multiplyExact(size + size / 2, width));
+      fields =
+          Arrays.copyOf(
+              fields,
+              Math.multiplyExact(size + (size < SMALL_GROWTH ? size + 4 : size / 2), width));
     }
     fields[size * width] = first;
     fields[size * width + 1] = second;
@@ -41,7 +62,17 @@ final class Records {
   }
 
   void copy(int from, int to) {
-    System.arraycopy(fields, from * width, fields, to * width, width);
+    move(fields, from * width, fields, to * width);
+  }
+
+  /** Spelt out, since a loop or an array copy costs more to start than these few moves. */
+  private void move(long[] source, int from, long[] target, int to) {
+    target[to] = source[from];
+    target[to + 1] = source[from + 1];
+    if (width > 2) {
+      target[to + 2] = source[from + 2];
+      target[to + width - 1] = source[from + width - 1];
+    }
   }
 
   void truncate(int records) {
@@ -68,14 +99,16 @@ final class Records {
 
   /** Sorts by the first {@code keys} fields, which are not negative. */
   void sort(int keys, Pacer pacer) {
-    new Sorter(keys, pacer).sort(0, size, 0);
+    if (size > 1) {
+      new Sorter(keys, pacer).sort(0, size, 0);
+    }
   }
 
   /** A radix sort on the bits that differ, so that random and dense ids are equally quick. */
   private final class Sorter {
     private final int keys;
     private final Pacer pacer;
-    private final long[] scratch = new long[Math.max(size, 1) * width];
+    private final long[] scratch = new long[(size <= SMALL ? 1 : size) * width];
     private int unpaced;
 
     Sorter(int keys, Pacer pacer) {
@@ -98,8 +131,7 @@ final class Records {
         }
         return;
       }
-      int bits =
-          Math.min(MOST_RADIX_BITS, Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from));
+      int bits = Math.min(MOST_RADIX_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(to - from));
       int[] ends =
           distribute(
               from,
@@ -107,13 +139,18 @@ final class Records {
               field,
               Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differing) - bits),
               (1 << bits) - 1);
+      // Neighbouring small groups are sorted in one pass, which finds them nearly in order.
+      int unsorted = from;
       int start = from;
       for (int end : ends) {
-        if (end - start > 1) {
+        if (end - start > SMALL) {
+          insertionSort(unsorted, start, field);
           sort(start, end, field);
+          unsorted = end;
         }
         start = end;
       }
+      insertionSort(unsorted, to, field);
     }
 
     /** Groups records by one digit, and returns where each digit's records end. */
@@ -129,9 +166,7 @@ final class Records {
       }
       for (int record = from; record < to; record++) {
         int place = next[(int) (get(record, field) >>> shift) & mask]++;
-        for (int i = 0; i < width; i++) {
-          scratch[place * width + i] = get(record, i);
-        }
+        move(fields, record * width, scratch, place * width);
         if ((++unpaced & PACE_MASK) == 0) {
           pacer.step();
         }
@@ -144,24 +179,27 @@ final class Records {
     }
 
     private void insertionSort(int from, int to, int field) {
-      for (int record = from + 1; record < to; record++) {
-        for (int at = record; at > from && isAbove(at - 1, at, field); at--) {
-          for (int i = 0; i < width; i++) {
-            long held = get(at, i);
-            set(at, i, get(at - 1, i));
-            set(at - 1, i, held);
-          }
+      long[] all = fields;
+      for (int next = (from + 1) * width, end = to * width; next < end; next += width) {
+        if (isAbove(next - width, all, next, field)) {
+          move(all, next, scratch, 0);
+          int at = next;
+          do {
+            move(all, at - width, all, at);
+            at -= width;
+          } while (at > from * width && isAbove(at - width, scratch, 0, field));
+          move(scratch, 0, all, at);
         }
       }
     }
 
-    private boolean isAbove(int record, int other, int firstField) {
-      for (int field = firstField; field < keys; field++) {
-        if (get(record, field) != get(other, field)) {
-          return get(record, field) > get(other, field);
-        }
+    /** Takes where two records start: the first in the fields, the other in any array. */
+    private boolean isAbove(int at, long[] others, int otherAt, int firstField) {
+      int field = firstField;
+      while (fields[at + field] == others[otherAt + field] && field + 1 < keys) {
+        field++;
       }
-      return false;
+      return fields[at + field] > others[otherAt + field];
     }
   }
 }

@@ -67,16 +67,9 @@ public final class ShardAdvance {
         fanOut.deliver(author, posts.authors.get(i, 1));
       }
     }
-    FeedWriter.Expander spans =
-        (span, into) ->
-            into.addElements(
-                into.size(),
-                Span.isInPool(span) ? fanOut.pool.elements() : posts.keys,
-                Span.start(span),
-                Span.length(span));
     try (RunBuilder run = store.newRun(expectedBytes(fanOut.deliveries), pacer)) {
-      writeFeeds(run, FeedKind.HOME, fanOut.deliveries, spans);
-      writeFeeds(run, FeedKind.POSTS, ownPosts, spans);
+      writeFeeds(run, FeedKind.HOME, fanOut.deliveries, fanOut);
+      writeFeeds(run, FeedKind.POSTS, ownPosts, fanOut);
       writeFeeds(
           run, FeedKind.RESTAURANT, posts.takeRestaurants(shard), (key, into) -> into.add(key));
       follows.write(run.table(tables.follows()));

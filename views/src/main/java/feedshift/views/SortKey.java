@@ -5,9 +5,7 @@ package feedshift.views;
  * the time in steps of about four seconds, the ordinal, and a flag. It is never zero.
  */
 final class SortKey {
-  /**
-   * In a change, that the entry is removed. In the index, that other records share its identity.
-   */
+  /** In a change, that the entry is removed. */
   static final long FLAG = 1;
 
   private static final int TIME_SHIFT = 32;
@@ -16,15 +14,14 @@ final class SortKey {
   private SortKey() {}
 
   static long of(long time, int ordinal) {
-    return (long) step(time) << TIME_SHIFT | (long) ordinal << 1;
+    return ofStep(step(time), ordinal);
   }
 
-  /** The key's time with another ordinal, and no flag. */
-  static long withOrdinal(long key, int ordinal) {
-    return key >>> TIME_SHIFT << TIME_SHIFT | (long) ordinal << 1;
+  static long ofStep(int step, int ordinal) {
+    return (long) step << TIME_SHIFT | (long) ordinal << 1;
   }
 
-  private static int step(long time) {
+  static int step(long time) {
     return Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE);
   }
 

@@ -2,7 +2,6 @@ package feedshift.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
 import feedshift.simhost.SimDisk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,10 +16,10 @@ class PostDirectoryTest {
   @Test
   void repeatedDeletesOfOnePostTakeOneRecordForEachStream() {
     PostDirectory directory = PostDirectory.inMemory(2);
-    ByteWriter headers = new ByteWriter();
+    Headers headers = new Headers();
     for (int offset = 0; offset < 100_000; offset++) {
-      header(7, offset > 0, 0, offset).write(headers);
-      header(7, true, 1, offset).write(headers);
+      headers.add(header(7, offset > 0, 0, offset));
+      headers.add(header(7, true, 1, offset));
     }
     for (int replay = 0; replay < 2; replay++) {
       IntArrayList ordinals = new IntArrayList();
@@ -36,9 +35,9 @@ class PostDirectoryTest {
   void recordsReadBackFromMappingsOfSeveralPages() {
     int posts = 300_000;
     DiskFile file = new SimDisk().open("directory");
-    ByteWriter headers = new ByteWriter();
+    Headers headers = new Headers();
     for (int post = 0; post < posts; post++) {
-      header(Long.MAX_VALUE - post, false, 0, post).write(headers);
+      headers.add(header(Long.MAX_VALUE - post, false, 0, post));
     }
     PostDirectory written = PostDirectory.open(1, file, 0);
     written.learn(headers.toArray(), new IntArrayList());
@@ -54,15 +53,15 @@ class PostDirectoryTest {
 
   @Test
   void findsEveryAuthorsPostsAndDeletesAfterItsTablesHaveGrown() {
-    int authors = 40_000;
+    int authors = 115_000;
     int posts = 8 * authors;
     PostDirectory directory = PostDirectory.inMemory(1);
-    ByteWriter headers = new ByteWriter();
+    Headers headers = new Headers();
     for (int offset = 0; offset < posts + authors; offset++) {
       // The last round deletes the first round's posts.
       Header header = header(offset % posts, offset >= posts, 0, offset);
       header.author = offset % authors;
-      header.write(headers);
+      headers.add(header);
     }
     directory.learn(headers.toArray(), new IntArrayList());
 
@@ -77,7 +76,7 @@ class PostDirectoryTest {
                   .mapToLong(round -> SortKey.of(TIME, first + round * authors))
                   .toArray());
     }
-    assertThat(directory.indexBytes() / directory.size()).isBetween(20L, 28L);
+    assertThat(directory.indexBytes() / directory.size()).isBetween(24L, 29L);
   }
 
   private static Header header(long id, boolean delete, int stream, long offset) {

@@ -2,7 +2,6 @@ package feedshift.views;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.junit.jupiter.api.Test;
@@ -22,13 +21,13 @@ class ShortcutsTest {
   @Test
   void showsOnlyPostsInsideThePositionsOnBothSidesOfAMilestone() {
     PostDirectory directory = PostDirectory.inMemory(2);
-    ByteWriter headers = new ByteWriter();
-    Header header = new Header();
+    Headers headers = new Headers();
     for (int i = 0; i < 20_000; i++) {
+      Header header = new Header();
       header.id = i;
       header.stream = i % 2;
       header.offset = i / 2;
-      header.write(headers);
+      headers.add(header);
     }
     directory.learn(headers.toArray(), new IntArrayList());
     for (long first : new long[] {0, 2047, 2048, 2049, 9000, 10_000}) {

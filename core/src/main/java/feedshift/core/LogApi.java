@@ -121,8 +121,11 @@ public final class LogApi {
    *
    * @param headers the post headers, which every store node needs
    * @param shards the changes for each of the query's shards
+   * @param nextStops for a replay, where the next few chunks end, so that they can be fetched at
+   *     once
    */
-  public record Changes(Place reached, byte[] headers, List<byte[]> shards) {}
+  public record Changes(
+      Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops) {}
 
   /** The events of a range, each once, as sized events. For {@code feedshift export}. */
   public static final Method<EventsQuery, Events> EVENTS =

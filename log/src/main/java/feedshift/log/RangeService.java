@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 final class RangeService {
   static final long CHUNK_BYTES = 4 << 20;
   private static final Duration COMMIT_PATIENCE = Duration.ofMillis(250);
+  private static final int NEXT_STOPS = 2;
   private static final int MAX_OPEN_REQUESTS = 1024;
 
   /** The caches that a node's replicas share. */
@@ -67,14 +68,16 @@ final class RangeService {
   CompletableFuture<Changes> changes(ChangesQuery query) {
     Place from = query.from();
     Place to = query.to();
-    return onceCommitted(from, to, () -> query.replay() ? replay(from, to) : live(from, to))
-        .thenApply(derived -> {
-          List<byte[]> shards = new ArrayList<>(query.shards().length);
-          for (int shard : query.shards()) {
-            shards.add(derived.changes().shards()[shard]);
-          }
-          return new Changes(derived.reached(), derived.changes().headers(), shards);
-        });
+    return onceCommitted(from, to, () -> query.replay() ? replay(query) : live(query));
+  }
+
+  private static Changes answer(
+      ChangesQuery query, ChangeCache.Derived derived, List<Place> nextStops) {
+    List<byte[]> shards = new ArrayList<>(query.shards().length);
+    for (int shard : query.shards()) {
+      shards.add(derived.changes().shards()[shard]);
+    }
+    return new Changes(derived.reached(), derived.changes().headers(), shards, nextStops);
   }
 
   CompletableFuture<Events> events(EventsQuery query) {
@@ -110,32 +113,47 @@ final class RangeService {
                 : CompletableFuture.completedFuture(new MirrorApi.Pulled(List.of())));
   }
 
-  private CompletableFuture<ChangeCache.Derived> live(Place from, Place to) {
+  private CompletableFuture<Changes> live(ChangesQuery query) {
+    Place from = query.from();
     return limited(
-        urgentRequests,
-        () ->
-            caches
-                .live()
-                .get(
-                    new ChangeCache.Range(partition.number(), from, to),
-                    partition.host().workers(),
-                    () -> derive(from, reader.stopAfter(from, to, chunkBytes))));
+            urgentRequests,
+            () ->
+                caches
+                    .live()
+                    .get(
+                        new ChangeCache.Range(partition.number(), from, query.to()),
+                        partition.host().workers(),
+                        () -> derive(from, reader.stopAfter(from, query.to(), chunkBytes))))
+        .thenApply(derived -> answer(query, derived, List.of()));
   }
 
-  private CompletableFuture<ChangeCache.Derived> replay(Place from, Place to) {
+  private CompletableFuture<Changes> replay(ChangesQuery query) {
+    Place from = query.from();
     return limited(
         backgroundRequests,
         () ->
             CompletableFuture.supplyAsync(
-                    () -> reader.stopAtChunkEnd(from, to, chunkBytes),
-                    partition.host().background())
-                .thenCompose(stop ->
+                    () -> stops(from, query.to()), partition.host().background())
+                .thenCompose(stops ->
                     caches
                         .replay()
                         .get(
-                            new ChangeCache.Range(partition.number(), from, stop),
+                            new ChangeCache.Range(partition.number(), from, stops.getFirst()),
                             partition.host().background(),
-                            () -> derive(from, stop))));
+                            () -> derive(from, stops.getFirst()))
+                        .thenApply(
+                            derived -> answer(query, derived, stops.subList(1, stops.size())))));
+  }
+
+  /** Where a replay's first chunk ends, and then the next few. */
+  private List<Place> stops(Place from, Place to) {
+    List<Place> stops = new ArrayList<>();
+    Place stop = from;
+    do {
+      stop = reader.stopAtChunkEnd(stop, to, chunkBytes);
+      stops.add(stop);
+    } while (stops.size() <= NEXT_STOPS && !stop.equals(to));
+    return stops;
   }
 
   private ChangeCache.Derived derive(Place from, Place to) {

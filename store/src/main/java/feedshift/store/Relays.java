@@ -15,18 +15,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Spreads a backfill's traffic over the row nodes, which serve nobody yet, so that the log, which
  * acknowledges writes, scans and sends each chunk once. Every chunk has one row node as its relay.
  * That node fetches it for all shards, keeps it for a while, and gives the others their parts. A
  * relay is only a cache: whoever gets no answer from one asks the log.
+ *
+ * <p>The first request for a chunk makes the relays of the next few fetch theirs. One chunk at a
+ * time would leave the links idle while the log reads and derives.
  */
 final class Relays implements ChangeSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -41,6 +46,7 @@ final class Relays implements ChangeSource {
   private static final class Chunk {
     final CompletableFuture<LogApi.Changes> changes = new CompletableFuture<>();
     long bytes;
+    int served;
   }
 
   private final Host host;
@@ -145,6 +151,10 @@ final class Relays implements ChangeSource {
           new Refused(Refused.Reason.OVERLOADED, "too many chunks are being fetched"));
       return;
     }
+    if (query.shards().length == 0) {
+      answer.complete(new LogApi.Changes(query.from(), new byte[0], List.of(), List.of()));
+      return;
+    }
     chunk.changes.whenComplete((changes, failure) -> {
       // The node that asked first may have aimed at a later cut than this one does.
       if (failure != null || !query.to().holds(changes.reached())) {
@@ -156,15 +166,32 @@ final class Relays implements ChangeSource {
           new LogApi.Changes(
               changes.reached(),
               changes.headers(),
-              Arrays.stream(query.shards()).mapToObj(changes.shards()::get).toList()));
-      if (query.shards().length > 0 && !changes.reached().equals(query.to())) {
-        loop.send(
-            relayOf(query.partition(), changes.reached()),
-            StoreApi.RELAY,
-            new LogApi.ChangesQuery(
-                query.partition(), changes.reached(), query.to(), new int[0], true));
+              Arrays.stream(query.shards()).mapToObj(changes.shards()::get).toList(),
+              List.of()));
+      if (++chunk.served == 1) {
+        hintAtNext(query, changes, chunk.bytes);
+      }
+      if (chunk.served == circle().length && chunks.remove(start, chunk)) {
+        bytes -= chunk.bytes;
       }
     });
+  }
+
+  private void hintAtNext(LogApi.ChangesQuery query, LogApi.Changes changes, long chunkBytes) {
+    // Chunks that were fetched early must not push one another out of the circle's caches.
+    long room = budget() / 4 * circle().length / layout.partitions() / Math.max(1, chunkBytes);
+    Stream.concat(Stream.of(changes.reached()), changes.nextStops().stream())
+        .takeWhile(from -> query.to().holds(from) && !from.equals(query.to()))
+        .limit(Math.max(1, room))
+        .forEach(from ->
+            loop.send(
+                relayOf(query.partition(), from),
+                StoreApi.RELAY,
+                new LogApi.ChangesQuery(query.partition(), from, query.to(), new int[0], true)));
+  }
+
+  private long budget() {
+    return host.heapBytes() / 12;
   }
 
   private void load(Start start, LogApi.Place to) {
@@ -182,7 +209,7 @@ final class Relays implements ChangeSource {
                   + changes.shards().stream().mapToLong(slice -> slice.length).sum();
           bytes += chunk.bytes;
           chunk.changes.complete(changes);
-          trimTo(host.heapBytes() / 12);
+          trimTo(budget());
         },
         () -> {
           fetches--;

@@ -1,0 +1,124 @@
+package feedshift.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RelaysTest {
+  private static final int LOG_NODES = 3;
+  private static final int ROW_NODES = 6;
+  private static final long CHUNKS = 40;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Layout layout =
+      new Layout(
+          new ClusterConfig(
+              1,
+              "app",
+              "admin",
+              "secret",
+              1,
+              ROW_NODES,
+              3,
+              20,
+              0,
+              0,
+              IntStream.range(0, LOG_NODES + ROW_NODES).mapToObj(RelaysTest::node).toList()));
+
+  /** The start of each chunk that the log was asked for. Every chunk is one event long. */
+  private final List<Long> derived = new ArrayList<>();
+
+  private int deriving;
+  private int mostAtOnce;
+
+  @Test
+  void theLogDerivesEachChunkOnceAndSeveralAtATime() {
+    for (int node = 0; node < LOG_NODES; node++) {
+      world.host(node).serve(LogApi.CHANGES, (_, query) -> deriveSlowly(query));
+    }
+    List<List<Long>> received = new ArrayList<>();
+    for (int shard = 0; shard < ROW_NODES; shard++) {
+      received.add(startReplay(shard));
+    }
+    world.runUntil(
+        () -> received.stream().allMatch(chunks -> chunks.size() == CHUNKS), Duration.ofMinutes(1));
+
+    List<Long> all = LongStream.range(0, CHUNKS).boxed().toList();
+    assertThat(received).containsOnly(all);
+    assertThat(derived).containsExactlyInAnyOrderElementsOf(all);
+    assertThat(mostAtOnce).isEqualTo(3);
+  }
+
+  private CompletableFuture<LogApi.Changes> deriveSlowly(LogApi.ChangesQuery query) {
+    long from = query.from().east();
+    derived.add(from);
+    mostAtOnce = Math.max(mostAtOnce, ++deriving);
+    CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
+    world.after(
+        Duration.ofMillis(100),
+        () -> {
+          deriving--;
+          answer.complete(
+              new LogApi.Changes(
+                  place(from + 1),
+                  new byte[0],
+                  Arrays.stream(query.shards())
+                      .mapToObj(shard -> new byte[] {(byte) shard, (byte) from})
+                      .toList(),
+                  LongStream.rangeClosed(from + 2, Math.min(CHUNKS, from + 3))
+                      .mapToObj(RelaysTest::place)
+                      .toList()));
+        });
+    return answer;
+  }
+
+  /** Returns the list to which the node adds each chunk that it gets. */
+  private List<Long> startReplay(int shard) {
+    Host host = world.host(LOG_NODES + shard);
+    Loop loop = host.newLoop("store");
+    Relays relays = new Relays(host, loop, layout, new LogClient(loop, layout, host.node()));
+    List<Long> received = new ArrayList<>();
+    world.after(
+        Duration.ofSeconds(1), () -> loop.execute(() -> fetch(relays, shard, place(0), received)));
+    return received;
+  }
+
+  private static void fetch(Relays relays, int shard, LogApi.Place from, List<Long> received) {
+    relays.fetch(
+        new LogApi.ChangesQuery(0, from, place(CHUNKS), new int[] {shard}, true),
+        () -> true,
+        changes -> {
+          assertThat(changes.shards().getFirst()[0]).isEqualTo((byte) shard);
+          received.add((long) changes.shards().getFirst()[1]);
+          if (changes.reached().east() < CHUNKS) {
+            fetch(relays, shard, changes.reached(), received);
+          }
+        },
+        () -> {});
+  }
+
+  private static LogApi.Place place(long east) {
+    return new LogApi.Place(east, 0);
+  }
+
+  private static ClusterConfig.Node node(int number) {
+    List<Role> roles = List.of(number < LOG_NODES ? Role.LOG : Role.ROW);
+    return new ClusterConfig.Node(
+        "n" + number, Dc.EAST, roles, "localhost", number, 0, null, "n" + number, 2, 256, 0);
+  }
+}

@@ -247,7 +247,7 @@ final class Controller {
       return BackfillPace.Work.FLAT_OUT; // its reads fail until the replay ends
     }
     boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
-    if (!busy || shard.wish().paused()) {
+    if (!busy || shard.isHeldByPause()) {
       return BackfillPace.Work.NONE;
     }
     return shard.wish().throttled() ? BackfillPace.Work.THROTTLED : BackfillPace.Work.FLAT_OUT;
@@ -271,8 +271,10 @@ final class Controller {
     return new ShardPlan(
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.barred()),
+        shard.rowsAreRead(),
         paused,
-        shard.check().cut());
+        shard.check().wanted() ? shard.check().cut() : 0,
+        shard.check().wanted() ? 0 : shard.check().cut());
   }
 
   Status status(Cut visible, long now) {

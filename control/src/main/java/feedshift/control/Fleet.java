@@ -215,6 +215,12 @@ final class Fleet {
     return following(shard, plan) & where(shard, copy -> copy.report == null);
   }
 
+  /** The copies whose node has got a plan, and still says that they have passed no verification. */
+  int unvouched(int shard, long plan) {
+    return following(shard, plan)
+        & where(shard, copy -> copy.report != null && !copy.report.isVouched());
+  }
+
   long freeDisk(int shard, int copy) {
     return copies[shard][copy].member.freeDisk;
   }

@@ -17,7 +17,7 @@ import feedshift.control.Shard.Phase;
  * FAILED        -> CLEARING      * start; the row copies are freed
  * CLEARING      -> CHECKING      every reachable row node reports none
  * READY, FAILED -> VERIFYING     * verify
- * READY         -> VERIFYING     a row copy that missed the verification is live
+ * READY         -> VERIFYING     a row copy that missed the verification, or was rebuilt, is live
  * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
  *                                wished, one is live, and the list copy is lost. Epoch + 1
  * MOVED         -> FINISHED      wished, the epoch is visible, no mismatch is open, and pages
@@ -76,10 +76,15 @@ final class Move {
   }
 
   NextStep step(int number, Shard shard) {
+    int verified = shard.check().verified();
+    int rebuilt = verified & fleet.unvouched(number, shard.version());
+    if (rebuilt != 0) {
+      return NextStep.to(shard.with(shard.check().withVerified(verified & ~rebuilt)));
+    }
     if (shard.wish().goal() == Goal.LIST || shard.phase() == Phase.ROLLING_BACK) {
       return rollBack(number, shard);
     }
-    if (shard.wish().paused() && shard.phase() != Phase.RETREATING) {
+    if (shard.isHeldByPause()) {
       return NextStep.to(shard);
     }
     return switch (shard.phase()) {
@@ -144,7 +149,10 @@ final class Move {
   private NextStep tend(int number, Shard shard) {
     // While copies differ, or may, the list copy could be the right one.
     boolean isInDoubt = shard.check().wanted() || !shard.check().fault().isEmpty();
-    if (shard.phase() == Phase.MOVED && shard.wish().goal() == Goal.FINISHED && !isInDoubt) {
+    if (shard.phase() == Phase.MOVED
+        && shard.wish().goal() == Goal.FINISHED
+        && !shard.wish().paused()
+        && !isInDoubt) {
       if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
         return new NextStep(shard, "the list copy stays until a row copy is live");
       }

@@ -85,7 +85,7 @@ final class Relocation {
   private NextStep leave(int number, Shard shard) {
     Seats seats = shard.seats();
     int seated = seats.copiesOn(seats.target());
-    int live = shard.holders() & fleet.live(number);
+    int live = shard.readable() & fleet.live(number);
     int leaving = shard.holders() & Shard.ROWS & ~seated;
     if (Integer.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
       return new NextStep(

@@ -75,7 +75,8 @@ public record Shard(
    * The state of verification.
    *
    * @param wanted a verification is due or under way
-   * @param cut the cut that the copies digest, or 0 until one is picked
+   * @param cut the cut that the copies digest, or 0 until one is picked. It stays once they have
+   *     passed
    * @param verified the copies that agreed last time
    * @param fault the last mismatch, or empty
    */
@@ -117,8 +118,16 @@ public record Shard(
 
   /** The row copies that must answer no reads until a verification has passed them. */
   int barred() {
-    boolean mayBeRead = isOnRowStore() || phase == Phase.ROLLING_BACK || phase == Phase.RETREATING;
-    return mayBeRead ? holders & ROWS & ~check.verified() : 0;
+    return rowsAreRead() ? holders & ROWS & ~check.verified() : 0;
+  }
+
+  boolean rowsAreRead() {
+    return isOnRowStore() || phase == Phase.ROLLING_BACK || phase == Phase.RETREATING;
+  }
+
+  /** A pause must not keep a copy that is needed for reads from its verification. */
+  boolean isHeldByPause() {
+    return wish.paused() && phase != Phase.RETREATING && barred() == 0;
   }
 
   int readable() {

@@ -104,7 +104,8 @@ final class Verifier {
     int odd = copies & ~agreed;
     if (odd == 0) {
       int verified = shard.check().verified() | agreed;
-      Shard passed = shard.with(new Check(false, 0, verified, common.entries(), ""));
+      Shard passed =
+          shard.with(new Check(false, shard.check().cut(), verified, common.entries(), ""));
       return NextStep.to(shard.isOnRowStore() ? passed : passed.in(Phase.READY));
     }
     int oddCopy = Integer.numberOfTrailingZeros(odd);
@@ -137,7 +138,7 @@ final class Verifier {
     return NextStep.to(
         shard
             .heldBy(shard.holders() & ~freed)
-            .with(new Check(false, 0, verified, common.entries(), fault)));
+            .with(new Check(false, hasMajority ? cut : 0, verified, common.entries(), fault)));
   }
 
   private static int agreeing(NavigableMap<Integer, CopyReport> digests, CopyReport with) {

@@ -24,6 +24,7 @@ final class FakeStore {
     long digestCut;
     long[] digest = {};
     boolean damaged;
+    boolean vouched;
   }
 
   final int node;
@@ -43,6 +44,16 @@ final class FakeStore {
     Objects.requireNonNull(copies.get(shard)).damaged = true;
   }
 
+  /** Starts again on its own disk, and replays only what it had not flushed. */
+  void reopen(long now) {
+    copies
+        .values()
+        .forEach(copy -> {
+          copy.applied = -1;
+          copy.builtAt = now + REPLAY_MILLIS;
+        });
+  }
+
   boolean holds(int shard) {
     return copies.containsKey(shard);
   }
@@ -60,7 +71,15 @@ final class FakeStore {
     List<CopyReport> reports = new ArrayList<>();
     copies.forEach((shard, copy) ->
         reports.add(
-            new CopyReport(shard, copy.applied, 0.5, copy.digestCut, copy.digest, 77, copyBytes)));
+            new CopyReport(
+                shard,
+                copy.applied,
+                0.5,
+                copy.digestCut,
+                copy.digest,
+                77,
+                copyBytes,
+                copy.vouched || node == Layouts.LIST)));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, posts);
   }
 
@@ -80,6 +99,7 @@ final class FakeStore {
         continue;
       }
       Copy copy = copies.computeIfAbsent(shard, _ -> new Copy());
+      copy.vouched |= copy.digest.length > 0 && copy.digestCut == wanted.passedCut();
       if (copy.builtAt == 0 || wanted.paused()) {
         copy.builtAt = now + REPLAY_MILLIS;
       }

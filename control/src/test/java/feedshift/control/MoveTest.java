@@ -147,6 +147,21 @@ class MoveTest {
   }
 
   @Test
+  void aRebuiltCopyIsComparedBeforeItIsReadEvenDuringAPause() {
+    Bench done = benchIn(ShardState.FINISHED);
+    done.command(Action.PAUSE);
+    done.restart(ROW_C);
+    done.run(200);
+    done.store(ROW_C).damage(2);
+    done.runUntil(() -> {
+      assertThat(done.shard(2).live()).doesNotContain(ROW_C);
+      return done.shard(2).mismatch().contains("row-7");
+    });
+    done.command(Action.RESUME);
+    done.runUntil(() -> done.shard(2).live().length == 3);
+  }
+
+  @Test
   void aMismatchKeepsTheListCopy() {
     Bench moved = benchIn(ShardState.MOVED);
     List.of(ROW_A, ROW_B, ROW_C).forEach(node -> moved.store(node).damage(2));

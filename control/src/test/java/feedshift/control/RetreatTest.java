@@ -117,7 +117,7 @@ class RetreatTest {
     bench.rowCapacity = 0;
     bench.run(restarts ? 2000 : 8000);
     if (restarts) {
-      ROW_NODES.forEach(bench::restart);
+      ROW_NODES.forEach(node -> bench.store(node).reopen(bench.now));
     }
     bench.frozen.clear();
     bench.run(1500);

@@ -72,6 +72,7 @@ public final class ControlApi {
    * @param digest its content's digest at that cut; empty if it did not hold that cut
    * @param entries its home-feed entries, counted with the digest
    * @param bytes the memory and disk that it takes
+   * @param isVouched false for a row copy that has passed no verification since it was built
    */
   public record CopyReport(
       int shard,
@@ -80,7 +81,8 @@ public final class ControlApi {
       long digestCut,
       long[] digest,
       long entries,
-      long bytes) {}
+      long bytes,
+      boolean isVouched) {}
 
   /**
    * News for a store node.
@@ -100,10 +102,18 @@ public final class ControlApi {
    *
    * @param holders the list and row nodes that should hold a copy; any other frees its own
    * @param barred the holders that must answer no reads, since no verification vouches for them
+   * @param rowsAreRead a row copy that has itself passed no verification must refuse reads too
    * @param paused row copies that are still replaying make no progress
    * @param verifyCut if above 0, every copy pins this cut and reports its digest
+   * @param passedCut if above 0, the verification at this cut has passed the copies that remain
    */
-  public record ShardPlan(int[] holders, int[] barred, boolean paused, long verifyCut) {}
+  public record ShardPlan(
+      int[] holders,
+      int[] barred,
+      boolean rowsAreRead,
+      boolean paused,
+      long verifyCut,
+      long passedCut) {}
 
   /** A gateway reports its latencies and gets the state of the data center. */
   public static final Method<GatewayReport, Status> STATUS =

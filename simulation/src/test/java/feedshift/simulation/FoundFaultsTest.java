@@ -106,6 +106,52 @@ class FoundFaultsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneRowCopyServesAfterARestartButNotAfterARebuild(boolean losesDisk) {
+    Scenario.play(
+        8,
+        HEAP,
+        s -> {
+          s.operator.reach("start", "moved");
+          s.operator.reach("finish", "finished");
+          s.clients.excusing(() -> {
+            int[] rows = s.east(Role.ROW);
+            s.cluster.kill(rows);
+            if (losesDisk) {
+              s.world.disk(rows[0]).wipe();
+            }
+            s.cluster.start(rows[0]);
+            s.world.runUntil(() -> s.cluster.isReady(rows[0]), Duration.ofSeconds(10));
+            assertThat(s.app.once(EAST, App.read(OF_AUTHOR + "/posts")).status())
+                .isEqualTo(losesDisk ? 503 : 200);
+            s.cluster.start(rows);
+          });
+        });
+  }
+
+  @Test
+  void aRebuiltRowNodeIsReadyOnlyOnceItCanServeAlone() {
+    Scenario.play(
+        9,
+        HEAP,
+        s -> {
+          s.operator.reach("start", "moved");
+          s.operator.reach("finish", "finished");
+          s.clients.excusing(() -> {
+            int[] rows = s.east(Role.ROW);
+            s.cluster.kill(rows[0]);
+            s.world.disk(rows[0]).wipe();
+            s.cluster.start(rows[0]);
+            s.world.runUntil(() -> s.cluster.isReady(rows[0]), Duration.ofSeconds(10));
+            s.cluster.kill(rows[1], rows[2]);
+            s.runMillis(1000);
+            assertThat(s.app.once(EAST, App.read(OF_AUTHOR + "/posts")).status()).isEqualTo(200);
+            s.cluster.start(rows);
+          });
+        });
+  }
+
   @Test
   void aFrozenReplicaDoesNotHoldUpAQuietMirror() {
     Scenario.play(

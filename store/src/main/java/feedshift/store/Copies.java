@@ -91,6 +91,14 @@ final class Copies {
     });
   }
 
+  /** Notes that a copy has passed a verification. */
+  void vouchFor(Copy copy) {
+    if (!copy.isVouched) {
+      copy.isVouched = true;
+      storage().vouchFor(copy.shard);
+    }
+  }
+
   @Nullable Disk scratch() {
     return storage().scratch();
   }
@@ -117,6 +125,7 @@ final class Copies {
     Copy[] opened = new Copy[1];
     Store store = storage().open(shard, damage -> loop.execute(() -> damaged(opened[0], damage)));
     opened[0] = new Copy(shard, store, storage().reader(), Mark.of(store, layout).positions());
+    opened[0].isVouched = storage().isVouched(shard);
     all.add(opened[0]);
     byShard.set(shard, opened[0]);
   }

@@ -34,6 +34,9 @@ final class Copy {
 
   boolean isLive;
 
+  /** Whether it needs no verification before it serves. See {@link Vouching}. */
+  boolean isVouched;
+
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
 

@@ -45,10 +45,13 @@ final class Digester {
   }
 
   /** Starts and ends checks, after the plan or a copy has changed. */
-  void follow(List<Copy> copies, IntFunction<ControlApi.ShardPlan> plans) {
+  void follow(List<Copy> copies, IntFunction<ControlApi.ShardPlan> plans, Consumer<Copy> onPassed) {
     checks
         .values()
         .removeIf(check -> {
+          if (check.isDigested() && plans.apply(check.copy.shard).passedCut() == check.cut) {
+            onPassed.accept(check.copy);
+          }
           if (check.copy.isClosed() || plans.apply(check.copy.shard).verifyCut() != check.cut) {
             check.drop();
           }
@@ -72,7 +75,7 @@ final class Digester {
     boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
     if (check == null || digest == null || isBusy || holdsDigest) {
       return new ControlApi.CopyReport(
-          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes());
+          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes(), copy.isVouched);
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -81,7 +84,8 @@ final class Digester {
         check.cut,
         digest.buckets(),
         digest.entries(),
-        copy.bytes());
+        copy.bytes(),
+        copy.isVouched);
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {
@@ -112,6 +116,10 @@ final class Digester {
       List<Version> window = copy.window();
       int index = Copy.indexOf(window, cut);
       snapshot = index < 0 ? null : copy.store.pin(window.get(index).storeVersion());
+    }
+
+    boolean isDigested() {
+      return !copy.isClosed() && digest != null && digest.buckets().length > 0;
     }
 
     void start() {

@@ -36,6 +36,15 @@ final class ListStorage implements Storage {
     return new ListStore(host, reader.tables());
   }
 
+  /** The list store has one copy, so it cannot wait for a comparison. */
+  @Override
+  public boolean isVouched(int shard) {
+    return true;
+  }
+
+  @Override
+  public void vouchFor(int shard) {}
+
   @Override
   public void erase(int shard) {}
 

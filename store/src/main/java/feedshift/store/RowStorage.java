@@ -10,6 +10,7 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.Host;
 import feedshift.views.PostDirectory;
 import feedshift.views.ShardReader;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class RowStorage implements Storage {
   private static final String DIRECTORY = "posts.directory";
   private static final String SCRATCH = "scratch";
   private static final String SHARD = "shard-";
+  private static final String VERIFIED = "verified-";
 
   /** Bounds how much of the log a restarted node replays. */
   private static final Duration FLUSH_EVERY = Duration.ofSeconds(30);
@@ -73,6 +75,9 @@ final class RowStorage implements Storage {
 
   @Override
   public Store open(int shard, Consumer<DamagedData> onDamage) {
+    if (!folder.list().contains(SHARD + shard)) {
+      forgetVerification(shard);
+    }
     try {
       return openChecked(shard, onDamage);
     } catch (DamagedData e) {
@@ -98,7 +103,29 @@ final class RowStorage implements Storage {
   }
 
   @Override
+  public boolean isVouched(int shard) {
+    return folder.list().contains(VERIFIED + shard);
+  }
+
+  @Override
+  public void vouchFor(int shard) {
+    try {
+      folder.open(VERIFIED + shard).close();
+    } catch (UncheckedIOException e) {
+      LOG.warn("shard {} will be verified again after a restart: {}", shard, e.getMessage());
+    }
+  }
+
+  private void forgetVerification(int shard) {
+    if (isVouched(shard)) {
+      folder.delete(VERIFIED + shard);
+      folder.sync();
+    }
+  }
+
+  @Override
   public void erase(int shard) {
+    forgetVerification(shard);
     folder.delete(SHARD + shard);
     // Durably, or a crash could bring the shard back beside a directory with other ordinals.
     folder.sync();

@@ -20,6 +20,12 @@ interface Storage extends AutoCloseable {
   /** Opens a shard's saved store, or an empty one. */
   Store open(int shard, Consumer<DamagedData> onDamage);
 
+  /** Whether an open shard needs no verification before it serves. */
+  boolean isVouched(int shard);
+
+  /** Remembers that until the shard is erased. A crash may forget it sooner. */
+  void vouchFor(int shard);
+
   /** Forgets a shard whose store is closed. */
   void erase(int shard);
 

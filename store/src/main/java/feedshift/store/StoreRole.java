@@ -43,6 +43,7 @@ public final class StoreRole {
   private final Digester digester;
   private final ReadService reads;
   private final ReadRehearsal rehearsal;
+  private final Vouching vouching;
   private final BitSet wanted = new BitSet();
 
   private ControlApi.@Nullable Plan plan;
@@ -73,6 +74,7 @@ public final class StoreRole {
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(host, loop, throttle, advancer, this::report);
+    vouching = new Vouching(host);
     reads = new ReadService(node, copies);
     rehearsal = new ReadRehearsal(node, copies, throttle);
     registerGauge(
@@ -125,7 +127,8 @@ public final class StoreRole {
       if (plan != null) {
         copies.keepOnly(wanted);
         rehearsal.beginIfDue();
-        digester.follow(copies.all(), this::planOf);
+        digester.follow(copies.all(), this::planOf, copies::vouchFor);
+        reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();
       }
     } catch (UncheckedIOException e) {
@@ -138,7 +141,9 @@ public final class StoreRole {
           wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role));
     }
     isReady =
-        newest != null
+        plan != null
+            && !vouching.isAwaited(copies.all(), this::planOf)
+            && newest != null
             && copies.all().size() == wanted.cardinality()
             && copies.all().stream()
                 .allMatch(copy ->
@@ -194,12 +199,10 @@ public final class StoreRole {
     ControlApi.Plan news = orders.plan();
     if (news != null && (plan == null || news.version() > plan.version())) {
       plan = news;
-      BitSet barred = new BitSet();
       for (int shard = 0; shard < news.shards().size(); shard++) {
         wanted.set(shard, isAmong(planOf(shard).holders()));
-        barred.set(shard, isAmong(planOf(shard).barred()));
       }
-      reads.bar(barred);
+      reads.bar(vouching.barredAmong(copies.all(), this::planOf));
     }
     work();
   }

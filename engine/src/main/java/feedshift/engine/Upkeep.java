@@ -31,6 +31,7 @@ final class Upkeep {
   private final Loop timers;
   private final SegmentCache segments = new SegmentCache();
   private Store.@Nullable Cache cache;
+  private Loop.Timer nextFlush = () -> {}; // only the timers' loop uses it
   private boolean refitWanted;
   private boolean refitting;
   private boolean saveWanted;
@@ -103,19 +104,22 @@ final class Upkeep {
     stack.close();
     manifest.close();
     behind = false;
+    // The timer would keep the store's owner on the heap, and with it a whole post directory.
+    timers.execute(() -> nextFlush.cancel());
   }
 
   /** The period varies, so that a node's stores do not all flush together. */
   private void scheduleFlush() {
     long period = options.flushEvery().toNanos();
-    timers.schedule(
-        Duration.ofNanos(period - timers.random().nextLong(period / 2 + 1)),
-        () -> {
-          if (!folder.isClosed()) {
-            flushNow();
-            scheduleFlush();
-          }
-        });
+    nextFlush =
+        timers.schedule(
+            Duration.ofNanos(period - timers.random().nextLong(period / 2 + 1)),
+            () -> {
+              if (!folder.isClosed()) {
+                flushNow();
+                scheduleFlush();
+              }
+            });
   }
 
   private synchronized void flushNow() {

@@ -3,9 +3,11 @@ package feedshift.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimDisk;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -207,6 +209,28 @@ class RowStoreTest {
     assertThat(rig.appended()).isEqualTo(1);
     assertThat(rig.rowFiles()).containsExactly("s/0.rows");
     rig.check(0);
+  }
+
+  @Test
+  void aClosedStoreLetsGoOfItsOwnerBeforeTheNextFlushIsDue() {
+    Rig rig = new Rig(7, 0);
+    WeakReference<?> owner = openAndClose(rig);
+    rig.world.runFor(Duration.ofMillis(1));
+    for (int tries = 0; tries < 10 && owner.get() != null; tries++) {
+      System.gc();
+    }
+    assertThat(owner.get()).isNull();
+    rig.check(0); // the node lives on, timers and all
+  }
+
+  private static WeakReference<?> openAndClose(Rig rig) {
+    List<DamagedData> owner = new ArrayList<>();
+    RowStore.Options options =
+        new RowStore.Options(0, Duration.ofHours(1), () -> Pacer.NONE, owner::add);
+    Store store = RowStore.open(rig.world.host(0), rig.disk.folder("c"), Model.TABLES, options);
+    rig.world.runFor(Duration.ofMillis(1));
+    store.close();
+    return new WeakReference<>(owner);
   }
 
   @Test

@@ -45,19 +45,8 @@ final class LocalPlan {
     for (Dc dc : Dc.values()) {
       for (Group group : GROUPS) {
         for (int i = 1; i <= group.count(); i++) {
-          nodes.add(
-              new Node(
-                  dc + "-" + group.name() + "-" + i,
-                  dc,
-                  group.roles(),
-                  HOST,
-                  0,
-                  0,
-                  null,
-                  "",
-                  Math.clamp(CORES / 8, 1, 8),
-                  0,
-                  0));
+          String name = dc + "-" + group.name() + "-" + i;
+          nodes.add(Node.unplaced(name, dc, group.roles(), Math.clamp(CORES / 8, 1, 8), 0));
         }
       }
     }
@@ -93,19 +82,9 @@ final class LocalPlan {
         config.nodes().stream()
             .filter(node -> node.dc() == dc && node.roles().contains(role))
             .toList();
+    String name = dc + "-" + role + "-" + (like.size() + 1);
     Node added =
-        new Node(
-            dc + "-" + role + "-" + (like.size() + 1),
-            dc,
-            List.of(role),
-            HOST,
-            0,
-            0,
-            null,
-            "",
-            like.getFirst().cores(),
-            like.getFirst().heapMb(),
-            0);
+        Node.unplaced(name, dc, List.of(role), like.getFirst().cores(), like.getFirst().heapMb());
     return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
   }
 
@@ -117,20 +96,10 @@ final class LocalPlan {
         1024 * (memoryGb - spoolGb) / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
     return changed(
         config,
-        n ->
-            new Node(
-                n.name(),
-                n.dc(),
-                n.roles(),
-                n.host(),
-                n.port(),
-                n.relayPort(),
-                n.url(),
-                n.dataDir(),
-                n.cores(),
-                (int)
-                    (mbPerWeight * weight(n) + (n.roles().contains(Role.ROW) ? spoolMbPerRow : 0)),
-                n.pid()));
+        n -> {
+          double spoolMb = n.roles().contains(Role.ROW) ? spoolMbPerRow : 0;
+          return n.withHeapMb((int) (mbPerWeight * weight(n) + spoolMb));
+        });
   }
 
   /** Sets ports and data folders. A folder that was moved or copied thus uses its own data. */
@@ -141,18 +110,8 @@ final class LocalPlan {
           int port = firstPort + PORTS_PER_NODE * config.nodes().indexOf(n);
           String url =
               n.roles().contains(Role.GATEWAY) ? "http://" + HOST + ":" + (port + 2) : null;
-          return new Node(
-              n.name(),
-              n.dc(),
-              n.roles(),
-              HOST,
-              port,
-              port + 1,
-              url,
-              folder.data().resolve(n.name()).toString(),
-              n.cores(),
-              n.heapMb(),
-              n.pid());
+          return n.withAddress(HOST, port, port + 1, url)
+              .withDataDir(folder.data().resolve(n.name()).toString());
         });
   }
 
@@ -161,18 +120,7 @@ final class LocalPlan {
         config,
         n -> {
           ProcessHandle process = running.get(n.name());
-          return new Node(
-              n.name(),
-              n.dc(),
-              n.roles(),
-              n.host(),
-              n.port(),
-              n.relayPort(),
-              n.url(),
-              n.dataDir(),
-              n.cores(),
-              n.heapMb(),
-              process == null ? n.pid() : process.pid());
+          return process == null ? n : n.withPid(process.pid());
         });
   }
 

@@ -28,19 +28,10 @@ final class NodeChanges {
             .filter(node -> node.roles().contains(roles.getFirst()))
             .findFirst()
             .orElseThrow();
+    int heapMb = (int) ((long) machine.memoryMb() * DeployPlanner.STORE_HEAP_PERCENT / 100);
     Node unplaced =
-        new Node(
-            machine.name(),
-            machine.dc(),
-            roles,
-            machine.host(),
-            0,
-            0,
-            null,
-            Path.of(model.dataDir()).resolveSibling(machine.name()).toString(),
-            machine.cores(),
-            (int) ((long) machine.memoryMb() * DeployPlanner.STORE_HEAP_PERCENT / 100),
-            0);
+        Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
+            .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
     return append(config, placed(config, unplaced, machine.host()));
   }
 
@@ -93,18 +84,7 @@ final class NodeChanges {
         node.roles().contains(Role.GATEWAY)
             ? DeployPlanner.url(model.getScheme(), host, firstFree(model.getPort(), taken))
             : null;
-    return new Node(
-        node.name(),
-        node.dc(),
-        node.roles(),
-        host,
-        port,
-        0,
-        url,
-        node.dataDir(),
-        node.cores(),
-        node.heapMb(),
-        0);
+    return node.withAddress(host, port, 0, url).withPid(0);
   }
 
   private static int firstFree(int from, Set<Integer> taken) {

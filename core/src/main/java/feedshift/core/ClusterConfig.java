@@ -111,8 +111,29 @@ public record ClusterConfig(
       int cores,
       int heapMb,
       long pid) {
+    /** A node that has yet to get its address and its folder. */
+    public static Node unplaced(String name, Dc dc, List<Role> roles, int cores, int heapMb) {
+      return new Node(name, dc, roles, "", 0, 0, null, "", cores, heapMb, 0);
+    }
+
     public boolean servesHttps() {
       return url != null && url.startsWith("https:");
+    }
+
+    public Node withAddress(String host, int port, int relayPort, @Nullable String url) {
+      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+    }
+
+    public Node withDataDir(String dataDir) {
+      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+    }
+
+    public Node withHeapMb(int heapMb) {
+      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+    }
+
+    public Node withPid(long pid) {
+      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
     }
   }
 
@@ -120,7 +141,47 @@ public record ClusterConfig(
     return new Tokens(appToken, adminToken);
   }
 
+  /** The numbers that place data, on which all nodes and all stored files must agree. */
+  public String shape() {
+    return "partitions " + partitions + ", shards " + shards + ", row_copies " + rowCopies;
+  }
+
+  /** The roles that a node should have work in. */
+  public List<Role> activeRoles(Node node) {
+    return node.roles().stream()
+        .filter(role -> role != Role.ROW || !drained.contains(node.name()))
+        .toList();
+  }
+
+  public ClusterConfig withId(String id) {
+    return copy(id, tokens(), previous, nodes, drained, tls, gatewayTls);
+  }
+
   public ClusterConfig withTokens(Tokens tokens, @Nullable Tokens previous) {
+    return copy(id, tokens, previous, nodes, drained, tls, gatewayTls);
+  }
+
+  public ClusterConfig withNodes(List<Node> nodes) {
+    return copy(id, tokens(), previous, List.copyOf(nodes), drained, tls, gatewayTls);
+  }
+
+  public ClusterConfig withDrained(List<String> drained) {
+    return copy(id, tokens(), previous, nodes, List.copyOf(drained), tls, gatewayTls);
+  }
+
+  public ClusterConfig withTls(@Nullable Tls tls, @Nullable Tls gatewayTls) {
+    return copy(id, tokens(), previous, nodes, drained, tls, gatewayTls);
+  }
+
+  /** Takes the fields that commands change, and keeps the rest. */
+  private ClusterConfig copy(
+      String id,
+      Tokens tokens,
+      @Nullable Tokens previous,
+      List<Node> nodes,
+      List<String> drained,
+      @Nullable Tls tls,
+      @Nullable Tls gatewayTls) {
     return new ClusterConfig(
         format,
         id,
@@ -134,98 +195,6 @@ public record ClusterConfig(
         listLatencyMicros,
         rowLatencyMicros,
         nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls);
-  }
-
-  public ClusterConfig withTls(@Nullable Tls tls, @Nullable Tls gatewayTls) {
-    return new ClusterConfig(
-        format,
-        id,
-        appToken,
-        adminToken,
-        secret,
-        partitions,
-        shards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls);
-  }
-
-  public ClusterConfig withId(String id) {
-    return new ClusterConfig(
-        format,
-        id,
-        appToken,
-        adminToken,
-        secret,
-        partitions,
-        shards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls);
-  }
-
-  /** The numbers that place data, on which all nodes and all stored files must agree. */
-  public String shape() {
-    return "partitions " + partitions + ", shards " + shards + ", row_copies " + rowCopies;
-  }
-
-  public ClusterConfig withDrained(List<String> drained) {
-    return new ClusterConfig(
-        format,
-        id,
-        appToken,
-        adminToken,
-        secret,
-        partitions,
-        shards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        nodes,
-        List.copyOf(drained),
-        previous,
-        tls,
-        gatewayTls);
-  }
-
-  /** The roles that a node should have work in. */
-  public List<Role> activeRoles(Node node) {
-    return node.roles().stream()
-        .filter(role -> role != Role.ROW || !drained.contains(node.name()))
-        .toList();
-  }
-
-  public ClusterConfig withNodes(List<Node> nodes) {
-    return new ClusterConfig(
-        format,
-        id,
-        appToken,
-        adminToken,
-        secret,
-        partitions,
-        shards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        List.copyOf(nodes),
         drained,
         previous,
         tls,

@@ -142,20 +142,14 @@ class StoreACluster {
         config.withNodes(
             config.nodes().stream()
                 .map(node ->
-                    new ClusterConfig.Node(
-                        node.name(),
-                        node.dc(),
-                        node.roles(),
-                        node.host(),
-                        7400,
-                        0,
-                        node.roles().contains(Role.GATEWAY)
-                            ? "http://" + node.host() + ":8400"
-                            : null,
-                        node.dataDir(),
-                        1,
-                        64,
-                        0))
+                    node.withAddress(
+                            node.host(),
+                            7400,
+                            0,
+                            node.roles().contains(Role.GATEWAY)
+                                ? "http://" + node.host() + ":8400"
+                                : null)
+                        .withHeapMb(64))
                 .toList()));
     stored.files().put(StoredCluster.CLUSTER_FILE, Files.readAllBytes(file));
   }

@@ -74,11 +74,11 @@ final class EventBatches {
     ByteWriter body = new ByteWriter();
     LongArrayList lines = new LongArrayList();
     while (lineIsWaiting || readLine()) {
-      lineIsWaiting = isFull(lines.size(), body.size() + line.size());
+      int start = contentStart();
+      lineIsWaiting = endsBeforeLine(start, lines.size(), body.size() + line.size());
       if (lineIsWaiting) {
         break;
       }
-      int start = contentStart();
       if (start < line.size()) {
         body.put(line.array(), start, line.size() - start).putByte('\n');
         lines.add(lineNumber);
@@ -89,7 +89,15 @@ final class EventBatches {
 
   /** Whether a batch of so many lines must end before one that would bring it to this size. */
   static boolean isFull(int lines, int bytesWithNext) {
-    return lines == MAX_EVENTS || (lines > 0 && bytesWithNext > BATCH_BYTES);
+    return lines >= MAX_EVENTS || (lines > 0 && bytesWithNext > BATCH_BYTES);
+  }
+
+  /** A pretty-printed event must not be split, so a full batch waits for the next one's start. */
+  private boolean endsBeforeLine(int start, int lines, int bytesWithLine) {
+    if (start < line.size() && line.array()[start] == '{') {
+      return isFull(lines, bytesWithLine);
+    }
+    return lines == 2 * MAX_EVENTS || bytesWithLine >= MAX_REQUEST_BYTES;
   }
 
   private int contentStart() {

@@ -133,6 +133,14 @@ class TransferTest {
   }
 
   @Test
+  void prettyPrintedEventsStayWhole() throws IOException {
+    String event = "{\n\"id\": 1\n}\n";
+    EventBatches batches = new EventBatches(new ByteArrayInputStream(bytes(event.repeat(2000))));
+    assertThat(batches.next().body()).isEqualTo(bytes(event.repeat(1667)));
+    assertThat(batches.next().body()).isEqualTo(bytes(event.repeat(333)));
+  }
+
+  @Test
   void anExportThatIsCutShortFails() throws Exception {
     AtomicBoolean cut = new AtomicBoolean();
     Gateways gateways =

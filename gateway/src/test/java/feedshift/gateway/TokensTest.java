@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.FeedKey;
+import feedshift.runtime.Bytes;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -64,6 +66,22 @@ class TokensTest {
       }
       assertThatThrownBy(() -> Session.decode(LAYOUT, damage(token))).isInstanceOf(Problem.class);
     }
+  }
+
+  @Test
+  void aNewerTokenIsRefusedByItsVersion() {
+    assertThatThrownBy(() -> Cursor.decode(newer(Cursor.encode(new FeedKey(1, 2, 3)))))
+        .hasMessage("cursor comes from a newer release");
+    assertThatThrownBy(() -> Session.decode(LAYOUT, newer(new Session(LAYOUT).encode())))
+        .hasMessage("Feedshift-Session comes from a newer release");
+  }
+
+  private static String newer(String token) {
+    byte[] bytes = Base64.getUrlDecoder().decode(token);
+    bytes[1]++;
+    int end = bytes.length - Integer.BYTES;
+    Bytes.setInt(bytes, end, Bytes.checksum(bytes, 0, end));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
   private Cut cut(int bound) {

@@ -99,6 +99,14 @@ class BenchCommandTest {
   }
 
   @Test
+  void aNewerStateFileIsRefusedByItsVersion() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      Files.writeString(dir.resolve("bench-state.json"), "{\"format\": 2}");
+      assertThatThrownBy(() -> state(cluster)).hasMessageContaining("a newer version");
+    }
+  }
+
+  @Test
   void badOptionsAreRefused() throws IOException {
     try (MockCluster cluster = new MockCluster()) {
       cluster.describeIn(dir);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -50,6 +51,14 @@ class FramingTest {
       assertThatThrownBy(() -> reader.next(Unpooled.buffer().writeIntLE(length)))
           .isInstanceOf(DamagedData.class);
     }
+  }
+
+  @Test
+  void aNewerProtocolIsRefusedByItsVersion() {
+    byte[] challenge = Handshake.challenge(new Handshake.Challenge(new byte[16])).toArray();
+    Bytes.setInt(challenge, Integer.BYTES, 99);
+    assertThatThrownBy(() -> Handshake.readChallenge(new ByteReader(challenge)))
+        .hasMessage("protocol versions 99 and " + Handshake.VERSION + " do not mix");
   }
 
   @Test

@@ -24,7 +24,6 @@ final class AdminRelay {
 
   private static final Method<Call, Reply> RELAY =
       Method.of(95, "admin_relay", Call.class, Reply.class);
-  private static final int MAX_BODY_BYTES = 256 * 1024;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(8);
 
@@ -67,12 +66,10 @@ final class AdminRelay {
 
   void forward(Exchange exchange, String method, String path) {
     Request request = exchange.request();
-    if (path.equals(Export.PATH)) {
-      throw Problem.invalid("dc", "must be this gateway's own for an export");
+    if (path.equals(Export.PATH) || path.equals(WriteEndpoint.RESTORE_PATH)) {
+      throw Problem.invalid("dc", "must be this gateway's own for an export or a restore");
     }
-    if (request.body().length > MAX_BODY_BYTES) {
-      throw new Problem(413, "a command's body is at most 256 KiB");
-    }
+    MigrationEndpoint.checkSize(request.body());
     String client = request.client() + " via " + node.layout().node(node.host().node()).name();
     // A command is sent once, since a repeat that was held up could undo a later command.
     send(exchange, new Call(method, path, request.body(), client), method.equals("GET") ? 2 : 1);

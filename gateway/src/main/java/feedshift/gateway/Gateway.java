@@ -177,7 +177,7 @@ public final class Gateway {
         call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.STOP));
     add("GET", Export.PATH, Kind.ADMIN, call -> new Export(reads, call.exchange).start());
     WriteEndpoint restores = new WriteEndpoint(node, loop, true);
-    add("POST", "/v1/admin/restore", Kind.WRITE, call -> restores.handle(call.exchange));
+    add("POST", WriteEndpoint.RESTORE_PATH, Kind.WRITE, call -> restores.handle(call.exchange));
     for (WebFile file : WebFile.ALL) {
       add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));
     }
@@ -201,7 +201,8 @@ public final class Gateway {
       throw new Problem(400, "the URL has a bad percent escape");
     }
     boolean admin = path.startsWith("/v1/") && access.isAdmin(request);
-    if (path.startsWith("/v1/admin") && !admin) {
+    boolean isAdminCall = path.startsWith("/v1/admin");
+    if (isAdminCall && !admin) {
       throw new Problem(403, "this call needs the admin token");
     }
     if (request.body().length > Request.MAX_BODY_BYTES) {
@@ -216,7 +217,7 @@ public final class Gateway {
       }
       if (endpoint.method.equals(method)) {
         exchange.countAs(endpoint.kind);
-        if (endpoint.kind == Kind.ADMIN && relay.isForOther(parameters.dc())) {
+        if (isAdminCall && relay.isForOther(parameters.dc())) {
           relay.forward(exchange, method, path);
         } else {
           endpoint.handler.accept(new Call(exchange, ids, parameters, admin));

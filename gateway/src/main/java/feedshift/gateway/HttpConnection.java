@@ -222,7 +222,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void send(Response response) {
     body.release();
-    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+    HttpResponseStatus status = HttpRules.status(response.status());
     Response.Stream stream = response.stream();
     HttpResponse head;
     if (stream == null) {

@@ -4,6 +4,7 @@ import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Date;
 import java.util.List;
@@ -35,6 +36,15 @@ final class HttpRules {
     return codings.isEmpty() || String.join(",", codings).equalsIgnoreCase("chunked")
         ? null
         : new Problem(400, "the only Transfer-Encoding is chunked");
+  }
+
+  /** A status with its phrase from RFC 9110, which renamed two of Netty's. */
+  static HttpResponseStatus status(int code) {
+    return switch (code) {
+      case 413 -> new HttpResponseStatus(code, "Content Too Large");
+      case 414 -> new HttpResponseStatus(code, "URI Too Long");
+      default -> HttpResponseStatus.valueOf(code);
+    };
   }
 
   /** Adds the headers that every answer has. A cached answer could take its reader backward. */

@@ -80,10 +80,14 @@ final class MigrationEndpoint {
         request.client() + " via " + node.layout().node(node.host().node()).name());
   }
 
-  private Collection<Map.Entry<String, JsonNode>> members(byte[] body) {
-    if (body.length > MAX_COMMAND_BYTES) {
+  static void checkSize(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
       throw new Problem(413, "a command's body is at most 256 KiB");
     }
+  }
+
+  private Collection<Map.Entry<String, JsonNode>> members(byte[] body) {
+    checkSize(body);
     try {
       JsonNode root = mapper.readTree(body);
       if (!root.isObject() && !root.isMissingNode()) {

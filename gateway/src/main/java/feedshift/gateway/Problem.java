@@ -1,6 +1,5 @@
 package feedshift.gateway;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +53,7 @@ final class Problem extends RuntimeException {
   Response toResponse(Consumer<JsonOut> moreMembers) {
     JsonOut json = new JsonOut().beginObject();
     json.name("type").string("about:blank");
-    json.name("title").string(HttpResponseStatus.valueOf(status).reasonPhrase());
+    json.name("title").string(HttpRules.status(status).reasonPhrase());
     json.name("status").number(status).name("detail").string(detail);
     if (position >= 0) {
       json.name("position").number(position);

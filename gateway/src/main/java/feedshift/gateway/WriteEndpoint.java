@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
  * it to the log.
  */
 final class WriteEndpoint {
+  static final String RESTORE_PATH = "/v1/admin/restore";
+
   private static final Logger LOG = LoggerFactory.getLogger(WriteEndpoint.class);
 
   /** A larger body would hold the loop's pages up for longer than a hop to a worker takes. */

@@ -84,6 +84,13 @@ class AdminTest {
   }
 
   @Test
+  void aRestoreForTheOtherDataCenterIsNotSavedInThisOne() {
+    var answer = sim.post("/v1/admin/restore?dc=west", checkin(1, 1));
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(answer.json().get("field").asString()).isEqualTo("dc");
+  }
+
+  @Test
   void nodesAreListedEvenWhenDown() {
     sim.world.kill(5);
     var nodes = sim.get("/v1/admin/nodes").json().get("nodes");

@@ -206,8 +206,8 @@ class HttpTest {
         .hasSize(500);
     assertThat(send(request("/v1/counters?users=1&posts=" + posts)).statusCode()).isEqualTo(400);
     assertThat(gateway.exchange("GET /" + "a".repeat(40_000) + HEADERS + "\r\n"))
-        .startsWith("HTTP/1.1 414")
-        .contains("application/problem+json", Session.HEADER);
+        .startsWith("HTTP/1.1 414 URI Too Long")
+        .contains("\"title\":\"URI Too Long\"", "application/problem+json", Session.HEADER);
     assertThat(statuses(gateway.exchange("not http\r\n\r\n"))).containsExactly("400");
   }
 

@@ -287,7 +287,6 @@ final class Controller {
         IntStream.range(0, waitsFor.length)
             .mapToObj(number -> shardStatus(number, visible))
             .toList(),
-        fleet.nodeStatuses(),
         throttle.pace(),
         throttle.heldBy(),
         throttle.pageP99Micros(),

@@ -1,7 +1,6 @@
 package feedshift.control;
 
 import feedshift.core.ControlApi.CopyReport;
-import feedshift.core.ControlApi.NodeStatus;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
@@ -285,20 +284,6 @@ final class Fleet {
 
   long posts() {
     return posts;
-  }
-
-  List<NodeStatus> nodeStatuses() {
-    return members.values().stream().filter(member -> member.heard).map(this::status).toList();
-  }
-
-  private NodeStatus status(Member member) {
-    long lag = 0;
-    for (Copy copy : member.copies) {
-      if (copy.applied() >= 0) {
-        lag = Math.max(lag, times.lag(copy.applied(), now));
-      }
-    }
-    return new NodeStatus(member.node, now - member.heardAt, lag, member.freeDisk);
   }
 
   private boolean isReporting(Member member) {

@@ -178,9 +178,6 @@ public final class ControlApi {
       String mismatch,
       String detail) {}
 
-  /** A node that reports to control, and how long ago it last did. */
-  public record NodeStatus(int node, long silentMillis, long lagMillis, long freeDiskBytes) {}
-
   /** An operator's command, as recorded. */
   public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {}
 
@@ -198,7 +195,6 @@ public final class ControlApi {
       long newestCut,
       long lagMillis,
       List<ShardStatus> shards,
-      List<NodeStatus> nodes,
       double pace,
       String paceHeldBy,
       long pageP99Micros,

@@ -160,18 +160,7 @@ final class FakeCluster {
                     ""))
             .toList();
     return new ControlApi.Status(
-        visible.number(),
-        visible,
-        visible.number(),
-        0,
-        shards,
-        List.of(),
-        1,
-        "",
-        1500,
-        0,
-        posts,
-        List.of());
+        visible.number(), visible, visible.number(), 0, shards, 1, "", 1500, 0, posts, List.of());
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -17,6 +17,9 @@ final class FeedshiftRun {
   /** A row node flushes its memory at least this often. */
   private static final Duration FLUSH_PERIOD = Duration.ofSeconds(31);
 
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(8);
+  private static final double QUIET_CORES = 0.6;
+
   private final Dataset data;
   private final PageLoad pages;
   private final Figures figures;
@@ -37,6 +40,7 @@ final class FeedshiftRun {
     long start = System.nanoTime();
     load();
     figures.add("load_s", (System.nanoTime() - start) / 1e9);
+    awaitQuiet();
     move(data.entries(0, firstLive));
     fanOut(data.entries(firstLive, data.posts.length));
     int node = cluster.layout().nodes(Dc.EAST, Role.ROW)[0];
@@ -84,6 +88,17 @@ final class FeedshiftRun {
   private void awaitVisible(int posts) {
     long events = (long) posts + data.history.count(Part.LIKES) + data.history.count(Part.FOLLOWS);
     Tasks.await("the events to show", () -> status().path("visible_events").asLong() >= events);
+  }
+
+  /** New gateways rehearse reads once there are posts, which is no cost of the move. */
+  private void awaitQuiet() {
+    Tasks.await(
+        "the cluster to settle after the load",
+        () -> {
+          Cpu cpu = new Cpu(cluster.processes(Role.values()));
+          Tasks.sleep(QUIET_PERIOD);
+          return cpu.seconds() < QUIET_CORES * QUIET_PERIOD.toSeconds();
+        });
   }
 
   private JsonNode status() {

@@ -51,12 +51,21 @@ final class KeyIndex {
     return columns.length == 0 ? 0 : columns[index];
   }
 
+  /** An index close to the row's {@link #floor}, found with no search. */
+  int near(long row) {
+    return Math.min(bucketStarts[bucketOf(Math.max(row, firstRow))], rows.length - 1);
+  }
+
+  private int bucketOf(long row) {
+    return (int) Math.min((row - firstRow) >>> shift, bucketStarts.length - 2);
+  }
+
   /** The index of the last key at or before the given one, or 0 if there is none. */
   int floor(long row, long column) {
     if (row < firstRow) {
       return 0;
     }
-    int bucket = (int) Math.min((row - firstRow) >>> shift, bucketStarts.length - 2);
+    int bucket = bucketOf(row);
     int low = bucketStarts[bucket];
     int high = bucketStarts[bucket + 1];
     while (low < high) {

@@ -4,6 +4,9 @@ import java.util.List;
 
 /** One table's segments in one run. There is at least one. */
 final class RunTable {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MOST_TOUCHED_BYTES = 768;
+
   private final Segment[] segments;
   private final long[][] filters;
   private final KeyIndex firstKeys;
@@ -37,6 +40,29 @@ final class RunTable {
   /** As {@link Filter#probe}. A row that spans segments is in the filter of each. */
   int probe(long row, long column, long hash) {
     return Filter.probe(filters[segmentOf(row, column)], hash);
+  }
+
+  /** Touches the part of the index that a search for the key reads. */
+  long touchIndex(long row, long column) {
+    Segment segment = segments[segmentOf(row, column)];
+    KeyIndex keys = segment.keys();
+    int near = keys.near(row);
+    return keys.row(near) + segment.offsets()[near];
+  }
+
+  /** Touches the block that may hold the key, if it is in memory. */
+  long touchBlock(long row, long column) {
+    Segment segment = segments[segmentOf(row, column)];
+    int block = segment.keys().floor(row, column);
+    int start = segment.offsets()[block];
+    byte[] memory = segment.memory();
+    int end =
+        Math.min(Math.min(segment.offsets()[block + 1], start + MOST_TOUCHED_BYTES), memory.length);
+    long sum = 0;
+    for (int at = start; at < end; at += CACHE_LINE_BYTES) {
+      sum += memory[at];
+    }
+    return sum;
   }
 
   long heapBytes() {

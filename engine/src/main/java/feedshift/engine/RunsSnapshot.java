@@ -50,7 +50,16 @@ public final class RunsSnapshot implements Snapshot {
     Runs.scan(table, runs, out, pacer);
   }
 
-  private TableReader reader(Table table) {
+  @Override
+  public void expect(Table table, long[] rows, int count) {
+    Lookups lookups = new Lookups(count);
+    for (int i = 0; i < count; i++) {
+      lookups.add(this, table, rows[i], 0);
+    }
+    lookups.prepare();
+  }
+
+  TableReader reader(Table table) {
     if (table.id() >= readers.length) {
       readers = Arrays.copyOf(readers, table.id() + 1);
     }

@@ -27,10 +27,14 @@ final class TableReader {
   }
 
   @Nullable ByteReader get(long row, long column) {
+    return get(row, column, candidates, 0, findCandidates(row, column, candidates, 0));
+  }
+
+  /** Adds up a key's values in the runs that {@link #findCandidates} listed. */
+  @Nullable ByteReader get(long row, long column, int[] listed, int from, int to) {
     ByteReader value = null;
-    int count = findCandidates(row, column);
-    for (int i = 0; i < count; i++) {
-      Cells cells = cursor(candidates[i]);
+    for (int i = from; i < to; i++) {
+      Cells cells = cursor(listed[i]);
       if (cells.seek(row, column) && cells.row() == row && cells.column() == column) {
         value = value == null ? cells.value() : sum().add(value, cells.value());
       }
@@ -43,7 +47,7 @@ final class TableReader {
       throw new IllegalArgumentException(table.name() + " is not read by row");
     }
     rowCursors.clear();
-    int count = findCandidates(row, 0);
+    int count = findCandidates(row, 0, candidates, 0);
     for (int i = 0; i < count; i++) {
       Cells cells = cursor(candidates[i]);
       if (cells.seek(row, 0) && cells.row() == row) {
@@ -53,14 +57,21 @@ final class TableReader {
     return rowCursors;
   }
 
-  /** Asks all filters before any block is read, so that their cache misses overlap. */
-  private int findCandidates(long row, long column) {
+  int runCount() {
+    return contents.length;
+  }
+
+  /**
+   * Lists the runs that may hold a key, from a place on, and returns the list's end. It asks all
+   * filters before any block is read, so that their cache misses overlap.
+   */
+  int findCandidates(long row, long column, int[] into, int from) {
     long hash = Filter.hash(table, row, column);
     long filterColumn = table.readByRow() ? Long.MAX_VALUE : column;
-    int count = 0;
+    int count = from;
     for (int i = 0; i < contents.length; i++) {
       RunTable content = contents[i];
-      candidates[count] = i;
+      into[count] = i;
       if (content != null) {
         count += content.probe(row, filterColumn, hash);
       } else if (runs.get(i).mayContain(table, row, column)) {
@@ -68,6 +79,16 @@ final class TableReader {
       }
     }
     return count;
+  }
+
+  long touchIndex(int run, long row, long column) {
+    RunTable content = contents[run];
+    return content == null ? 0 : content.touchIndex(row, column);
+  }
+
+  long touchBlock(int run, long row, long column) {
+    RunTable content = contents[run];
+    return content == null ? 0 : content.touchBlock(row, column);
   }
 
   private Cells cursor(int run) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Tables of every kind as sorted maps: what a store or a run must read as. */
 final class Model {
@@ -138,6 +139,8 @@ final class Model {
 
   /** Compares every table's scan, and a sample of point and row reads. */
   void check(Snapshot snapshot, RandomGenerator random) {
+    Lookups lookups = new Lookups(1);
+    List<@Nullable String> values = new ArrayList<>();
     for (Table table : TABLES) {
       assertThat(collect(out -> snapshot.scan(table, out, Pacer.NONE)))
           .isEqualTo(collect(out -> write(table, cells(table), out)));
@@ -149,11 +152,17 @@ final class Model {
         if (!table.equals(CHUNKED)) {
           assertThat(text(snapshot.get(table, key.row(), key.column())))
               .isEqualTo(cells(table).get(key));
+          lookups.add(snapshot, table, key.row(), key.column());
+          values.add(cells(table).get(key));
         }
         if (table.readByRow()) {
           checkRow(snapshot, table, key.row());
         }
       }
+    }
+    lookups.prepare();
+    for (int i = 0; i < values.size(); i++) {
+      assertThat(text(lookups.get(i))).isEqualTo(values.get(i));
     }
   }
 

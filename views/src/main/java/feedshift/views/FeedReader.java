@@ -3,9 +3,9 @@ package feedshift.views;
 import feedshift.core.FeedKey;
 import feedshift.core.StoreApi;
 import feedshift.engine.Cells;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Reads part of a feed by merging its runs, touching only the entries that it returns or cancels.
  */
 final class FeedReader {
+  private static final int TOUCHED_ENTRIES = 16;
+
   private FeedReader() {}
 
   /** Entries in the form of {@link StoreApi.FeedRow}. */
@@ -26,8 +28,25 @@ final class FeedReader {
         cursors.add(cursor);
       }
     }
-    LongArrayList entries = new LongArrayList(limit * StoreApi.FeedRow.WIDTH);
-    while (!cursors.isEmpty() && entries.size() < limit * StoreApi.FeedRow.WIDTH) {
+    int[] ordinals = new int[limit];
+    int count = merge(cursors, ordinals);
+    directory.expectHeaders(ordinals, count);
+    long[] entries = new long[count * StoreApi.FeedRow.WIDTH];
+    Header header = new Header();
+    for (int i = 0, at = 0; i < count; i++) {
+      directory.read(ordinals[i], header);
+      entries[at++] = header.time;
+      entries[at++] = header.id;
+      entries[at++] = header.author;
+      entries[at++] = header.restaurant;
+    }
+    return entries;
+  }
+
+  /** Fills the array with the feed's next ordinals, and returns how many there were. */
+  private static int merge(List<Cursor> cursors, int[] ordinals) {
+    int count = 0;
+    while (!cursors.isEmpty() && count < ordinals.length) {
       if (cancelPair(cursors)) {
         continue;
       }
@@ -41,11 +60,7 @@ final class FeedReader {
         balance += cursor.ordinal() != ordinal ? 0 : FeedCells.isRemoval(cursor.entry) ? -1 : 1;
       }
       if (balance > 0) {
-        Header header = first.header();
-        entries.add(header.time);
-        entries.add(header.id);
-        entries.add(header.author);
-        entries.add(header.restaurant);
+        ordinals[count++] = ordinal;
       }
       for (int i = cursors.size() - 1; i >= 0; i--) {
         if (cursors.get(i).ordinal() == ordinal && !cursors.get(i).advance()) {
@@ -53,7 +68,7 @@ final class FeedReader {
         }
       }
     }
-    return entries.toLongArray();
+    return count;
   }
 
   /**
@@ -88,7 +103,9 @@ final class FeedReader {
     private ByteReader chunk;
     private boolean isChunkFull;
     private int entry;
-    private boolean hasHeader;
+
+    /** Where the entries end whose times have been touched. */
+    private int touchedUntil;
 
     Cursor(PostDirectory directory, Cells cells, long row) {
       this.directory = directory;
@@ -101,12 +118,17 @@ final class FeedReader {
       return FeedCells.ordinal(entry);
     }
 
-    Header header() {
-      if (!hasHeader) {
-        directory.read(ordinal(), header);
-        hasHeader = true;
+    /** Before a comparison, touches the times of the next few entries, unless that is done. */
+    private void touchAhead() {
+      if (chunk.position() > touchedUntil) {
+        int bytes = Math.min(chunk.remaining(), TOUCHED_ENTRIES * Integer.BYTES);
+        long sum = 0;
+        for (int at = 0; at < bytes; at += Integer.BYTES) {
+          sum += directory.touchTime(FeedCells.ordinal(ahead(at)));
+        }
+        Touches.keep(sum);
+        touchedUntil = chunk.position() + bytes;
       }
-      return header;
     }
 
     /** Passes the entries ahead in both chunks for as long as they cancel each other. */
@@ -125,8 +147,9 @@ final class FeedReader {
     }
 
     boolean precedes(Cursor other) {
-      int order = header().compareInFeed(other.header());
-      return order < 0 || (order == 0 && ordinal() < other.ordinal());
+      touchAhead();
+      other.touchAhead();
+      return directory.compare(ordinal(), other.ordinal()) < 0;
     }
 
     /** Starts on the chunk that the cells stand at. */
@@ -137,6 +160,7 @@ final class FeedReader {
 
     private void startChunk() {
       chunk = cells.value();
+      touchedUntil = 0;
       isChunkFull = chunk.remaining() == FeedCells.CHUNK * Integer.BYTES;
     }
 
@@ -145,7 +169,6 @@ final class FeedReader {
         return isChunkFull && cells.next() && cells.row() == row && load();
       }
       entry = chunk.getInt();
-      hasHeader = false;
       return true;
     }
 

@@ -313,9 +313,13 @@ public final class PostDirectory implements FeedOrder {
   public void expect(int[] entries, int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      sum += facts.step(FeedCells.ordinal(entries[i]));
+      sum += touchTime(FeedCells.ordinal(entries[i]));
     }
     Touches.keep(sum);
+  }
+
+  long touchTime(int ordinal) {
+    return facts.step(ordinal);
   }
 
   /** A hint that the headers of the first {@code count} ordinals are about to be read. */

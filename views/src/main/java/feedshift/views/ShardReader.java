@@ -25,7 +25,11 @@ public record ShardReader(Tables tables, PostDirectory directory) {
 
   /** A post's {@link PostState}. */
   public byte[] post(Snapshot snapshot, long author, long id) {
-    ByteReader cell = snapshot.get(tables.posts(), author, id);
+    return stateOf(snapshot.get(tables.posts(), author, id));
+  }
+
+  /** The {@link PostState} in a cell of the posts table, if there is one. */
+  public static byte[] stateOf(@Nullable ByteReader cell) {
     return cell == null
         ? NO_EVENTS
         : Arrays.copyOfRange(cell.array(), cell.position(), cell.position() + cell.remaining());
@@ -34,7 +38,12 @@ public record ShardReader(Tables tables, PostDirectory directory) {
   /** Puts a subject's counters into its place in an array of zeros. */
   public void counters(
       Snapshot snapshot, Counters.Subject subject, long key, long post, long[] into, int index) {
-    ByteReader cell = snapshot.get(tables.counters(subject), key, post);
+    countersOf(snapshot.get(tables.counters(subject), key, post), subject, into, index);
+  }
+
+  /** As {@link #counters}, from the subject's cell if there is one. */
+  public static void countersOf(
+      @Nullable ByteReader cell, Counters.Subject subject, long[] into, int index) {
     if (cell != null) {
       CounterCell.read(cell, into, index * subject.slots());
     }

@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import feedshift.core.Counters;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
@@ -10,10 +9,10 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import feedshift.views.Gathering;
 import feedshift.views.ShardReader;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads on the network threads, from immutable versions. This is the fence: a copy answers
@@ -137,77 +137,33 @@ final class ReadService {
   }
 
   private StoreApi.Gathered gather(StoreApi.GatherQuery query, Set<Role> owners) {
-    long[] posts = query.posts();
-    StoreApi.Gathered gathered =
-        new StoreApi.Gathered(
-            new long[posts.length / 2 * Counters.Subject.POST.slots()],
-            query.bodies() ? Arrays.asList(new byte[posts.length / 2][]) : List.of(),
-            new long[query.users().length * Counters.Subject.USER.slots()],
-            new long[query.restaurants().length * Counters.Subject.RESTAURANT.slots()]);
-    long[] keys = keysByShard(query);
-    for (int start = 0, end; start < keys.length; start = end) {
-      int shardNumber = (int) (keys[start] >>> 32);
-      for (end = start + 1; end < keys.length && keys[end] >>> 32 == shardNumber; ) {
-        end++;
+    Gathering gathering = new Gathering(query);
+    Opened[] shardOfKey = new Opened[gathering.keys()];
+    @Nullable Opened[] shards = new Opened[layout.shards()];
+    try {
+      for (int key = 0; key < shardOfKey.length; key++) {
+        int number = layout.shardOf(gathering.subjectOf(key));
+        Opened shard = shards[number];
+        if (shard == null) {
+          shard = open(number, query.cut(), query.epochs()[number], owners);
+          shards[number] = shard;
+        }
+        shardOfKey[key] = shard;
+        gathering.add(key, shard.copy.reader.tables(), shard.snapshot);
       }
-      try (Opened shard = open(shardNumber, query.cut(), query.epochs()[shardNumber], owners)) {
-        int first = start;
-        int last = end;
-        shard.read((reader, snapshot) -> {
-          for (int key = first; key < last; key++) {
-            gatherKey(reader, snapshot, query, (int) keys[key], gathered);
-          }
-          return gathered;
+      for (int key = 0; key < shardOfKey.length; key++) {
+        int next = key;
+        shardOfKey[key].read((_, _) -> {
+          gathering.read(next);
+          return gathering;
         });
       }
-    }
-    return gathered;
-  }
-
-  /**
-   * Numbers the query's posts, users and restaurants in turn, and sorts them by shard, the upper
-   * half.
-   */
-  private long[] keysByShard(StoreApi.GatherQuery query) {
-    int posts = query.posts().length / 2;
-    int users = posts + query.users().length;
-    long[] keys = new long[users + query.restaurants().length];
-    for (int key = 0; key < keys.length; key++) {
-      long subject =
-          key < posts
-              ? query.posts()[2 * key]
-              : key < users ? query.users()[key - posts] : query.restaurants()[key - users];
-      keys[key] = (long) layout.shardOf(subject) << 32 | key;
-    }
-    Arrays.sort(keys);
-    return keys;
-  }
-
-  private static void gatherKey(
-      ShardReader reader,
-      Snapshot snapshot,
-      StoreApi.GatherQuery query,
-      int key,
-      StoreApi.Gathered into) {
-    int user = key - query.posts().length / 2;
-    int restaurant = user - query.users().length;
-    if (restaurant >= 0) {
-      reader.counters(
-          snapshot,
-          Counters.Subject.RESTAURANT,
-          query.restaurants()[restaurant],
-          0,
-          into.restaurantCounters(),
-          restaurant);
-    } else if (user >= 0) {
-      reader.counters(
-          snapshot, Counters.Subject.USER, query.users()[user], 0, into.userCounters(), user);
-    } else {
-      long author = query.posts()[2 * key];
-      long id = query.posts()[2 * key + 1];
-      reader.counters(snapshot, Counters.Subject.POST, author, id, into.postCounters(), key);
-      if (query.bodies()) {
-        into.bodies().set(key, reader.post(snapshot, author, id));
+      return gathering.answer();
+    } finally {
+      for (Opened shard : shards) {
+        if (shard != null) {
+          shard.close();
+        }
       }
     }
   }

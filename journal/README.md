@@ -9,6 +9,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | --- | --- |
 | [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
+| [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 
@@ -36,6 +37,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | entry | decision |
 | --- | --- |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
+| [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |

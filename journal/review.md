@@ -58,12 +58,21 @@ were quick; the test's fake store encoded every event once for each key. And whe
 `ByteBudget` to take a limit, I missed a caller that passed the heap's size. That bound had no test,
 and now has one.
 
+## A third reading
+
+| fault | choice |
+| --- | --- |
+| A copy that was rebuilt on a node that had passed verification served without a new one | The node keeps a marker beside each copy that passed, and refuses reads without it. Control alone cannot tell a rebuild from a restart, and barring both would make a restart of all nodes wait for digests |
+| Two lost disks let offsets be used again | [Three checks](lost-disks.md) |
+| A deposed log leader still answers an empty append, and drew a gateway's writes from its successor | A second replica must name it. Committing an entry for each probe would be exact too, but costs three syncs a second for each idle gateway |
+
+Two suspicions about MicroRaft came to nothing. Its repository's older source counts a follower's answer from an
+earlier term, but the release that we use compares the terms. And an append that `Link` has emptied can lower a
+follower's commit index, but what is applied never goes back, and the next append raises it again. The JDK closes a
+file's channel when a thread is interrupted in a read, and nothing in a node interrupts a thread.
+
 ## Left as it is
 
-- A copy that is rebuilt on a node that had passed verification serves without a new one. A restart
-  looks the same to control, and barring both would make a restart of all nodes wait for digests.
-- If two log replicas of a partition lose their disks, nothing notices that the other data center has
-  events at offsets that are then used again. The runbook says not to repair that in place.
 - A sector that returns a read error is logged and read from a peer, but not overwritten. The scrub reads
   through the page cache, so it misses damage under cached pages.
 - A replay learns headers under the directory's lock at background priority, and a live step can wait for it.

@@ -127,7 +127,7 @@ final class Base {
       long[] rows = contents[table.id()].rows();
       Arrays.sort(rows);
       List<Run> runs =
-          new ArrayList<>(List.of(new CursorRun(_ -> new TableCursor(cursor(table), rows))));
+          new ArrayList<>(List.of(new CursorRun(_ -> new TableCursor(contents[table.id()], rows))));
       long lastFolded = lastFoldedRow(table);
       for (Window.Layer layer : layers) {
         if (layer.version() > foldingVersion) {

@@ -1,5 +1,6 @@
 package feedshift.liststore;
 
+import feedshift.engine.Touches;
 import feedshift.runtime.Bytes;
 
 /**
@@ -20,10 +21,7 @@ interface BaseTable {
    */
   Runnable prepare(long row, FoldSource source);
 
-  /**
-   * Reads a little of each row. In a loop that does nothing else the cache misses overlap, so this
-   * and the real reads together take less time than those alone.
-   */
+  /** Reads a little of each row; see {@link Touches}. */
   void touch(long[] rows, int count);
 
   RowCursor cursor();

@@ -12,20 +12,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Followers, bodies or counters. A row that fits one of the {@link Chunks} lies in its bucket's
- * {@link Slab}; a wider one has an array of chunks to itself.
+ * Followers, bodies or counters. A row that fits one of the {@link Chunks} lies in the {@link
+ * NarrowRows}; a wider one has an array of chunks to itself.
  */
 final class CellRows implements BaseTable {
   private static final byte[][] NO_CHUNKS = {};
   private static final int OVERHEAD_BYTES_PER_CHUNK = 32;
 
   private final Table.CellMerger merger;
-  private final Slab[] slabs;
+  private final NarrowRows narrowRows;
   private final List<Long2ObjectOpenHashMap<byte[][]>> wideRows;
   private long bytes;
-
-  /** Keeps the compiler from dropping the reads of {@link #touch}. */
-  int touched;
 
   private final ByteReader stored = new ByteReader();
   private final ByteReader storedValue = new ByteReader();
@@ -34,21 +31,18 @@ final class CellRows implements BaseTable {
 
   CellRows(Table.CellMerger merger, int buckets) {
     this.merger = merger;
-    slabs = Stream.generate(Slab::new).limit(buckets).toArray(Slab[]::new);
+    narrowRows = new NarrowRows(buckets);
     wideRows =
         Stream.generate(() -> new Long2ObjectOpenHashMap<byte[][]>(0)).limit(buckets).toList();
   }
 
   @Override
   public Runnable prepare(long row, FoldSource source) {
-    int bucket = BaseTable.bucketOf(row, slabs.length);
-    Slab slab = slabs[bucket];
     byte[][] old = find(row, stored);
     if (old.length == 0) {
       merge(row, source, Long.MAX_VALUE);
       if (merged.size() <= Chunks.TARGET_BYTES) {
-        Slab roomy = slab.withRoomFor(merged.size());
-        return () -> replace(bucket, roomy, row, merged);
+        return narrowRows.prepare(row, merged);
       }
     }
     List<byte[]> chunks = new ArrayList<>(old.length + 2);
@@ -59,32 +53,20 @@ final class CellRows implements BaseTable {
     }
     bytes += (long) OVERHEAD_BYTES_PER_CHUNK * (chunks.size() - old.length);
     byte[][] wide = chunks.toArray(NO_CHUNKS);
-    boolean wasNarrow = slab.read(row, stored).hasRemaining();
-    Slab roomy = wasNarrow ? slab.withRoomFor(0) : slab;
+    Runnable removal = narrowRows.prepareRemoval(row);
     return () -> {
-      if (wasNarrow) {
-        replace(bucket, roomy, row, merged.clear());
-      }
-      wideRows.get(bucket).put(row, wide);
+      removal.run();
+      wideRowsOf(row).put(row, wide);
     };
   }
 
-  private void replace(int bucket, Slab roomy, long row, ByteWriter chunk) {
-    bytes += roomy.bytes() - slabs[bucket].bytes();
-    roomy.put(row, chunk);
-    slabs[bucket] = roomy;
+  private Long2ObjectOpenHashMap<byte[][]> wideRowsOf(long row) {
+    return wideRows.get(BaseTable.bucketOf(row, wideRows.size()));
   }
 
   @Override
   public void touch(long[] rows, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += slabs[BaseTable.bucketOf(rows[i], slabs.length)].touchSlot(rows[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      sum += slabs[BaseTable.bucketOf(rows[i], slabs.length)].touchRow(rows[i]);
-    }
-    touched = sum;
+    narrowRows.touch(rows, count);
   }
 
   /** Rewrites only the chunks that get a cell. */
@@ -141,10 +123,9 @@ final class CellRows implements BaseTable {
 
   /** Returns a wide row's chunks, or else none, and points the reader at the narrow row. */
   private byte[][] find(long row, ByteReader narrow) {
-    int bucket = BaseTable.bucketOf(row, slabs.length);
-    return slabs[bucket].read(row, narrow).hasRemaining()
+    return narrowRows.read(row, narrow).hasRemaining()
         ? NO_CHUNKS
-        : wideRows.get(bucket).getOrDefault(row, NO_CHUNKS);
+        : wideRowsOf(row).getOrDefault(row, NO_CHUNKS);
   }
 
   @Override
@@ -155,16 +136,14 @@ final class CellRows implements BaseTable {
   @Override
   public long[] rows() {
     LongArrayList rows = new LongArrayList();
-    for (int bucket = 0; bucket < slabs.length; bucket++) {
-      slabs[bucket].addRowsTo(rows);
-      rows.addAll(wideRows.get(bucket).keySet());
-    }
+    narrowRows.addRowsTo(rows);
+    wideRows.forEach(bucket -> rows.addAll(bucket.keySet()));
     return rows.toLongArray();
   }
 
   @Override
   public long bytes() {
-    return bytes;
+    return bytes + narrowRows.bytes();
   }
 
   private final class Cursor implements RowCursor {

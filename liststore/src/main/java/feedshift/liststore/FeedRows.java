@@ -1,7 +1,9 @@
 package feedshift.liststore;
 
 import feedshift.engine.Table;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.views.FeedCells;
 import feedshift.views.FeedOrder;
@@ -16,27 +18,31 @@ import java.util.stream.Stream;
 /**
  * Feeds as lists. Element 0 of a list is its size, and the entries follow oldest first with room to
  * spare, so the usual insert is an append. Any other change makes a new list.
+ *
+ * <p>Most feeds are short and seldom change. Each of those is one cell in the {@link NarrowRows},
+ * so that the garbage collector has no object to trace for it.
  */
 final class FeedRows implements BaseTable {
   private static final int[] NO_ENTRIES = {0};
+  private static final int MOST_NARROW_ENTRIES = 64;
   private static final int ARRAY_HEADER_BYTES = 16;
 
   private final Table.RowMerger merger;
   private final FeedOrder order;
   private final List<Long2ObjectOpenHashMap<int[]>> buckets;
+  private final NarrowRows narrowRows;
   private long bytes;
-
-  /** Keeps the compiler from dropping the reads of {@link #touch}. */
-  int touched;
 
   private final IntArrayList newestFirst = new IntArrayList();
   private final ByteReader cell = new ByteReader();
+  private final ByteWriter narrowCell = new ByteWriter();
   private final Cursor stored = new Cursor();
   private final Cursor arriving = new Cursor();
 
   FeedRows(Table.RowMerger merger, FeedOrder order, int buckets) {
     this.merger = merger;
     this.order = order;
+    narrowRows = new NarrowRows(buckets);
     this.buckets =
         Stream.generate(() -> new Long2ObjectOpenHashMap<int[]>(0)).limit(buckets).toList();
   }
@@ -47,13 +53,36 @@ final class FeedRows implements BaseTable {
     for (; source.isIn(row); source.advance()) {
       FeedCells.read(source.value(), newestFirst);
     }
-    Long2ObjectOpenHashMap<int[]> bucket = bucket(row);
-    int[] old = bucket.getOrDefault(row, NO_ENTRIES);
+    int[] old = bucket(row).getOrDefault(row, NO_ENTRIES);
+    return old[0] > 0 ? prepareList(row, old) : prepareNarrow(row);
+  }
+
+  private Runnable prepareNarrow(long row) {
+    ByteReader old = narrowRows.read(row, cell);
+    if (old.hasRemaining() && !arePreceding(Bytes.getInt(old.array(), old.position()))) {
+      mergeWithStored(row);
+    } else {
+      FeedCells.read(old, newestFirst);
+    }
+    if (newestFirst.size() > MOST_NARROW_ENTRIES) {
+      Runnable removal = narrowRows.prepareRemoval(row);
+      Runnable addition = prepareList(row, NO_ENTRIES);
+      return () -> {
+        removal.run();
+        addition.run();
+      };
+    }
+    narrowCell.clear();
+    for (int i = 0; i < newestFirst.size(); i++) {
+      narrowCell.putInt(newestFirst.getInt(i));
+    }
+    return narrowRows.prepare(row, narrowCell);
+  }
+
+  private Runnable prepareList(long row, int[] old) {
     int kept = old[0];
-    if (kept > 0
-        && order.compare(FeedCells.ordinal(newestFirst.topInt()), FeedCells.ordinal(old[kept]))
-            >= 0) {
-      mergeWith(row, old);
+    if (kept > 0 && !arePreceding(old[kept])) {
+      mergeWithStored(row);
       kept = 0;
     }
     int size = kept + newestFirst.size();
@@ -65,32 +94,43 @@ final class FeedRows implements BaseTable {
     return () -> {
       list[0] = size;
       if (size == 0) {
-        bucket.remove(row);
+        bucket(row).remove(row);
       } else if (!fits) {
-        bucket.put(row, list);
+        bucket(row).put(row, list);
       }
     };
   }
 
+  /** Whether all the arriving entries come before this one in the feed. */
+  private boolean arePreceding(int entry) {
+    return order.compare(FeedCells.ordinal(newestFirst.topInt()), FeedCells.ordinal(entry)) < 0;
+  }
+
   @Override
   public void touch(long[] rows, int count) {
-    int sum = 0;
+    long sum = 0;
+    int narrowCount = 0;
+    long[] others = new long[count];
     for (int i = 0; i < count; i++) {
-      sum += bucket(rows[i]).getOrDefault(rows[i], NO_ENTRIES).length;
+      int length = bucket(rows[i]).getOrDefault(rows[i], NO_ENTRIES).length;
+      others[narrowCount] = rows[i];
+      narrowCount += length == NO_ENTRIES.length ? 1 : 0;
     }
     for (int i = 0; i < count; i++) {
       int[] list = bucket(rows[i]).getOrDefault(rows[i], NO_ENTRIES);
       sum += list[list[0]];
     }
-    touched = sum;
+    Touches.keep(sum);
+    narrowRows.touch(others, narrowCount);
   }
 
   /** Replaces the arriving entries with the whole feed. */
-  private void mergeWith(long row, int[] old) {
+  private void mergeWithStored(long row) {
     int[] list = new int[newestFirst.size() + 1];
     list[0] = newestFirst.size();
     copyReversed(list, list[0]);
-    stored.show(row, old).next();
+    stored.load(row);
+    stored.next();
     arriving.show(row, list).next();
     newestFirst.clear();
     merger.merge(
@@ -123,20 +163,23 @@ final class FeedRows implements BaseTable {
   @Override
   public long[] rows() {
     LongArrayList rows = new LongArrayList(buckets.stream().mapToInt(Map::size).sum());
+    narrowRows.addRowsTo(rows);
     buckets.forEach(bucket -> rows.addAll(bucket.keySet()));
     return rows.toLongArray();
   }
 
   @Override
   public long bytes() {
-    return bytes;
+    return bytes + narrowRows.bytes();
   }
 
-  /** Shows a list as the cells that {@link FeedCells} describes. */
+  /** Shows a feed as the cells that {@link FeedCells} describes. */
   private final class Cursor implements RowCursor, Table.RowPart {
     private final byte[] chunk = new byte[FeedCells.CHUNK * Integer.BYTES];
     private final ByteReader value = new ByteReader(chunk);
+    private final ByteReader narrow = new ByteReader();
     private int[] list = NO_ENTRIES;
+    private boolean isNarrow;
     private int size;
     private long row;
     private long column;
@@ -144,12 +187,17 @@ final class FeedRows implements BaseTable {
     @Override
     public void load(long row) {
       show(row, bucket(row).getOrDefault(row, NO_ENTRIES));
+      if (size == 0) {
+        size = narrowRows.read(row, narrow).remaining() / Integer.BYTES;
+        isNarrow = true;
+      }
     }
 
     Cursor show(long row, int[] list) {
       this.row = row;
       this.list = list;
       size = list[0];
+      isNarrow = false;
       column = -1;
       return this;
     }
@@ -178,6 +226,9 @@ final class FeedRows implements BaseTable {
 
     @Override
     public ByteReader value() {
+      if (isNarrow) {
+        return value.wrap(narrow.array(), narrow.position(), narrow.remaining());
+      }
       int newest = size - (int) column * FeedCells.CHUNK;
       int count = Math.min(newest, FeedCells.CHUNK);
       for (int i = 0; i < count; i++) {

@@ -1,6 +1,7 @@
 package feedshift.liststore;
 
 import feedshift.engine.Cells;
+import feedshift.engine.Touches;
 
 /**
  * Runs ahead of a fold, and brings the stored rows that it will need into the processor's cache.
@@ -8,7 +9,7 @@ import feedshift.engine.Cells;
 final class RowsAhead {
   private final Cells cells;
   private final BaseTable table;
-  private final long[] rows = new long[64];
+  private final long[] rows = new long[Touches.BATCH];
   private long lastRow = -1;
 
   RowsAhead(Cells cells, BaseTable table) {

@@ -1,17 +1,20 @@
 package feedshift.liststore;
 
 import feedshift.engine.Cells;
+import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import java.util.Arrays;
 
 /** A cursor over a whole table of the base, which must not change meanwhile. */
 final class TableCursor implements Cells {
+  private final BaseTable table;
   private final RowCursor cursor;
   private final long[] sortedRows;
   private int nextRow;
 
-  TableCursor(RowCursor cursor, long[] sortedRows) {
-    this.cursor = cursor;
+  TableCursor(BaseTable table, long[] sortedRows) {
+    this.table = table;
+    cursor = table.cursor();
     this.sortedRows = sortedRows;
   }
 
@@ -31,6 +34,10 @@ final class TableCursor implements Cells {
   private boolean enterNextRow() {
     if (nextRow == sortedRows.length) {
       return false;
+    }
+    if (nextRow % Touches.BATCH == 0) {
+      int end = Math.min(sortedRows.length, nextRow + Touches.BATCH);
+      table.touch(Arrays.copyOfRange(sortedRows, nextRow, end), end - nextRow);
     }
     cursor.load(sortedRows[nextRow++]);
     return cursor.next(); // no stored row is empty

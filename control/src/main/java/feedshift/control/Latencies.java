@@ -46,7 +46,10 @@ final class Latencies {
   /** Whether more than 1% of this period's requests were slower, by more than chance explains. */
   boolean p99Exceeds(long micros) {
     double allowed = count(period, 0) / 100;
-    return count(period, GatewayReport.bucketOf(micros) + 1) > allowed + 3 * Math.sqrt(allowed) + 2;
+    int bucket = GatewayReport.bucketOf(micros);
+    double slowerPart = (double) (GatewayReport.bucketMicros(bucket + 1) - micros) / width(bucket);
+    double slower = count(period, bucket + 1) + period[bucket] * Math.clamp(slowerPart, 0, 1);
+    return slower > allowed + 3 * Math.sqrt(allowed) + 2;
   }
 
   void endPeriod(boolean isBaseline) {
@@ -71,6 +74,12 @@ final class Latencies {
     while (bucket > 0 && above <= slowest) {
       above += histogram[--bucket];
     }
-    return GatewayReport.bucketMicros(bucket + 1);
+    // Buckets are 9% wide, and rounding up here and in a comparison would double the tolerance.
+    double fasterPart = above > slowest ? (above - slowest) / histogram[bucket] : 1;
+    return GatewayReport.bucketMicros(bucket) + (long) (width(bucket) * fasterPart);
+  }
+
+  private static long width(int bucket) {
+    return GatewayReport.bucketMicros(bucket + 1) - GatewayReport.bucketMicros(bucket);
   }
 }

@@ -268,6 +268,10 @@ final class Step {
                       copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
                   .build(copy.store);
           copy.store.append(result.run(), Mark.encode(reached, directory.size()));
+          if (manner.isReplay()) {
+            // Left to the first live step, a list store's folding would hold up cuts for seconds.
+            copy.store.forgetBefore(copy.oldestStoreVersion());
+          }
           copy.measure(host.nanoTime());
           return result;
         },

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class FileOutput implements BlockRunBuilder.Output {
   private static final int SLICE_BYTES = 240 << 10;
 
-  /** Another role's sync may have to wait for all that is unsynced here. */
-  private static final int SYNC_BYTES = 4 << 20;
+  /** Another role's sync waits for all that is on its way to the disk. */
+  private static final int WRITE_BACK_BYTES = 2 * SLICE_BYTES;
 
   private final StoreFolder folder;
   private final String name;
@@ -19,7 +19,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   private final IntArrayList summaryLengths = new IntArrayList();
   private @Nullable DiskFile file;
   private long written;
-  private long synced;
+  private long writtenBack;
 
   FileOutput(StoreFolder folder) {
     this.folder = folder;
@@ -69,9 +69,9 @@ final class FileOutput implements BlockRunBuilder.Output {
     file.write(written, slice.array(), 0, slice.size());
     written += slice.size();
     slice.clear();
-    if (written - synced >= SYNC_BYTES) {
-      file.sync();
-      synced = written;
+    if (written - writtenBack >= WRITE_BACK_BYTES) {
+      file.writeBack();
+      writtenBack = written;
     }
     return file;
   }

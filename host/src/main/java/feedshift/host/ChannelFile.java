@@ -81,6 +81,11 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void writeBack() {
+    Linux.writeBack(path);
+  }
+
+  @Override
   @SuppressWarnings("MustBeClosedChecker") // close() closes the arena
   public synchronized MemorySegment map(long position, long length) {
     if (position + length > size()) {

@@ -10,11 +10,15 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +42,7 @@ final class Linux {
 
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int THREAD_CPU_CLOCK = 6;
+  private static final int MOST_CORES = 8192;
 
   /** The call's number on each processor, since older C libraries have no function for it. */
   private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
@@ -60,6 +65,8 @@ final class Linux {
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final long MAP_FAILED = -1;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int WAIT_THEN_WRITE = 3;
+  private static final Map<String, MethodHandle> FUNCTIONS = new ConcurrentHashMap<>();
 
   private Linux() {}
 
@@ -82,6 +89,15 @@ final class Linux {
       attributes.set(JAVA_LONG, 24, LONG_TURN_NANOS);
       return schedSetattr != null
           && call("syscall", schedSetattr, (long) threadId, attributes, 0L) == 0;
+    }
+  }
+
+  /** The cores on which the calling thread may run. */
+  static BitSet allowedCores() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MOST_CORES / Long.SIZE);
+      call("sched_getaffinity", 0, mask.byteSize(), mask);
+      return BitSet.valueOf(mask.toArray(JAVA_LONG));
     }
   }
 
@@ -130,13 +146,30 @@ final class Linux {
 
   /** Drops the file's pages from the page cache, except mapped ones. A missing file has none. */
   static void dropCachedPages(Path file) {
+    withOpen(
+        file,
+        descriptor -> {
+          call("fdatasync", descriptor);
+          call("posix_fadvise", descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+        });
+  }
+
+  /** Waits for the file's writes in flight, and starts the rest. The next sync reports failures. */
+  static void writeBack(Path file) {
+    withOpen(file, descriptor -> call("sync_file_range", descriptor, 0L, 0L, WAIT_THEN_WRITE));
+  }
+
+  private static void withOpen(Path file, IntConsumer use) {
+    int descriptor = open(file, O_RDONLY);
+    if (descriptor >= 0) {
+      use.accept(descriptor);
+      call("close", descriptor);
+    }
+  }
+
+  private static int open(Path file, int mode) {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor = call("open", arena.allocateFrom(file.toString()), O_RDONLY);
-      if (descriptor >= 0) {
-        call("fdatasync", descriptor);
-        call("posix_fadvise", descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-        call("close", descriptor);
-      }
+      return call("open", arena.allocateFrom(file.toString()), mode);
     }
   }
 
@@ -145,10 +178,7 @@ final class Linux {
    * is. Others may use the file meanwhile. Returns how many bytes have pages now.
    */
   static long populate(Path memoryFile, long bytes) {
-    int descriptor;
-    try (Arena arena = Arena.ofConfined()) {
-      descriptor = call("open", arena.allocateFrom(memoryFile.toString()), O_RDWR);
-    }
+    int descriptor = open(memoryFile, O_RDWR);
     // Twice the size, since a huge page needs an aligned address.
     long room = wideCall("mmap", 0L, 2 * HUGE_PAGE_BYTES, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
     long done = 0;
@@ -190,20 +220,30 @@ final class Linux {
 
   /** The same for one that returns an address. An int is the lower half of the same register. */
   private static long wideCall(String function, Object... arguments) {
-    Linker linker = Linker.nativeLinker();
-    Optional<MemorySegment> address = linker.defaultLookup().find(function);
-    if (address.isEmpty()) {
-      return -1;
-    }
-    MemoryLayout[] layouts = Stream.of(arguments).map(Linux::layoutOf).toArray(MemoryLayout[]::new);
     try {
       return (long)
-          linker
-              .downcallHandle(address.get(), FunctionDescriptor.of(JAVA_LONG, layouts))
-              .invokeWithArguments(arguments);
+          FUNCTIONS
+              .computeIfAbsent(function, _ -> link(function, arguments))
+              .invokeExact(arguments);
     } catch (Throwable e) {
       throw new IllegalStateException(function + " could not be called", e);
     }
+  }
+
+  /** Every call of a function has arguments of the same types as its first. */
+  private static MethodHandle link(String function, Object[] arguments) {
+    Linker linker = Linker.nativeLinker();
+    MemoryLayout[] layouts = Stream.of(arguments).map(Linux::layoutOf).toArray(MemoryLayout[]::new);
+    return linker
+        .defaultLookup()
+        .find(function)
+        .map(address ->
+            linker
+                .downcallHandle(address, FunctionDescriptor.of(JAVA_LONG, layouts))
+                .asSpreader(Object[].class, arguments.length))
+        .orElseGet(() ->
+            MethodHandles.dropArguments(
+                MethodHandles.constant(long.class, -1L), 0, Object[].class));
   }
 
   private static MemoryLayout layoutOf(Object argument) {

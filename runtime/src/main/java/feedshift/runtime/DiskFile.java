@@ -17,6 +17,12 @@ public interface DiskFile extends AutoCloseable {
   void sync();
 
   /**
+   * Starts what has been written on its way to the device, once the previous part has got there.
+   * This keeps the device's queue short for others, and makes nothing durable.
+   */
+  default void writeBack() {}
+
+  /**
    * Maps a range that the file already has, read-only, until the file is closed. Later writes to
    * the range show through. Using it after the close throws {@link IllegalStateException}.
    */

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,9 +14,12 @@ final class JavaOptions implements Runnable {
   /** Below this, the serial collector's pauses are short and it needs the least memory. */
   private static final int PAUSE_FREE_HEAP_MB = 512;
 
+  /** A row node has no such reserve, since its cache leaves little room as it is. */
+  private static final int USUAL_HEAP_PERCENT = 85;
+
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
-  static List<String> of(int heapMb, int cores) {
+  static List<String> of(int heapMb, int cores, List<Role> roles) {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -28,6 +32,13 @@ final class JavaOptions implements Runnable {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
+      if (roles.contains(Role.ROW)) {
+        // All row nodes compile their read path at the same moment of a move.
+        options.add("-XX:CICompilerCount=2");
+      } else {
+        // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
+        options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
+      }
     } else {
       // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
       options.addAll(
@@ -40,6 +51,6 @@ final class JavaOptions implements Runnable {
   public void run() {
     ClusterConfig config = flags.target.read();
     Node node = config.nodes().get(Target.nodeNumber(config, flags.name));
-    System.out.println(String.join(" ", of(node.heapMb(), node.cores())));
+    System.out.println(String.join(" ", of(node.heapMb(), node.cores(), node.roles())));
   }
 }

@@ -38,6 +38,10 @@ final class ReadRehearsal {
 
   private static final int PAGES_AT_ONCE = 4;
   private static final int PAGE_ENTRIES = 51;
+
+  /** Most pages are short, since they run the same code for a fifth of the cost. */
+  private static final int SHORT_PAGE_ENTRIES = 9;
+
   private static final Duration LONGEST = Duration.ofSeconds(30);
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
@@ -137,11 +141,11 @@ final class ReadRehearsal {
     }
     // Gateways ask at a cut that is a little older than the newest.
     Cut cut = window.get(Math.max(0, window.size() - 1 - loop.random().nextInt(4))).cut();
+    int limit = loop.random().nextInt(8) == 0 ? PAGE_ENTRIES : SHORT_PAGE_ENTRIES;
     loop.call(
         host.node(),
         StoreApi.REHEARSE_FEED,
-        new StoreApi.FeedQuery(
-            cut.number(), cut.epochs()[shard], kind, subject, after, PAGE_ENTRIES),
+        new StoreApi.FeedQuery(cut.number(), cut.epochs()[shard], kind, subject, after, limit),
         CALL_TIMEOUT,
         row -> {
           long[] entries = row.entries();

@@ -1,17 +1,21 @@
 package feedshift.control;
 
 import feedshift.core.ControlApi.GatewayReport;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** One kind of request's latencies: in this period, lately, and before the move. */
 final class Latencies {
   private static final double RECENT_DECAY = 0.75;
-  private static final double BASELINE_DECAY = 0.975;
-  private static final double LEAST_BASELINE_REQUESTS = 50;
+  private static final int BASELINE_SAMPLES = 9;
+  private static final int LEAST_SAMPLE_PERIODS = 4;
+  private static final double LEAST_SAMPLE_REQUESTS = 100;
 
   private final double[] period = new double[GatewayReport.BUCKETS];
   private final double[] recent = new double[GatewayReport.BUCKETS];
-  private final double[] baseline = new double[GatewayReport.BUCKETS];
+  private final ArrayDeque<double[]> baseline = new ArrayDeque<>();
+  private double[] sample = new double[GatewayReport.BUCKETS];
+  private int samplePeriods;
 
   void add(int[] counts) {
     for (int i = 0; i < Math.min(counts.length, period.length); i++) {
@@ -38,18 +42,22 @@ final class Latencies {
     return quantile(recent, share);
   }
 
-  /** The p99 before the move, or 0 if too few requests were seen. */
-  long baselineP99() {
-    return count(baseline, 0) < LEAST_BASELINE_REQUESTS ? 0 : quantile(baseline, 0.99);
+  /**
+   * What this share stayed under before the move, or 0 if too few requests were seen. It is the
+   * median of several seconds, since one slow second would otherwise excuse a whole slow move.
+   */
+  long baselineQuantile(double share) {
+    long[] each = baseline.stream().mapToLong(one -> quantile(one, share)).sorted().toArray();
+    return each.length == 0 ? 0 : each[each.length / 2];
   }
 
-  /** Whether more than 1% of this period's requests were slower, by more than chance explains. */
-  boolean p99Exceeds(long micros) {
-    double allowed = count(period, 0) / 100;
+  /** Whether this period's quantile was higher, by more than chance explains. */
+  boolean quantileExceeds(double share, long micros) {
+    double allowed = count(period, 0) * (1 - share);
     int bucket = GatewayReport.bucketOf(micros);
     double slowerPart = (double) (GatewayReport.bucketMicros(bucket + 1) - micros) / width(bucket);
     double slower = count(period, bucket + 1) + period[bucket] * Math.clamp(slowerPart, 0, 1);
-    return slower > allowed + 3 * Math.sqrt(allowed) + 2;
+    return slower > allowed + 2 * Math.sqrt(allowed) + 2;
   }
 
   void endPeriod(boolean isBaseline) {
@@ -57,10 +65,20 @@ final class Latencies {
     for (int i = 0; i < period.length; i++) {
       recent[i] = recent[i] * RECENT_DECAY + period[i];
       if (learns) {
-        baseline[i] = baseline[i] * BASELINE_DECAY + period[i];
+        sample[i] += period[i];
       }
     }
     Arrays.fill(period, 0);
+    if (learns
+        && ++samplePeriods >= LEAST_SAMPLE_PERIODS
+        && count(sample, 0) >= LEAST_SAMPLE_REQUESTS) {
+      baseline.add(sample);
+      sample = new double[GatewayReport.BUCKETS];
+      samplePeriods = 0;
+      if (baseline.size() > BASELINE_SAMPLES) {
+        baseline.remove();
+      }
+    }
   }
 
   private static double count(double[] histogram, int fromBucket) {

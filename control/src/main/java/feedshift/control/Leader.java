@@ -224,7 +224,8 @@ final class Leader {
         LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
         visible,
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
-        controller.throttle().pace());
+        controller.throttle().pace(),
+        controller.throttle().isInForce());
   }
 
   private void requireHeld() {

@@ -31,8 +31,24 @@ class BackfillPaceTest {
   @Test
   void chanceAndLoneHiccupsCostLittle() {
     run(100, Work.NONE, 10, () -> 4000);
+    run(20, Work.THROTTLED, 10, () -> 4000);
     assertThat(run(1000, Work.THROTTLED, 10, () -> random.nextInt(20) == 0 ? 50_000 : 4000))
         .isGreaterThan(0.5);
+  }
+
+  @Test
+  void startsGentlyUnderTrafficAndSoonReachesFullPace() {
+    run(100, Work.NONE, 500, () -> 4000);
+    assertThat(run(24, Work.THROTTLED, 500, () -> 4000)).isEqualTo(BackfillPace.START);
+    assertThat(throttle.pace()).isEqualTo(1);
+  }
+
+  @Test
+  void oneSlowSecondBeforeTheMoveDoesNotExcuseASlowMove() {
+    run(100, Work.NONE, 1600, () -> 4000);
+    run(4, Work.NONE, 1600, () -> 200_000);
+    run(20, Work.NONE, 1600, () -> 4000);
+    assertThat(run(12, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(BackfillPace.FLOOR);
   }
 
   @Test

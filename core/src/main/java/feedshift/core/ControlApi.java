@@ -91,8 +91,10 @@ public final class ControlApi {
    *     that is unknown or long ago, those from the visible cut on
    * @param plan left out if it is {@code knownPlan}
    * @param pace the share of its time, above 0 and up to 1, that a background thread may work
+   * @param isThrottled whether the node should go slower still if its machine is busy
    */
-  public record StoreOrders(List<Cut> cuts, long visibleCut, @Nullable Plan plan, double pace) {}
+  public record StoreOrders(
+      List<Cut> cuts, long visibleCut, @Nullable Plan plan, double pace, boolean isThrottled) {}
 
   /** Which copies should exist. A node follows the plan with the highest version it has seen. */
   public record Plan(long version, List<ShardPlan> shards) {}

@@ -23,6 +23,8 @@ final class BackgroundPriority implements AutoCloseable {
   static final int NICENESS = 10;
 
   private final List<Watched> watched = new CopyOnWriteArrayList<>();
+  private final ProcessorTimes times = new ProcessorTimes();
+  private final Headroom headroom = new Headroom(times.read());
   private final ScheduledThreadPoolExecutor watchdog;
   private final Counter lentSeconds;
   private final boolean mayRaise;
@@ -40,10 +42,9 @@ final class BackgroundPriority implements AutoCloseable {
         new ScheduledThreadPoolExecutor(
             1, threads.factory("priority", () -> {}), new ThreadPoolExecutor.DiscardPolicy());
     mayRaise = mayRaise(threads);
-    if (mayRaise) {
-      watchdog.scheduleWithFixedDelay(
-          () -> threads.guard(this::look), 0, Loans.LOOK_MILLIS, TimeUnit.MILLISECONDS);
-    } else {
+    watchdog.scheduleWithFixedDelay(
+        () -> threads.guard(this::look), 0, Loans.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    if (!mayRaise) {
       LOG.info(
           "A backfill keeps a fixed low priority. With a nice limit of 20 it would yield more");
     }
@@ -57,7 +58,11 @@ final class BackgroundPriority implements AutoCloseable {
 
   /** Takes effect at the next look, unless the process may not raise a thread's priority again. */
   void setStandby(boolean isOnStandby) {
-    this.isOnStandby = isOnStandby;
+    this.isOnStandby = isOnStandby && mayRaise;
+  }
+
+  double roomForBackground() {
+    return headroom.pace();
   }
 
   @Override
@@ -80,29 +85,36 @@ final class BackgroundPriority implements AutoCloseable {
   }
 
   private void look() {
+    headroom.look(times.read());
     watched.forEach(Watched::look);
     if (isOnStandby && watched.stream().anyMatch(thread -> thread.loans.isLent())) {
       lentSeconds.inc(Loans.LOOK_MILLIS / 1000.0);
     }
   }
 
+  private record Share(Linux.Policy policy, int niceness) {
+    static final Share IDLE = new Share(Linux.Policy.IDLE, NICENESS);
+    static final Share LENT = new Share(Linux.Policy.BATCH, NICENESS);
+  }
+
   private final class Watched {
     private final int threadId;
-    private final int niceness;
+    private final Share serving;
     private final Loans loans = new Loans();
-    private Linux.Policy policy = Linux.Policy.BATCH;
+    private Share share;
 
     Watched(int threadId, int niceness) {
       this.threadId = threadId;
-      this.niceness = niceness;
+      serving = new Share(Linux.Policy.BATCH, niceness);
+      share = serving;
     }
 
     void look() {
       loans.look(isOnStandby && Linux.isRunnable(threadId), () -> Linux.cpuNanos(threadId));
-      Linux.Policy wanted = isOnStandby && !loans.isLent() ? Linux.Policy.IDLE : Linux.Policy.BATCH;
-      if (policy != wanted) {
-        policy = wanted;
-        Linux.demote(threadId, wanted, niceness);
+      Share wanted = !isOnStandby ? serving : loans.isLent() ? Share.LENT : Share.IDLE;
+      if (!share.equals(wanted)) {
+        share = wanted;
+        Linux.demote(threadId, share.policy(), share.niceness());
       }
     }
   }

@@ -132,6 +132,11 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
+  public double roomForBackground() {
+    return backgroundPriority.roomForBackground();
+  }
+
+  @Override
   public void rest(long nanos) {
     long end = System.nanoTime() + nanos;
     for (long left = nanos; left > 0 && !closed; left = end - System.nanoTime()) {

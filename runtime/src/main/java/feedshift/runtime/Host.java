@@ -40,6 +40,11 @@ public interface Host {
   /** Says whether no request waits for this node, so that background work may yield entirely. */
   default void setStandby(boolean isOnStandby) {}
 
+  /** The share of time in which background threads can work and still leave some cores idle. */
+  default double roomForBackground() {
+    return 1;
+  }
+
   /** Rests the calling background thread. A simulation returns at once. */
   void rest(long nanos);
 

@@ -195,7 +195,7 @@ public final class StoreRole {
 
   private void obey(ControlApi.StoreOrders orders) {
     cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
-    throttle.setPace(orders.pace());
+    throttle.setPace(orders.pace(), orders.isThrottled());
     ControlApi.Plan news = orders.plan();
     if (news != null && (plan == null || news.version() > plan.version())) {
       plan = news;

@@ -5,7 +5,7 @@ import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
-/** Holds background work to the share of time that control allows. */
+/** Holds background work to the share of time that control allows and the machine has room for. */
 final class Throttle {
   private static final long LEAST_REST_NANOS = 500_000;
 
@@ -14,18 +14,21 @@ final class Throttle {
 
   private final Host host;
   private volatile double pace = 1;
+  private volatile boolean mindsMachine;
 
   Throttle(Host host) {
     this.host = host;
   }
 
-  void setPace(double pace) {
+  void setPace(double pace, boolean mindsMachine) {
     this.pace = pace;
+    this.mindsMachine = mindsMachine;
   }
 
   /** How long to rest after working this long. */
   long restAfter(long workNanos) {
-    return (long) (workNanos * (1 / pace - 1));
+    double share = mindsMachine ? Math.min(pace, host.roomForBackground()) : pace;
+    return (long) (workNanos * (1 / share - 1));
   }
 
   /** A pacer for one task on one thread. */

@@ -63,12 +63,18 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Raft group {{ $labels.group }} in {{ $labels.dc }} has no leader."
+          summary: >-
+            {{ if eq $labels.group "-1" }}Control{{ else }}Log partition {{ $labels.group }}{{ end }}
+            in {{ $labels.dc }} has no leader.
           runbook: docs/runbook.md#a-raft-group-has-no-leader
   - name: feedshift-margins
     rules:
       - alert: FeedshiftNodeDown
-        expr: up{job="feedshift"} == 0
+        # List-only nodes may be stopped for good once every shard of their data center is finished.
+        expr: >-
+          up{job="feedshift"} == 0
+          unless (up{roles="list"}
+          and on (dc) sum by (dc) (feedshift_control_shards{state!="finished"}) == 0)
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -92,7 +98,9 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "One more fault stops Raft group {{ $labels.group }} in {{ $labels.dc }}."
+          summary: >-
+            {{ if eq $labels.group "-1" }}Control{{ else }}Log partition {{ $labels.group }}{{ end }}
+            in {{ $labels.dc }} lacks a replica, so one more fault stops it.
           runbook: docs/runbook.md#a-raft-group-has-no-leader
       - alert: FeedshiftRowCopiesShort
         expr: max by (dc) (feedshift_control_shard_conditions{condition="degraded"}) > 0
@@ -124,6 +132,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps over 85% of its heap in use."
           runbook: docs/runbook.md#a-heap-is-full
+      - alert: FeedshiftPostsRunningOut
+        expr: max by (dc) (feedshift_control_posts) > 1.6e9
+        labels: {severity: ticket}
+        annotations:
+          summary: "The stores in {{ $labels.dc }} hold 80% of the two billion posts that they can."
+          runbook: docs/runbook.md#the-cluster-holds-two-billion-posts
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.Codec;
 import feedshift.simhost.SimWorld;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,6 +136,26 @@ class StoredClusterTest {
                 .toList()
                 .indexOf(node)));
     assertThat(after.files().get(path)).isEqualTo(bytes);
+  }
+
+  record RowFile(String name, long bytes) {}
+
+  record Manifest(List<RowFile> files, byte[] position) {}
+
+  /** These versions are the first byte of the position that their owner keeps in a manifest. */
+  @ParameterizedTest
+  @CsvSource({
+    "east-log-0/log-0/identities/manifest, the identity index",
+    "east-row-0/rows/shard-0/manifest, a shard"
+  })
+  void newerTablesAreRefused(String path, String owner) throws IOException {
+    StoredCluster stored = StoredCluster.read(releases().getLast());
+    byte[] bytes = stored.files().get(path);
+    Manifest manifest = Codec.of(Manifest.class).read(new ByteReader(bytes, 8, bytes.length - 8));
+    bytes[bytes.length - manifest.position().length] = 98;
+    Bytes.setInt(bytes, 0, Bytes.checksum(bytes, 4, bytes.length - 4));
+
+    assertThatThrownBy(() -> start(stored)).hasMessageContaining(owner + " has format version");
   }
 
   private Cluster start(StoredCluster stored) {

@@ -40,10 +40,6 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
-    </dependency>
-    <dependency>
       <groupId>feedshift</groupId>
       <artifactId>feedshift-simhost</artifactId>
       <version>${project.version}</version>

@@ -8,11 +8,8 @@ import feedshift.core.Role;
 import feedshift.gateway.GatewayMetrics.Kind;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.MetricsText;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -249,22 +246,12 @@ public final class Gateway {
   private void metrics(Exchange exchange) {
     loop.offload(
         host.workers(),
-        this::scrape,
+        () -> MetricsText.of(host.metrics()),
         text -> exchange.send(Response.metrics(text)),
         failure -> {
           LOG.error("Could not collect the metrics", failure);
           exchange.fail(new Problem(500, "the gateway failed: see its log"));
         });
-  }
-
-  private byte[] scrape() {
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create().write(text, host.metrics().scrape());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return text.toByteArray();
   }
 
   private static Response ok(String status) {

@@ -6,7 +6,6 @@ import feedshift.core.Layout;
 import feedshift.core.NodeApi;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -68,11 +67,7 @@ final class NodesEndpoint {
   }
 
   void metrics(Exchange exchange, String name) {
-    call(
-        exchange,
-        name,
-        NodeApi.METRICS,
-        metrics -> Response.metrics(metrics.text().getBytes(StandardCharsets.UTF_8)));
+    call(exchange, name, NodeApi.METRICS, metrics -> Response.metrics(metrics.text()));
   }
 
   void order(Exchange exchange, String name, Method<Method.None, Method.None> order) {

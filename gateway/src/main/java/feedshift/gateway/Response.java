@@ -1,6 +1,8 @@
 package feedshift.gateway;
 
+import feedshift.runtime.MetricsText;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,8 +31,8 @@ public record Response(
     return of(status, "application/json", json.view());
   }
 
-  static Response metrics(byte[] text) {
-    return of(200, "text/plain; version=0.0.4; charset=utf-8", ByteBuffer.wrap(text));
+  static Response metrics(String text) {
+    return of(200, MetricsText.CONTENT_TYPE, StandardCharsets.UTF_8.encode(text));
   }
 
   static Response streamed(String contentType, Stream stream) {

@@ -4,17 +4,15 @@ import feedshift.core.ClusterFile;
 import feedshift.core.NodeApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
+import feedshift.runtime.MetricsText;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -89,10 +87,8 @@ record NodeService(
         transport.traffic().bytes());
   }
 
-  NodeApi.Metrics metricsText() throws IOException {
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, metrics.scrape());
-    return new NodeApi.Metrics(text.toString(StandardCharsets.UTF_8));
+  NodeApi.Metrics metricsText() {
+    return new NodeApi.Metrics(MetricsText.of(metrics));
   }
 
   private Method.None evict() {

@@ -31,3 +31,9 @@ the stop itself is recorded.
 Random faults seldom cause a retreat, so I forced one every 0.75 s in a leader's first 9 s, and ran 800 seeds. In
 10,746 retreats no answer was wrong. In 26 seeds the script's last `finish` met a shard that had just been sent back,
 which it leaves alone like any shard on the list store, so the script waited in vain. I traced two of those.
+
+On real processes (`bench --scale small --rate-factor 5 --page-factor 5`, one run), I let the east's row nodes run for
+only 20 ms in every 0.9 s, for 14 s, once 8 of 16 shards had moved. Four shards went back after 5.7 s and the rest
+after 9.6 s; that is slower than above, because time in which all row nodes are silent does not count. 943 reads failed
+meanwhile, and none was wrong. The gentle waves then ended the move by themselves at 41 s. On two cores, an undisturbed
+move of that size took 11 s and sent nothing back.

@@ -14,7 +14,7 @@ final class AuthorIndex {
   /** A slot has half of an identity's hash above its ordinal plus one. */
   private long[] identities;
 
-  /** A slot is two longs: an author, and the ordinal of their last post plus one. */
+  /** A slot is two longs: an author, and the ordinal of their last record plus one. */
   private long[] authors;
 
   private int identityCount;
@@ -26,14 +26,14 @@ final class AuthorIndex {
     authors = new long[2 * identities.length];
   }
 
-  /** The author's post with the highest ordinal, or {@link PostDirectory#NO_POST}. */
-  int lastPost(long author) {
+  /** The author's record with the highest ordinal, or {@link PostDirectory#NO_POST}. */
+  int lastRecord(long author) {
     return (int) authors[find(author) + 1] - 1;
   }
 
-  /** Returns what {@link #lastPost} was until now. */
-  int addPost(long author, int ordinal) {
-    int previous = lastPost(author);
+  /** Returns what {@link #lastRecord} was until now. */
+  int addRecord(long author, int ordinal) {
+    int previous = lastRecord(author);
     if (previous == PostDirectory.NO_POST && isCrowded(++authorCount, authors.length / 2)) {
       long[] old = authors;
       authors = new long[2 * grown(old.length / 2)];

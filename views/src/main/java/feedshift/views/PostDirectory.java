@@ -7,6 +7,8 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DiskFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,14 +176,17 @@ public final class PostDirectory implements FeedOrder {
     AuthorIndex part = partOf(header.author);
     synchronized (part) {
       mayBeShared = part.addIdentity(header.author, header.id, ordinal);
-      int previousPost = header.delete ? NO_POST : part.addPost(header.author, ordinal);
       // Inside the lock, since a reader may follow the link as soon as it is released.
-      facts.add(ordinal, header.time, previousPost, header.fingerprint());
+      facts.add(ordinal, header, part.addRecord(header.author, ordinal));
     }
     if (mayBeShared) {
       findRecords(header.author, header.id, siblings);
       for (int i = 0; siblings.size() > 1 && i < siblings.size(); i++) {
-        facts.markShared(siblings.getInt(i));
+        int shared = siblings.getInt(i);
+        facts.markShared(shared);
+        if (header.delete && !facts.isDelete(shared)) {
+          facts.setDeletedPost(ordinal, shared);
+        }
       }
     }
   }
@@ -259,7 +264,7 @@ public final class PostDirectory implements FeedOrder {
     }
     Touches.keep(sum);
     int[] chains = new int[count];
-    Arrays.setAll(chains, i -> lastPost(authors[i]));
+    Arrays.setAll(chains, i -> lastRecord(authors[i]));
     for (int left = count, depth = 0; left > 1 && depth < Touches.BATCH; depth++) {
       int unended = 0;
       for (int i = 0; i < left; i++) {
@@ -268,35 +273,46 @@ public final class PostDirectory implements FeedOrder {
       }
       left = unended;
       for (int i = 0; i < left; i++) {
-        chains[i] = facts.previousPost(chains[i]);
+        chains[i] = facts.previous(chains[i]);
       }
     }
   }
 
-  private int lastPost(long author) {
+  private int lastRecord(long author) {
     AuthorIndex part = partOf(author);
     synchronized (part) {
-      return part.lastPost(author);
+      return part.lastRecord(author);
     }
   }
 
   /** Adds the {@link SortKey} of each of an author's posts that feeds hold at that moment. */
   void shownPosts(long author, Moment moment, long flag, LongArrayList into) {
-    Header header = new Header();
-    for (int ordinal = lastPost(author);
-        ordinal != NO_POST;
-        ordinal = facts.previousPost(ordinal)) {
-      boolean isShown =
-          ordinal < moment.settled() || read(ordinal, header).isInside(moment.positions());
-      if (isShown && facts.isShared(ordinal)) {
-        IntArrayList records = new IntArrayList();
-        findRecords(author, read(ordinal, header).id, records);
-        isShown = shown(records, moment.positions()) == ordinal;
-      }
-      if (isShown) {
-        into.add(SortKey.ofStep(facts.step(ordinal), ordinal) | flag);
+    // A delete comes before its post in the chain. That spares old headers, which may be on disk.
+    IntSet deleted = null;
+    for (int ordinal = lastRecord(author); ordinal != NO_POST; ordinal = facts.previous(ordinal)) {
+      if (!facts.isDelete(ordinal)) {
+        if ((deleted == null || !deleted.contains(ordinal)) && isShown(ordinal, moment)) {
+          into.add(SortKey.ofStep(facts.step(ordinal), ordinal) | flag);
+        }
+      } else if (isInside(ordinal, moment)) {
+        deleted = deleted == null ? new IntOpenHashSet(2) : deleted;
+        deleted.add(facts.deletedPost(ordinal));
       }
     }
+  }
+
+  private boolean isShown(int post, Moment moment) {
+    if (!facts.isShared(post)) {
+      return isInside(post, moment);
+    }
+    Header header = read(post, new Header());
+    IntArrayList records = new IntArrayList();
+    findRecords(header.author, header.id, records);
+    return shown(records, moment.positions()) == post;
+  }
+
+  private boolean isInside(int ordinal, Moment moment) {
+    return ordinal < moment.settled() || read(ordinal, new Header()).isInside(moment.positions());
   }
 
   Header read(int ordinal, Header into) {

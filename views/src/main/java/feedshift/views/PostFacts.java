@@ -13,11 +13,16 @@ final class PostFacts {
   private static final int PAGE_RECORDS = 1 << PAGE_BITS;
   private static final int FIRST_RECORDS = 256;
 
+  /** Zero for a delete, which is in no feed. */
   private static final int STEP = 0;
+
   private static final int FINGERPRINT = 1;
 
+  /** A delete has this in place of a fingerprint. */
+  private static final int DELETED_POST = FINGERPRINT;
+
   /**
-   * The author's previous post, so that an author's posts need no array of their own; and, lowest
+   * The author's previous record, so that an author's posts need no array of their own; and, lowest
    * bit, whether the record is shared.
    */
   private static final int LINK = 2;
@@ -27,7 +32,7 @@ final class PostFacts {
   private volatile int[][] pages = {new int[FIRST_RECORDS * FIELDS]};
 
   /** Adds the next ordinal. */
-  void add(int ordinal, long time, int previousPost, int fingerprint) {
+  void add(int ordinal, Header header, int previous) {
     int index = ordinal >>> PAGE_BITS;
     int at = startOf(ordinal);
     if (index == pages.length || at == pages[index].length) {
@@ -36,9 +41,9 @@ final class PostFacts {
       pages = grown;
     }
     int[] page = pages[index];
-    page[at + STEP] = SortKey.step(time);
-    page[at + FINGERPRINT] = fingerprint;
-    page[at + LINK] = (previousPost + 1) << 1;
+    page[at + STEP] = header.delete ? 0 : SortKey.step(header.time);
+    page[at + FINGERPRINT] = header.delete ? PostDirectory.NO_POST : header.fingerprint();
+    page[at + LINK] = (previous + 1) << 1;
   }
 
   void markShared(int ordinal) {
@@ -50,9 +55,22 @@ final class PostFacts {
     return (get(ordinal, LINK) & 1) != 0;
   }
 
-  /** The same author's post with the next lower ordinal, or {@link PostDirectory#NO_POST}. */
-  int previousPost(int ordinal) {
+  /** The same author's record with the next lower ordinal, or {@link PostDirectory#NO_POST}. */
+  int previous(int ordinal) {
     return (get(ordinal, LINK) >>> 1) - 1;
+  }
+
+  boolean isDelete(int ordinal) {
+    return step(ordinal) == 0;
+  }
+
+  void setDeletedPost(int delete, int post) {
+    pages[delete >>> PAGE_BITS][startOf(delete) + DELETED_POST] = post;
+  }
+
+  /** A post that the delete names, or {@link PostDirectory#NO_POST} if none had arrived. */
+  int deletedPost(int delete) {
+    return get(delete, DELETED_POST);
   }
 
   /** The time, as {@link SortKey#step} gives it. */

@@ -79,6 +79,29 @@ class PostDirectoryTest {
     assertThat(directory.indexBytes() / directory.size()).isBetween(24L, 29L);
   }
 
+  @Test
+  void aPostIsShownFromItsOwnPlaceInTheLogUntilAnyDeleteOfIt() {
+    PostDirectory directory = PostDirectory.inMemory(2);
+    Headers headers = new Headers();
+    headers.add(header(7, false, 0, 0));
+    headers.add(header(7, true, 1, 0));
+    headers.add(header(8, true, 1, 1)); // ahead of its post
+    headers.add(header(8, false, 0, 1));
+    directory.learn(headers.toArray(), new IntArrayList());
+
+    assertThat(shownAt(directory, 0, 2)).isEmpty();
+    assertThat(shownAt(directory, 1, 0)).containsExactly(0);
+    assertThat(shownAt(directory, 2, 0)).containsExactly(0, 3);
+    assertThat(shownAt(directory, 2, 1)).containsExactly(3);
+    assertThat(shownAt(directory, 2, 2)).isEmpty();
+  }
+
+  private static int[] shownAt(PostDirectory directory, long... positions) {
+    LongArrayList keys = new LongArrayList();
+    directory.shownPosts(0, directory.at(positions), 0, keys);
+    return keys.longStream().mapToInt(SortKey::ordinal).sorted().toArray();
+  }
+
   private static Header header(long id, boolean delete, int stream, long offset) {
     Header header = new Header();
     header.id = id;

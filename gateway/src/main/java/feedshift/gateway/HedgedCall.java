@@ -87,12 +87,14 @@ final class HedgedCall<Q, R> {
       return;
     }
     long now = replicas.host.nanoTime();
+    int stillWorking = 0;
     for (int index = 0; index < askedNanos.length; index++) {
-      if ((pending >> index & 1) != 0) {
-        replicas.late(route.nodes()[index], askedNanos[index]);
+      if ((pending >> index & 1) != 0
+          && !replicas.hasFallenSilent(route.nodes()[index], askedNanos[index])) {
+        stillWorking++;
       }
     }
-    if (replicas.tryHedge(now - startNanos)) {
+    if (replicas.tryHedge(answers.size() + stillWorking < needed ? now - startNanos : 0)) {
       askBest(now);
     }
     planHedge(now);

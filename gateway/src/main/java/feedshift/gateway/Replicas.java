@@ -119,10 +119,16 @@ final class Replicas<Q, R> {
     }
   }
 
-  void late(int node, long askedNanos) {
-    if (peer(node).answeredNanos - askedNanos <= 0) {
-      peer(node).suspect = true;
-    }
+  /**
+   * Whether a replica that is late with a call has answered nothing since, or nothing for a while.
+   * If so it becomes a suspect. One that works through a queue is only slow.
+   */
+  boolean hasFallenSilent(int node, long askedNanos) {
+    Peer peer = peer(node);
+    boolean isSilent =
+        peer.answeredNanos - askedNanos <= 0 || host.nanoTime() - peer.answeredNanos > MAX_DELAY;
+    peer.suspect |= isSilent;
+    return isSilent;
   }
 
   void refused(int node, Refused refusal) {
@@ -137,11 +143,11 @@ final class Replicas<Q, R> {
   }
 
   /**
-   * Hedges are rationed, or they would double an overload. A call that is very late always gets
-   * one.
+   * Hedges are rationed, or they would double an overload and keep it going. Only a call that has
+   * long been stuck at a silent replica gets one beyond the ration.
    */
-  boolean tryHedge(long waitedNanos) {
-    if (savedHedges < 1 && waitedNanos < 2 * MAX_DELAY) {
+  boolean tryHedge(long stuckNanos) {
+    if (savedHedges < 1 && stuckNanos < 2 * MAX_DELAY) {
       return false;
     }
     savedHedges = Math.max(0, savedHedges - 1);

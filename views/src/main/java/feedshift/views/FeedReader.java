@@ -99,7 +99,6 @@ final class FeedReader {
     private final PostDirectory directory;
     private final Cells cells;
     private final long row;
-    private final Header header = new Header();
     private ByteReader chunk;
     private boolean isChunkFull;
     private int entry;
@@ -196,12 +195,7 @@ final class FeedReader {
     }
 
     private boolean isAtOrBefore(int index, FeedKey key) {
-      directory.read(
-          FeedCells.ordinal(Bytes.getInt(chunk.array(), chunk.position() + index * Integer.BYTES)),
-          header);
-      return FeedKey.compare(
-              header.time, header.id, header.author, key.time(), key.id(), key.author())
-          <= 0;
+      return directory.compare(FeedCells.ordinal(ahead(index * Integer.BYTES)), key) <= 0;
     }
   }
 }

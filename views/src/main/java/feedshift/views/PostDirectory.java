@@ -1,5 +1,6 @@
 package feedshift.views;
 
+import feedshift.core.FeedKey;
 import feedshift.core.PostState;
 import feedshift.core.StoreApi;
 import feedshift.engine.Touches;
@@ -345,6 +346,19 @@ public final class PostDirectory implements FeedOrder {
       sum += headers.touch(ordinals[i]);
     }
     Touches.keep(sum);
+  }
+
+  /**
+   * Compares a post with a place in a feed. An old post's header may be on disk, so it goes last.
+   */
+  int compare(int ordinal, FeedKey key) {
+    int byStep = SortKey.step(key.time()) - facts.step(ordinal);
+    if (byStep != 0) {
+      return byStep;
+    }
+    Header header = read(ordinal, new Header());
+    return FeedKey.compare(
+        header.time, header.id, header.author, key.time(), key.id(), key.author());
   }
 
   private int compareInStep(int ordinal, int otherOrdinal) {

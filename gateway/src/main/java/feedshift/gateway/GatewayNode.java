@@ -44,8 +44,9 @@ public final class GatewayNode {
   /** Starts the node's appends and status polls on a loop, which a gateway may use as well. */
   public static GatewayNode start(Host host, Loop loop, Layout layout) {
     GatewayNode node = new GatewayNode(host, loop, layout);
+    Detour.serve(host, loop);
     loop.execute(() -> {
-      node.keepWarm(loop, Role.LOG, Role.CONTROL, Role.GATEWAY);
+      node.keepWarm(loop, Role.LOG, Role.CONTROL, Role.GATEWAY, Role.LIST);
       node.log.start();
       node.status.poll();
       node.freshness.sample();

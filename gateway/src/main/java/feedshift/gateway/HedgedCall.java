@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * Gets a number of answers from a set of replicas, asking one more whenever one is late or refuses.
  */
 final class HedgedCall<Q, R> {
-  private static final Duration TIMEOUT = Duration.ofMillis(800);
+  static final Duration TIMEOUT = Duration.ofMillis(800);
 
   private final Replicas<Q, R> replicas;
   private final Route route;
@@ -118,7 +118,7 @@ final class HedgedCall<Q, R> {
 
   private void planHedge(long now) {
     if (hasSpare()) {
-      replicas.timer.add(this, now + replicas.hedgeDelayNanos());
+      replicas.timer.add(this, now + replicas.hedgeDelayNanos(route));
     }
   }
 
@@ -131,12 +131,10 @@ final class HedgedCall<Q, R> {
     asked |= 1 << index;
     pending |= 1 << index;
     askedNanos[index] = now;
-    replicas.asked(node, now);
-    replicas.loop.call(
+    replicas.call(
         node,
-        replicas.method,
         query,
-        TIMEOUT,
+        now,
         new Loop.Reply<R>() {
           @Override
           public void answered(R answer) {
@@ -171,7 +169,11 @@ final class HedgedCall<Q, R> {
     if (over) {
       return;
     }
-    if (hasSpare()) {
+    if (route.hasDetour() && !refusal.reason().leavesDoubt()) {
+      // The node itself has refused, and would say the same by its other way.
+      over = true;
+      onFailure.accept(refusal);
+    } else if (hasSpare()) {
       askBest(replicas.host.nanoTime());
     } else if (answers.size() + Integer.bitCount(pending) < needed) {
       over = true;

@@ -32,9 +32,11 @@ final class LogWriter {
     this.metrics = metrics;
     budget = ByteBudget.forHeap(host.heapBytes());
     Dc dc = layout.node(host.node()).dc();
+    var detour = new Detour<>(host, loop, layout, Detour.APPEND);
     partitions =
         IntStream.range(0, layout.partitions())
-            .mapToObj(p -> new PartitionWriter(host, loop, p, layout.logReplicas(dc, p), metrics))
+            .mapToObj(
+                p -> new PartitionWriter(host, loop, p, layout.logReplicas(dc, p), detour, metrics))
             .toList();
   }
 

@@ -53,7 +53,8 @@ final class PartitionWriter {
 
   private static final int MAX_IN_FLIGHT = 2;
   private static final int MERGED_BYTES = 1024 * 1024;
-  private static final Duration PATIENCE = Duration.ofSeconds(6);
+  static final Duration PATIENCE = Duration.ofSeconds(6);
+  private static final Duration SILENCE_BEFORE_DETOUR = Duration.ofMillis(20);
   private static final Duration SILENCE_BEFORE_PROBE = Duration.ofMillis(150);
   private static final Duration IDLE_BEFORE_PROBE = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
@@ -64,6 +65,7 @@ final class PartitionWriter {
   private final Loop loop;
   private final int partition;
   private final int[] replicas;
+  private final Detour<LogApi.Append, LogApi.Appended> detour;
   private final GatewayMetrics metrics;
   private final LeaderFinder finder;
   private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -73,7 +75,14 @@ final class PartitionWriter {
   private long lastAskedNanos;
   private String lastRefusal = "no answer";
 
-  PartitionWriter(Host host, Loop loop, int partition, int[] replicas, GatewayMetrics metrics) {
+  PartitionWriter(
+      Host host,
+      Loop loop,
+      int partition,
+      int[] replicas,
+      Detour<LogApi.Append, LogApi.Appended> detour,
+      GatewayMetrics metrics) {
+    this.detour = detour;
     this.host = host;
     this.loop = loop;
     this.partition = partition;
@@ -89,10 +98,22 @@ final class PartitionWriter {
 
   void add(Write write) {
     waiting.add(write);
-    if (!flushPlanned && flights.size() < MAX_IN_FLIGHT) {
+    if (!hasRoom()) {
+      flights.getFirst().testLink();
+    } else if (!flushPlanned) {
       flushPlanned = true;
       loop.execute(this::plannedFlush);
     }
+  }
+
+  /** Only new writes take the detour: one that was sent twice would have its outcome in doubt. */
+  private boolean needsDetour() {
+    Write next = waiting.element();
+    return !flights.isEmpty() && flights.getFirst().isOvertaken && !next.isBulk && !next.isRestore;
+  }
+
+  private boolean hasRoom() {
+    return flights.size() < (needsDetour() ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT);
   }
 
   void tick() {
@@ -117,7 +138,8 @@ final class PartitionWriter {
   }
 
   private void flush() {
-    while (!flushPlanned && !waiting.isEmpty() && flights.size() < MAX_IN_FLIGHT) {
+    while (!flushPlanned && !waiting.isEmpty() && hasRoom()) {
+      boolean takesDetour = needsDetour();
       Flight flight = new Flight();
       ByteWriter events = new ByteWriter();
       boolean isRestore = waiting.element().isRestore;
@@ -131,13 +153,14 @@ final class PartitionWriter {
           && events.size() + waiting.element().part.events().size() <= MERGED_BYTES);
       flights.add(flight);
       lastAskedNanos = flight.sentNanos;
-      loop.call(
-          flight.node,
-          isRestore ? LogApi.RESTORE : LogApi.APPEND,
-          new LogApi.Append(
-              partition, events.toArray(), flight.writes.stream().anyMatch(write -> write.isBulk)),
-          PATIENCE,
-          flight);
+      var append = new LogApi.Append(partition, events.toArray(), flight.isBulk());
+      if (takesDetour) {
+        metrics.hedges.labelValues(LogApi.APPEND.name()).inc();
+        detour.call(flight.node, append, flight);
+      } else {
+        loop.call(
+            flight.node, isRestore ? LogApi.RESTORE : LogApi.APPEND, append, PATIENCE, flight);
+      }
     }
   }
 
@@ -200,6 +223,30 @@ final class PartitionWriter {
     final List<Write> writes = new ArrayList<>();
     final int node = finder.leader();
     final long sentNanos = host.nanoTime();
+    boolean isTested;
+
+    /** The leader has answered a later append by the detour, so this one's link has stalled. */
+    boolean isOvertaken;
+
+    boolean isBulk() {
+      return writes.stream().anyMatch(write -> write.isBulk);
+    }
+
+    /** An import is left alone, since the leader holds it back on purpose. */
+    void testLink() {
+      if (!isTested && host.nanoTime() - sentNanos > SILENCE_BEFORE_DETOUR.toNanos() && !isBulk()) {
+        isTested = true;
+        detour.call(
+            node,
+            new LogApi.Append(partition, new byte[0]),
+            Loop.Reply.of(
+                _ -> {
+                  isOvertaken = true;
+                  flush();
+                },
+                _ -> {}));
+      }
+    }
 
     @Override
     public void answered(LogApi.Appended appended) {

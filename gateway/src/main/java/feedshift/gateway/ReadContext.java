@@ -30,8 +30,8 @@ final class ReadContext {
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
     cuts = new VisibleCuts(node, loop, timer, this::turn);
     ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
-    feeds = new Replicas<>(node, loop, timer, StoreApi.FEED);
-    gathers = new Replicas<>(node, loop, timer, StoreApi.GATHER);
+    feeds = new Replicas<>(node, loop, timer, Detour.FEED);
+    gathers = new Replicas<>(node, loop, timer, Detour.GATHER);
     partitions =
         IntStream.range(0, node.layout().partitions())
             .mapToObj(p -> new Route(node.layout().logReplicas(node.dc(), p)))

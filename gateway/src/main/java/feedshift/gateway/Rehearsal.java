@@ -85,10 +85,9 @@ final class Rehearsal {
       return;
     }
     StoreRoutes routes = node.status().routes();
-    int[] stores =
-        routes.get(routes.indexOf(loop.random().nextInt(node.layout().shards()), cut)).nodes();
+    Route route = routes.get(routes.indexOf(loop.random().nextInt(node.layout().shards()), cut));
     loop.call(
-        stores[loop.random().nextInt(stores.length)],
+        route.nodes()[route.hasDetour() ? 0 : loop.random().nextInt(route.nodes().length)],
         StoreApi.SAMPLE,
         Method.NONE,
         RECHECK,

@@ -6,6 +6,8 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What one loop has learned from one kind of call: whom to ask, and when to ask another too. */
 final class Replicas<Q, R> {
@@ -15,6 +17,7 @@ final class Replicas<Q, R> {
   private static final long MILLI = 1_000_000;
   private static final long MIN_DELAY = 2 * MILLI;
   private static final long MAX_DELAY = 50 * MILLI;
+  private static final long DETOUR_DELAY = 4 * MILLI;
   private static final long PROBE_INTERVAL = 100 * MILLI;
   private static final double QUANTILE = 0.95;
   private static final double QUANTILE_STEP = 0.05;
@@ -36,9 +39,10 @@ final class Replicas<Q, R> {
   }
 
   final Host host;
-  final Loop loop;
   final HedgeTimer timer;
-  final Method<Q, R> method;
+  private final Loop loop;
+  private final Method<Q, R> method;
+  private @Nullable Detour<Q, R> detour;
 
   private Peer[] peers = {};
   private final CounterDataPoint hedges;
@@ -53,15 +57,22 @@ final class Replicas<Q, R> {
     hedges = node.metrics().hedges.labelValues(method.name());
   }
 
-  /** Row nodes may join the cluster at any time. */
+  /** For a store read, whose routes may have a detour. */
+  Replicas(GatewayNode node, Loop loop, HedgeTimer timer, Detour.Kind<Q, R> kind) {
+    this(node, loop, timer, kind.direct());
+    detour = new Detour<>(host, loop, node.layout(), kind);
+  }
+
+  /** Row nodes may join the cluster at any time. A node's detour has the place after its own. */
   private Peer peer(int node) {
-    if (node >= peers.length) {
+    int place = node < 0 ? 2 * ~node + 1 : 2 * node;
+    if (place >= peers.length) {
       Peer[] known = peers;
       long now = host.nanoTime();
-      peers = new Peer[node + 1];
+      peers = new Peer[place + 1];
       Arrays.setAll(peers, i -> i < known.length ? known[i] : new Peer(now));
     }
-    return peers[node];
+    return peers[place];
   }
 
   /**
@@ -100,8 +111,13 @@ final class Replicas<Q, R> {
         && now - peer(node).askedNanos > PROBE_INTERVAL;
   }
 
-  void asked(int node, long now) {
+  void call(int node, Q query, long now, Loop.Reply<R> reply) {
     peer(node).askedNanos = now;
+    if (node < 0) {
+      Objects.requireNonNull(detour).call(~node, query, reply);
+    } else {
+      loop.call(node, method, query, HedgedCall.TIMEOUT, reply);
+    }
   }
 
   void answered(int node, long askedNanos, boolean hedgeable) {
@@ -138,8 +154,10 @@ final class Replicas<Q, R> {
     }
   }
 
-  long hedgeDelayNanos() {
-    return Math.clamp((long) (1.25 * quantileNanos), MIN_DELAY, MAX_DELAY);
+  /** A detour ends at the same node, so it is worth trying only once that link seems stalled. */
+  long hedgeDelayNanos(Route route) {
+    long delay = (long) (1.25 * quantileNanos) + (route.hasDetour() ? DETOUR_DELAY : 0);
+    return Math.clamp(delay, MIN_DELAY, MAX_DELAY);
   }
 
   /**

@@ -28,7 +28,7 @@ final class StoreRoutes {
     byStore[Role.ROW.ordinal()] = onRow;
     for (int shard = 0; shard < layout.shards(); shard++) {
       int[] rows = status == null ? layout.rowNodes(dc, shard) : status.shards().get(shard).rows();
-      onList[shard] = intern(new Route(new int[] {layout.listNode(dc, shard)}));
+      onList[shard] = intern(Route.withDetour(layout.listNode(dc, shard)));
       onRow[shard] =
           intern(
               status == null

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -263,6 +264,28 @@ class ReadPathTest {
     int before = cluster.calls(method, frozen);
     readPages(300);
     assertThat(cluster.calls(method, frozen) - before).isGreaterThan(70);
+  }
+
+  @Test
+  void replicasThatAreAllSlowGetNoMoreThanTheRationOfHedges() {
+    sim.write(checkin(1, 1));
+    sim.moveToRowStore();
+    for (int row : Fixtures.ROWS) {
+      sim.world.setDelay(row, Fixtures.GATEWAY, Duration.ofMillis(300), Duration.ZERO);
+    }
+    List<CompletableFuture<Reply>> reads = new ArrayList<>();
+    Runnable readForASecond =
+        () -> {
+          for (int i = 0; i < 1000; i++) {
+            reads.add(sim.start("GET", "/v1/users/1/counters", ""));
+            sim.world.runFor(Duration.ofMillis(1));
+          }
+        };
+    readForASecond.run();
+    int before = cluster.calls(StoreApi.GATHER, Fixtures.ROWS);
+    readForASecond.run();
+    assertThat(cluster.calls(StoreApi.GATHER, Fixtures.ROWS) - before).isBetween(990, 1200);
+    assertThat(reads).allMatch(read -> sim.await(read).status() == 200);
   }
 
   @Test

@@ -21,6 +21,20 @@ public interface Loop extends Executor {
     void answered(R answer);
 
     void refused(Refused refusal);
+
+    static <R> Reply<R> of(Consumer<R> onAnswer, Consumer<Refused> onRefusal) {
+      return new Reply<>() {
+        @Override
+        public void answered(R answer) {
+          onAnswer.accept(answer);
+        }
+
+        @Override
+        public void refused(Refused refusal) {
+          onRefusal.accept(refusal);
+        }
+      };
+    }
   }
 
   Timer schedule(Duration delay, Runnable task);
@@ -50,22 +64,7 @@ public interface Loop extends Executor {
       Duration timeout,
       Consumer<R> onAnswer,
       Consumer<Refused> onRefusal) {
-    call(
-        node,
-        method,
-        request,
-        timeout,
-        new Reply<R>() {
-          @Override
-          public void answered(R answer) {
-            onAnswer.accept(answer);
-          }
-
-          @Override
-          public void refused(Refused refusal) {
-            onRefusal.accept(refusal);
-          }
-        });
+    call(node, method, request, timeout, Reply.of(onAnswer, onRefusal));
   }
 
   /** Runs the task after each period, for ever. */

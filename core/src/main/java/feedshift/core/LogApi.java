@@ -50,8 +50,7 @@ public final class LogApi {
 
   /**
    * A viewer's own recent writes, from one current replica. Any two replicas' answers together hold
-   * every acknowledged write. A replica that holds an entry of the viewer's which may or may not be
-   * committed waits to learn which.
+   * every acknowledged write, if they are {@link OwnWrites#areConclusive}.
    */
   public static final Method<OwnWritesQuery, OwnWrites> OWN_WRITES =
       Method.of(21, "own_writes", OwnWritesQuery.class, OwnWrites.class);
@@ -67,16 +66,34 @@ public final class LogApi {
 
   public record Saved(long homePosition) {}
 
-  /** Asks for the viewer's committed home events at or after a position of the home stream. */
-  public record OwnWritesQuery(int partition, long viewer, long homePosition) {}
+  /**
+   * Asks for the viewer's committed home events at or after a position of the home stream.
+   *
+   * @param waits whether a replica that holds an entry of the viewer's, which may or may not be
+   *     committed, is to learn which before it answers
+   */
+  public record OwnWritesQuery(int partition, long viewer, long homePosition, boolean waits) {}
 
   /**
    * A viewer's events, oldest first.
    *
    * @param waitFor if above 0, {@code events} may be incomplete (too many, or too old to be at
    *     hand), and the reader must wait for a visible cut with this home position
+   * @param committed the index of the last log entry that the answer covers
+   * @param inDoubt the index of the viewer's last entry that may or may not be committed, or 0
    */
-  public record OwnWrites(List<OwnWrite> events, long waitFor) {}
+  public record OwnWrites(List<OwnWrite> events, long waitFor, long committed, long inDoubt) {
+    /** Whether one of the answers covers every entry that any is in doubt about. */
+    public static boolean areConclusive(List<OwnWrites> answers) {
+      long committed = 0;
+      long inDoubt = 0;
+      for (OwnWrites answer : answers) {
+        committed = Math.max(committed, answer.committed);
+        inDoubt = Math.max(inDoubt, answer.inDoubt);
+      }
+      return inDoubt <= committed;
+    }
+  }
 
   /**
    * One home event. It is inside a cut if either of its offsets is.

@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrites;
 import feedshift.core.Role;
@@ -51,7 +52,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     if (read.viewer == Session.NOBODY) {
       ownWrites = List.of();
     } else {
-      askForOwnWrites(known);
+      askForOwnWrites(known, false);
     }
     if (read.query instanceof Query.Page page) {
       askForRow(page, known);
@@ -77,18 +78,28 @@ final class ReadAttempt implements VisibleCuts.Reader {
     advance();
   }
 
-  private void askForOwnWrites(Cut known) {
+  /**
+   * A follower hears of a commit after the writer does. So the usual leader is always one of the
+   * two asked, and they are asked to wait only if its answer does not settle the follower's doubt.
+   */
+  private void askForOwnWrites(Cut known, boolean waits) {
     int partition = node.layout().partitionOf(read.viewer);
     var query =
-        new LogApi.OwnWritesQuery(partition, read.viewer, viewersPlace(known).position(node.dc()));
+        new LogApi.OwnWritesQuery(
+            partition, read.viewer, viewersPlace(known).position(node.dc()), waits);
     HedgedCall.majority(
         reads.ownWrites,
         reads.partitions.get(partition),
-        turn,
+        turn % 2 == 0 ? 0 : Layout.RAFT_REPLICAS - 1,
         query,
         answers -> {
-          ownWrites = answers;
-          advance();
+          if (OwnWrites.areConclusive(answers)) {
+            ownWrites = answers;
+            advance();
+          } else if (!isOver()) {
+            read.detour("own_writes_again");
+            askForOwnWrites(known, true);
+          }
         },
         refusal -> abandon("the viewer's own writes", refusal));
   }

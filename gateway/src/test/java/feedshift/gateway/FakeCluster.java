@@ -47,6 +47,7 @@ final class FakeCluster {
   int oldestCut;
   long posts;
   long ownWritesWaitFor;
+  boolean doubtsOwnWrites;
   long twinOffset = Long.MAX_VALUE;
 
   private final Map<String, Integer> calls = new HashMap<>();
@@ -188,12 +189,17 @@ final class FakeCluster {
 
   private LogApi.OwnWrites ownWrites(LogApi.OwnWritesQuery query) {
     List<Event> home = streams.get(query.partition());
+    if (doubtsOwnWrites && !query.waits()) {
+      return new LogApi.OwnWrites(List.of(), 0, 0, 1);
+    }
     return new LogApi.OwnWrites(
         IntStream.range((int) query.homePosition(), home.size())
             .filter(i -> ownWritesWaitFor == 0 && home.get(i).actor() == query.viewer())
             .mapToObj(i -> new LogApi.OwnWrite(i, twinOffset, FakeStore.bytes(home.get(i))))
             .toList(),
-        ownWritesWaitFor);
+        ownWritesWaitFor,
+        1,
+        0);
   }
 
   private LogApi.Events nextEvent(LogApi.EventsQuery query) {

@@ -237,6 +237,13 @@ class ReadPathTest {
   }
 
   @Test
+  void ownWritesInDoubtAreAskedForAgain() {
+    sim.write(checkin(1, 1));
+    cluster.doubtsOwnWrites = true;
+    assertThat(sim.get("/v1/users/1/feed").ids()).containsExactly("1");
+  }
+
+  @Test
   void aRowIsReadAgainOnlyIfItChangedOrItsCutIsGone() {
     sim.write(checkin(2, 1));
     cluster.show();

@@ -97,8 +97,13 @@ final class OwnWritesService {
   }
 
   CompletableFuture<OwnWrites> answer(OwnWritesQuery query) {
-    return onceSettled(
-        entry -> lastIndexOf(query.viewer(), entry.actors) >= 0, () -> committedWrites(query));
+    Predicate<Unsettled> isViewers = entry -> lastIndexOf(query.viewer(), entry.actors) >= 0;
+    if (query.waits()) {
+      return onceSettled(isViewers, () -> committedWrites(query, 0));
+    }
+    List<Unsettled> inDoubt = unsettled(isViewers);
+    return CompletableFuture.completedFuture(
+        committedWrites(query, inDoubt.stream().mapToLong(entry -> entry.index).max().orElse(0)));
   }
 
   CompletableFuture<LogApi.Saved> saved() {
@@ -112,13 +117,7 @@ final class OwnWritesService {
 
   /** Answers once the fate is known of each entry that matters and may have been acknowledged. */
   private <R> CompletableFuture<R> onceSettled(Predicate<Unsettled> matters, Supplier<R> answer) {
-    checkReady();
-    List<Unsettled> awaited = new ArrayList<>();
-    for (Unsettled entry : unsettled) {
-      if (matters.test(entry)) {
-        awaited.add(entry);
-      }
-    }
+    List<Unsettled> awaited = unsettled(matters);
     if (awaited.isEmpty()) {
       return CompletableFuture.completedFuture(answer.get());
     }
@@ -132,7 +131,12 @@ final class OwnWritesService {
         });
   }
 
-  private OwnWrites committedWrites(OwnWritesQuery query) {
+  private List<Unsettled> unsettled(Predicate<Unsettled> matters) {
+    checkReady();
+    return unsettled.stream().filter(matters).toList();
+  }
+
+  private OwnWrites committedWrites(OwnWritesQuery query, long inDoubt) {
     // Again, since an entry may have moved to the backlog during the scan.
     checkReady();
     RecentEntries.Window window = recent.window();
@@ -151,7 +155,10 @@ final class OwnWritesService {
         }
       }
     }
-    return found.complete ? new OwnWrites(found.writes, 0) : new OwnWrites(List.of(), found.end);
+    long committed = window.end().index();
+    return found.complete
+        ? new OwnWrites(found.writes, 0, committed, inDoubt)
+        : new OwnWrites(List.of(), found.end, committed, inDoubt);
   }
 
   private void checkReady() {

@@ -43,7 +43,10 @@ class MirrorTest {
     assertEquals(1, twins.homePosition());
     LogApi.OwnWrites own =
         cluster.world.call(
-            CLIENT, cluster.leader(WEST), LogApi.OWN_WRITES, new LogApi.OwnWritesQuery(0, 1, 0));
+            CLIENT,
+            cluster.leader(WEST),
+            LogApi.OWN_WRITES,
+            new LogApi.OwnWritesQuery(0, 1, 0, true));
     assertEquals(1, own.events().getFirst().twinOffset());
   }
 

@@ -7,6 +7,7 @@ import static feedshift.log.TestCluster.checkIn;
 import static feedshift.log.TestCluster.checkIns;
 import static feedshift.log.TestCluster.request;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,7 +28,15 @@ class OwnWritesTest {
 
   private OwnWrites ask(int node, long viewer, long position) {
     return cluster.world.call(
-        CLIENT, node, LogApi.OWN_WRITES, new OwnWritesQuery(0, viewer, position));
+        CLIENT, node, LogApi.OWN_WRITES, new OwnWritesQuery(0, viewer, position, true));
+  }
+
+  private OwnWrites askWithoutWaiting(int node) {
+    return cluster.world.call(CLIENT, node, LogApi.OWN_WRITES, new OwnWritesQuery(0, 1, 0, false));
+  }
+
+  private static void assertIsEmpty(OwnWrites own) {
+    assertEquals(new OwnWrites(List.of(), 0, own.committed(), 0), own);
   }
 
   @Test
@@ -40,7 +49,7 @@ class OwnWritesTest {
     assertEquals(List.of(2L, 3L), own.events().stream().map(OwnWrite::offset).toList());
     assertEquals(checkIn(1, 12, 7), Event.read(new ByteReader(own.events().getFirst().event())));
     assertEquals(Long.MAX_VALUE, own.events().getFirst().twinOffset());
-    assertEquals(new OwnWrites(List.of(), 0), ask(cluster.leader(EAST), 1, 4));
+    assertIsEmpty(ask(cluster.leader(EAST), 1, 4));
   }
 
   @Test
@@ -60,6 +69,23 @@ class OwnWritesTest {
   }
 
   @Test
+  void onlyAReplicaThatKnowsOfTheCommitSettlesAFollowersDoubt() {
+    int leader = cluster.leader(EAST);
+    int follower = (leader + 1) % 3;
+    int behind = (leader + 2) % 3;
+    cluster.world.setDelay(leader, follower, Duration.ofMillis(20), Duration.ZERO);
+    cluster.world.setDelay(leader, behind, Duration.ofMillis(60), Duration.ZERO);
+    cluster.append(EAST, List.of(checkIn(1, 10, 7)));
+
+    OwnWrites doubtful = askWithoutWaiting(follower);
+    assertEquals(List.of(), doubtful.events());
+    assertFalse(OwnWrites.areConclusive(List.of(doubtful, askWithoutWaiting(behind))));
+    OwnWrites sure = askWithoutWaiting(leader);
+    assertEquals(1, sure.events().size());
+    assertTrue(OwnWrites.areConclusive(List.of(doubtful, sure)));
+  }
+
+  @Test
   void neverShowsAWriteThatIsTruncated() {
     int leader = cluster.leader(EAST);
     cluster.world.partition(new int[] {leader}, new int[] {(leader + 1) % 3, (leader + 2) % 3});
@@ -71,7 +97,7 @@ class OwnWritesTest {
     cluster.append(EAST, List.of(checkIn(2, 11, 7)));
     cluster.world.heal();
     cluster.world.runFor(Duration.ofSeconds(3));
-    assertEquals(new OwnWrites(List.of(), 0), ask(leader, 1, 0));
+    assertIsEmpty(ask(leader, 1, 0));
     assertEquals(1, ask(leader, 2, 0).events().size());
   }
 

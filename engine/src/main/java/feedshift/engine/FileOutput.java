@@ -27,9 +27,10 @@ final class FileOutput implements BlockRunBuilder.Output {
     RowFile.writeHeader(slice);
   }
 
+  /** Small enough for the collector to pack cached segments. It rounds large arrays up to 2 MiB. */
   @Override
   public int segmentBytes() {
-    return 16 << 20;
+    return 1 << 20;
   }
 
   @Override

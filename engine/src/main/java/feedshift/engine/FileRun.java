@@ -36,6 +36,10 @@ final class FileRun extends BlockRun {
     }
   }
 
+  static List<FileRun> among(List<Run> runs) {
+    return runs.stream().filter(FileRun.class::isInstance).map(FileRun.class::cast).toList();
+  }
+
   String name() {
     return name;
   }

@@ -34,11 +34,11 @@ final class MergeJob {
   }
 
   void retainInputs() {
-    inputs.stream().filter(FileRun.class::isInstance).forEach(run -> ((FileRun) run).retain());
+    FileRun.among(inputs).forEach(FileRun::retain);
   }
 
   void releaseInputs() {
-    inputs.stream().filter(FileRun.class::isInstance).forEach(run -> ((FileRun) run).release());
+    FileRun.among(inputs).forEach(FileRun::release);
   }
 
   Run merge(List<Table> tables, StoreFolder folder, Supplier<Pacer> pacers) {

@@ -96,8 +96,13 @@ public final class RowStore implements Store {
 
   @Override
   public void append(Run run, byte[] position) {
+    appendTogether(List.of(run), position);
+  }
+
+  @Override
+  public void appendTogether(List<Run> runs, byte[] position) {
     byte[] mark = position.clone();
-    upkeep.append(run, mark);
+    upkeep.append(runs, mark);
     this.position = mark;
   }
 

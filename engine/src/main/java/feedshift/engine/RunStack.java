@@ -3,13 +3,17 @@ package feedshift.engine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The newest version's runs, oldest first, with their positions. The store's lock guards it. */
 final class RunStack {
   private final List<Run> runs;
 
-  /** Entry n is the newest position whose content is exactly the first n runs. */
-  private final List<byte[]> positions;
+  /**
+   * Entry n is the newest position whose content is exactly the first n runs, or null between runs
+   * that were appended together.
+   */
+  private final List<byte @Nullable []> positions;
 
   private final Versions versions;
 
@@ -28,15 +32,17 @@ final class RunStack {
     return runs;
   }
 
-  void append(Run run, byte[] position) {
-    if (run instanceof MemoryRun && run.bytes() == 0) {
-      positions.removeLast();
-    } else if (runs.contains(run)) {
-      throw new IllegalArgumentException("a run is appended once");
-    } else {
-      runs.add(run);
+  void append(List<Run> added, byte[] position) {
+    for (Run run : added) {
+      if (runs.contains(run)) {
+        throw new IllegalArgumentException("a run is appended once");
+      }
+      if (!(run instanceof MemoryRun && run.bytes() == 0)) {
+        runs.add(run);
+        positions.add(null);
+      }
     }
-    positions.add(position);
+    positions.set(runs.size(), position);
     versions.add(runs);
   }
 
@@ -60,9 +66,12 @@ final class RunStack {
   }
 
   Manifest.State durableState() {
-    int count = leadingFiles();
-    return new Manifest.State(
-        runs.subList(0, count).stream().map(FileRun.class::cast).toList(), positions.get(count));
+    for (int count = leadingFiles(); ; count--) {
+      byte[] position = positions.get(count);
+      if (position != null) {
+        return new Manifest.State(FileRun.among(runs.subList(0, count)), position);
+      }
+    }
   }
 
   long memoryBytes() {

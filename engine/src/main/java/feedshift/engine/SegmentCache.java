@@ -21,15 +21,11 @@ final class SegmentCache {
   /** Loads and drops segments until the cache fits these files, oldest first. */
   void fit(Store.Cache wanted, List<FileRun> files, Pacer pacer) {
     List<Part> mostWantedFirst = new ArrayList<>();
-    wanted
-        .whole()
-        .forEach(
-            table -> files.reversed().forEach(file -> mostWantedFirst.add(new Part(file, table))));
-    files
-        .reversed()
-        .forEach(
-            file -> wanted.newest().forEach(table -> mostWantedFirst.add(new Part(file, table))));
-    long room = wanted.bytes();
+    addNewestFirst(wanted.whole(), files, mostWantedFirst);
+    List<FileRun> oldest = files.subList(0, Math.min(1, files.size()));
+    addNewestFirst(wanted.newest(), files.subList(oldest.size(), files.size()), mostWantedFirst);
+    addNewestFirst(wanted.newest(), oldest, mostWantedFirst);
+    long room = wanted.bytes() - files.stream().mapToLong(FileRun::heapBytes).sum();
     Set<Segment> kept = new HashSet<>();
     List<Runnable> loads = new ArrayList<>();
     for (Part part : mostWantedFirst) {
@@ -48,6 +44,10 @@ final class SegmentCache {
         .forEach(segment -> segment.setMemory(RowFile.NO_MEMORY));
     cached = kept;
     loads.forEach(Runnable::run);
+  }
+
+  private static void addNewestFirst(List<Table> tables, List<FileRun> files, List<Part> parts) {
+    tables.forEach(table -> files.reversed().forEach(file -> parts.add(new Part(file, table))));
   }
 
   private static byte[] load(FileRun file, Segment segment, Pacer pacer) {

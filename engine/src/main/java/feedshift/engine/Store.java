@@ -23,6 +23,11 @@ public interface Store extends AutoCloseable {
   /** Adds the run on top of the newest version. */
   void append(Run run, byte[] position);
 
+  /** Adds runs, oldest first, that reach the position together. A restart finds all or none. */
+  default void appendTogether(List<Run> runs, byte[] position) {
+    runs.forEach(run -> append(run, position));
+  }
+
   /** A version for a short read, or null if it is forgotten or yet to come. */
   @Nullable Snapshot read(long version);
 
@@ -38,10 +43,11 @@ public interface Store extends AutoCloseable {
   }
 
   /**
-   * What to keep in memory, as far as the bytes reach.
+   * What to keep in memory, as far as the bytes reach that the files' indexes and filters leave.
    *
    * @param whole tables of which every cell is hot, the most wanted first
-   * @param newest tables of which recent cells are hot; they get what is left, newest run first
+   * @param newest tables of which recent cells are hot; they get what is left, in this order and
+   *     newest run first. The oldest run comes last
    */
   record Cache(List<Table> whole, List<Table> newest, long bytes) {}
 

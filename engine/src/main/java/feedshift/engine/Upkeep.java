@@ -65,25 +65,20 @@ final class Upkeep {
     return behind;
   }
 
-  synchronized void append(Run run, byte[] position) {
+  synchronized void append(List<Run> runs, byte[] position) {
+    List<FileRun> files = FileRun.among(runs);
+    List<FileRun> claimed = files.stream().filter(folder::claim).toList();
     if (folder.isClosed()) {
+      claimed.forEach(FileRun::release);
       return;
     }
-    if (run instanceof FileRun file) {
-      if (!folder.claim(file)) {
-        if (folder.isClosed()) {
-          return;
-        }
-        throw new IllegalArgumentException(
-            "a file run is appended once, to the store that built it");
-      }
-      stack.append(run, position);
-      file.release();
-      saveWanted = true;
-      refitWanted = true;
-    } else {
-      stack.append(run, position);
+    if (claimed.size() < files.size()) {
+      throw new IllegalArgumentException("a file run is appended once, to the store that built it");
     }
+    stack.append(runs, position);
+    files.forEach(FileRun::release);
+    saveWanted |= !files.isEmpty();
+    refitWanted |= !files.isEmpty();
     startWork();
   }
 
@@ -151,8 +146,7 @@ final class Upkeep {
   private void startRefit(Store.Cache wanted) {
     refitWanted = false;
     refitting = true;
-    List<FileRun> files =
-        stack.runs().stream().filter(FileRun.class::isInstance).map(FileRun.class::cast).toList();
+    List<FileRun> files = FileRun.among(stack.runs());
     files.forEach(FileRun::retain);
     host.background()
         .execute(() -> {

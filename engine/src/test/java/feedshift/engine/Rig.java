@@ -86,6 +86,18 @@ final class Rig {
     history.add(history.getLast().plus(change));
   }
 
+  /** Appends a file and a memory run as one change, so that the file is on disk long before. */
+  void appendTogether(int cells) {
+    Model first = Model.random(random, cells);
+    Model second = Model.random(random, cells);
+    store.appendTogether(
+        List.of(
+            first.build(store.newRun(Long.MAX_VALUE, Pacer.NONE)),
+            second.build(store.newRun(0, Pacer.NONE))),
+        new ByteWriter().putInt(history.size()).toArray());
+    history.add(history.getLast().plus(first).plus(second));
+  }
+
   Model modelOf(long version) {
     return history.get(openedAt + (int) version);
   }

@@ -92,6 +92,22 @@ class RowStoreTest {
   }
 
   @Test
+  void runsAppendedTogetherSurviveTogetherOrNotAtAll() {
+    Rig rig = new Rig(1, 1 << 20);
+    rig.appendTogether(8);
+    rig.world.runFor(Duration.ofMillis(100));
+    rig.losePowerAndOpen();
+    assertThat(rig.appended()).isZero();
+    rig.check(0);
+
+    rig.appendTogether(8);
+    rig.settle();
+    rig.losePowerAndOpen();
+    assertThat(rig.appended()).isOne();
+    rig.check(0);
+  }
+
+  @Test
   void anIdleStoreSavesItsRunsAndThePositionOfEmptyOnes() {
     Rig rig = new Rig(1, 1 << 20);
     rig.append(50, false);

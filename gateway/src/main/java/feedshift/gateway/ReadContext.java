@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** What the reads of one loop share. */
 final class ReadContext {
   private static final int MAX_OPEN = 4096;
-  private static final int TURN_BITS = 26;
+  private static final int TURN_BITS = 22;
 
   final GatewayNode node;
   final Loop loop;
@@ -52,8 +52,9 @@ final class ReadContext {
   }
 
   /**
-   * Picks which copy a call tries first. The loop keeps to one for about 67 ms, so that the calls
-   * of concurrent reads go to the same nodes and share packets.
+   * Picks which copy a call tries first. The loop keeps to one for about 4 ms, so that the calls of
+   * concurrent reads go to the same nodes and share packets. For much longer, two gateways that
+   * meet at one node would overload it.
    */
   int turn() {
     return (int) ((node.host().nanoTime() >> TURN_BITS) + firstTurn) & ((1 << 20) - 1);

@@ -45,7 +45,7 @@ enum Plant {
     return switch (this) {
       case ACK_BEFORE_FSYNC -> redirect("DiskFile", "sync");
       case BLIND_BACKFILL -> redirect("Tables", "all");
-      case POSITION_APART_FROM_DATA -> redirect("Store", "append");
+      case POSITION_APART_FROM_DATA -> redirect("Store", "appendTogether");
       case NO_EPOCH_CHECK -> dropThrowOf("STALE_EPOCH");
       case WIPED_REPLICA_VOTES ->
           (code, element) -> {

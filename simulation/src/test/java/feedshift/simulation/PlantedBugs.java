@@ -27,8 +27,8 @@ public final class PlantedBugs {
     return all;
   }
 
-  public static void append(Store store, Run run, byte[] position) {
-    store.append(
-        run, Objects.requireNonNullElse(PREVIOUS_POSITIONS.put(store, position), position));
+  public static void appendTogether(Store store, List<Run> runs, byte[] position) {
+    store.appendTogether(
+        runs, Objects.requireNonNullElse(PREVIOUS_POSITIONS.put(store, position), position));
   }
 }

@@ -8,6 +8,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.views.DirectoryFull;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,7 @@ final class Advancer implements Step.Owner {
   private static final long LIVE_GAP_EVENTS = 200_000;
 
   private static final int MOST_REPLAY_ROUNDS = 5;
+  private static final Duration REGRANT_EVERY = Duration.ofSeconds(10);
 
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -64,6 +66,13 @@ final class Advancer implements Step.Owner {
     log = new LogClient(node.loop(), node.layout(), host.node());
     planner = new StepPlanner(node, log, throttle);
     resumeAt = host.nanoTime();
+    node.loop().execute(() -> node.loop().every(REGRANT_EVERY, this::regrant));
+  }
+
+  private void regrant() {
+    copies.all().stream()
+        .filter(copy -> copy.isLive)
+        .forEach(copy -> CacheBudget.grantTo(copy, copies.all().size(), host));
   }
 
   /** Starts whatever can start. */
@@ -200,6 +209,8 @@ final class Advancer implements Step.Owner {
                 && (endsRound || !isPaused(copy));
         copy.isLive = (endsRound && ++copy.replayRounds >= MOST_REPLAY_ROUNDS) || isNear;
         if (copy.isLive) {
+          planner.shrinkRelay();
+          copy.reader.directory().limitCache(CacheBudget.directoryOnceLive(host));
           CacheBudget.grantTo(copy, copies.all().size(), host);
         } else if (endsRound) {
           CacheBudget.grantForCatchingUp(copy, copies.all().size(), host);

@@ -56,6 +56,7 @@ final class Relays implements ChangeSource {
   private final int[] allShards;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
   private final Map<Integer, Long> failedAt = new HashMap<>();
+  private boolean isReplaying = true;
   private long bytes;
   private int fetches;
   private long lastAsked;
@@ -98,6 +99,7 @@ final class Relays implements ChangeSource {
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable onGivenUp) {
+    isReplaying = true;
     int relay = relayOf(query.partition(), query.from());
     Long failed = failedAt.get(relay);
     if (!isWanted.getAsBoolean() || (failed != null && host.nanoTime() - failed < SHUN_NANOS)) {
@@ -190,8 +192,14 @@ final class Relays implements ChangeSource {
                 new LogApi.ChangesQuery(query.partition(), from, query.to(), new int[0], true)));
   }
 
+  /** Makes room for the cache of live copies. Slower nodes are still served, from fewer chunks. */
+  void shrink() {
+    isReplaying = false;
+    trimTo(budget());
+  }
+
   private long budget() {
-    return host.heapBytes() / 12;
+    return isReplaying ? CacheBudget.relayDuringReplay(host) : CacheBudget.relayOnceLive(host);
   }
 
   private void load(Start start, LogApi.Place to) {

@@ -31,13 +31,15 @@ final class Step {
    *
    * @param throttle paces it, if it is to be paced
    * @param builders how many copies are built at once
+   * @param setsOldPostsApart see {@link ShardAdvance#build}
    */
   record Manner(
       boolean isReplay,
       ChangeSource source,
       Executor threads,
       int builders,
-      @Nullable Throttle throttle) {}
+      @Nullable Throttle throttle,
+      boolean setsOldPostsApart) {}
 
   /** What a step needs from the node. Called on the loop. */
   interface Owner {
@@ -67,7 +69,6 @@ final class Step {
   private final PostDirectory directory;
   private final int[] shards;
   private final long[] from;
-  private final long[] goal;
   private final long[] reached;
 
   /** Work that waits for the step to be resumed. */
@@ -78,21 +79,13 @@ final class Step {
   private int building;
   private int nextCopy;
 
-  Step(
-      StoreNode node,
-      Owner owner,
-      List<Copy> copies,
-      Cut target,
-      long[] goal,
-      Manner manner,
-      Spool spool) {
+  Step(StoreNode node, Owner owner, List<Copy> copies, Cut target, Manner manner, Spool spool) {
     host = node.host();
     loop = node.loop();
     layout = node.layout();
     this.owner = owner;
     this.copies = copies;
     this.target = target;
-    this.goal = goal;
     this.manner = manner;
     this.spool = spool;
     directory = copies.getFirst().reader.directory();
@@ -149,7 +142,7 @@ final class Step {
 
   private void fetch(int partition) {
     LogApi.Place start = LogApi.Place.of(reached, partition);
-    LogApi.Place end = LogApi.Place.of(goal, partition);
+    LogApi.Place end = LogApi.Place.of(target.positions(), partition);
     if (start.equals(end) || spool.isFull()) {
       fetched();
     } else if (isHeld()) {
@@ -266,8 +259,8 @@ final class Step {
           ShardAdvance.Result result =
               new ShardAdvance(
                       copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
-                  .build(copy.store);
-          copy.store.append(result.run(), Mark.encode(reached, directory.size()));
+                  .build(copy.store, manner.setsOldPostsApart());
+          copy.store.appendTogether(result.runs(), Mark.encode(reached, directory.size()));
           if (manner.isReplay()) {
             // Left to the first live step, a list store's folding would hold up cuts for seconds.
             copy.store.forgetBefore(copy.oldestStoreVersion());

@@ -40,25 +40,27 @@ final class StepPlanner {
    * A step for copies that stand at the same positions. Only a row node's replay has scratch space.
    */
   Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest, @Nullable Disk scratch) {
-    long[] goal =
-        scratch != null && Arrays.stream(group.getFirst().positions).sum() == 0
-            ? CacheBudget.endOfFirstRange(target, group.size(), host)
-            : target.positions();
-    long events = Arrays.stream(goal).sum() - Arrays.stream(group.getFirst().positions).sum();
+    long events = target.events() - Arrays.stream(group.getFirst().positions).sum();
     long bytes = events * CHANGE_BYTES_PER_EVENT * group.size() / target.epochs().length;
     Spool spool = new Spool(group.size(), limits(scratch, bytes), scratch, "step-" + steps++);
-    return new Step(node, owner, group, target, goal, manner(group, target, newest), spool);
+    return new Step(node, owner, group, target, manner(group, target, newest), spool);
+  }
+
+  /** The node's replay is over, and its copies' cache needs the memory. */
+  void shrinkRelay() {
+    relays.shrink();
   }
 
   private Step.Manner manner(List<Copy> group, Cut target, Cut newest) {
     Copy first = group.getFirst();
     if (first.isLive) {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
-      return new Step.Manner(false, log, host.workers(), liveBuilders(behind, group.size()), null);
+      return new Step.Manner(
+          false, log, host.workers(), liveBuilders(behind, group.size()), null, false);
     }
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
-      return new Step.Manner(true, log, host.workers(), threads(), null);
+      return new Step.Manner(true, log, host.workers(), threads(), null, false);
     }
     // Later rounds chase live traffic, and would never catch it at the throttle's floor.
     return new Step.Manner(
@@ -66,7 +68,10 @@ final class StepPlanner {
         isMoving(group, target) ? relays : log,
         host.background(),
         threads(),
-        first.replayRounds == 0 ? throttle : null);
+        first.replayRounds == 0 ? throttle : null,
+        node.role() == Role.ROW
+            && Arrays.stream(first.positions).sum() == 0
+            && !CacheBudget.holdsAll(target, group.size(), host));
   }
 
   private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes) {

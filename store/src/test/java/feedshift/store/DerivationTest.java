@@ -202,11 +202,11 @@ class DerivationTest {
               SHARDS,
               Pacer.NONE);
       Store store = stores[shard];
-      store.append(
+      store.appendTogether(
           new ShardAdvance(
                   reader.tables(), posts, shard, List.of(changes.shards()[shard]), Pacer.NONE)
-              .build(store)
-              .run(),
+              .build(store, store instanceof RowStore && Arrays.stream(from).sum() == 0)
+              .runs(),
           Mark.encode(to, 0));
       store.forgetBefore(store.version() - 2);
     }

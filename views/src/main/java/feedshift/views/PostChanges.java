@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Each is a {@link SortKey}, flagged if it leaves.
  */
 public final class PostChanges {
+  private static final int MEDIAN_SAMPLES = 4096;
   private static final int PACE_MASK = (1 << 13) - 1;
 
   final PostDirectory directory;
@@ -109,6 +110,15 @@ public final class PostChanges {
     if (shard != null) {
       shard.add(header.restaurant, key);
     }
+  }
+
+  /** About the median of the changes' times, as {@link SortKey#step} gives them. */
+  int medianStep() {
+    int count = Math.min(keys.length, MEDIAN_SAMPLES);
+    long[] sample = new long[count];
+    Arrays.setAll(sample, i -> keys[(int) ((long) i * keys.length / count)]);
+    Arrays.sort(sample);
+    return count == 0 ? 0 : SortKey.stepOf(sample[count / 2]);
   }
 
   int shardCount() {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 final class PostFacts {
   /** So few pages that their bounds stay in the processor's cache. The first one starts small. */
-  private static final int PAGE_BITS = 19;
+  private static final int PAGE_BITS = 18;
 
   private static final int PAGE_RECORDS = 1 << PAGE_BITS;
   private static final int FIRST_RECORDS = 256;

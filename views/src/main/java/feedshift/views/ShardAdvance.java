@@ -26,10 +26,11 @@ public final class ShardAdvance {
   /**
    * The outcome.
    *
+   * @param runs to be appended together
    * @param changedFeeds for each {@link FeedKind}, the sorted subjects whose feed changed, or null
    *     if they are too many to list
    */
-  public record Result(Run run, long[] @Nullable [] changedFeeds) {}
+  public record Result(List<Run> runs, long[] @Nullable [] changedFeeds) {}
 
   private final Tables tables;
   private final PostChanges posts;
@@ -48,8 +49,13 @@ public final class ShardAdvance {
     changes = new ShardChanges(slices, pacer);
   }
 
-  /** Builds the run for a store that stands at the range's start. The caller appends it. */
-  public Result build(Store store) {
+  /**
+   * Builds the runs for a store that stands at the range's start. The caller appends them.
+   *
+   * @param setsOldPostsApart whether the older half of the posts get a run of their own, below the
+   *     other. They are keyed by author, so only then can those that pages show be cached alone
+   */
+  public Result build(Store store, boolean setsOldPostsApart) {
     FollowChanges follows = new FollowChanges(changes);
     FanOut fanOut = new FanOut(posts, follows, pacer);
     if (!posts.isFromStart) {
@@ -67,17 +73,21 @@ public final class ShardAdvance {
         fanOut.deliver(author, posts.authors.get(i, 1));
       }
     }
-    try (RunBuilder run = store.newRun(expectedBytes(fanOut.deliveries), pacer)) {
+    long bytes = expectedBytes(fanOut.deliveries);
+    try (RunBuilder run = store.newRun(bytes, pacer);
+        RunBuilder old = setsOldPostsApart ? store.newRun(bytes, pacer) : null) {
       writeFeeds(run, FeedKind.HOME, fanOut.deliveries, fanOut);
       writeFeeds(run, FeedKind.POSTS, ownPosts, fanOut);
       writeFeeds(
           run, FeedKind.RESTAURANT, posts.takeRestaurants(shard), (key, into) -> into.add(key));
       follows.write(run.table(tables.follows()));
-      writePostStates(run.table(tables.posts()));
+      CellSink states = run.table(tables.posts());
+      writePostStates(old == null ? states : splitByAge(old.table(tables.posts()), states));
       for (Counters.Subject subject : Counters.Subject.values()) {
         CounterSums.write(subject, changes, run.table(tables.counters(subject)));
       }
-      return new Result(run.finish(), changedFeeds);
+      return new Result(
+          old == null ? List.of(run.finish()) : List.of(old.finish(), run.finish()), changedFeeds);
     }
   }
 
@@ -94,6 +104,16 @@ public final class ShardAdvance {
     changedFeeds[kind.ordinal()] =
         new FeedWriter(posts.directory, run.table(tables.feed(kind)), pacer)
             .write(deliveries, expander);
+  }
+
+  private CellSink splitByAge(CellSink older, CellSink newer) {
+    int middle = posts.medianStep();
+    EventView first = new EventView();
+    ByteReader in = new ByteReader();
+    return (author, id, state, offset, length) -> {
+      long time = first.wrapNext(in.wrap(state, offset, length)).time();
+      (SortKey.step(time) < middle ? older : newer).add(author, id, state, offset, length);
+    };
   }
 
   private void writePostStates(CellSink out) {

@@ -25,6 +25,10 @@ final class SortKey {
     return Math.clamp(time >> STEP_BITS, 1, Integer.MAX_VALUE);
   }
 
+  static int stepOf(long key) {
+    return (int) (key >>> TIME_SHIFT);
+  }
+
   static int ordinal(long key) {
     return (int) key >>> 1;
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -278,10 +279,15 @@ class RecoveryScenariosTest {
         });
   }
 
+  /** A power loss may spare unsynced writes, so one seed could pass by luck. */
   @Test
   void thePowerFailsWhileOnlyTheLogKnowsOfAnEvent() {
+    LongStream.rangeClosed(11, 18).forEach(RecoveryScenariosTest::losePowerAfterAcks);
+  }
+
+  private static void losePowerAfterAcks(long seed) {
     Scenario.play(
-        11,
+        seed,
         LARGE_HEAP,
         s -> {
           s.clients.excusing(() -> {

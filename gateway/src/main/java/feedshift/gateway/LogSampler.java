@@ -19,6 +19,7 @@ final class LogSampler {
   static final Duration PERIOD = Duration.ofMillis(300);
 
   private static final Duration TIMEOUT = Duration.ofMillis(800);
+  private static final Duration LATE = Duration.ofMillis(150);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final int MAJORITY = Layout.RAFT_REPLICAS / 2 + 1;
   private static final int SAMPLES_KEPT = 16;
@@ -29,6 +30,7 @@ final class LogSampler {
   private final GatewayNode node;
   private final Loop loop;
   private final Dc dc;
+  private final Duration period;
   private final Runnable onSample;
 
   /** Oldest first. */
@@ -38,6 +40,8 @@ final class LogSampler {
     this.node = node;
     this.loop = loop;
     this.dc = dc;
+    // In a large cluster, two full sets of samples would be a third of a gateway's messages.
+    period = PERIOD.plusMillis(dc == node.dc() ? 0 : node.layout().slackMillis() / 2);
     this.onSample = onSample;
   }
 
@@ -80,12 +84,16 @@ final class LogSampler {
     }
   }
 
+  /** Asks a majority, and the last replica too if they are late. Each is asked until it answers. */
   private <Q, R> void askMajority(
       int[] replicas, Method<Q, R> method, Q query, Consumer<List<R>> onAnswers) {
     List<R> answers = new ArrayList<>();
-    for (int replica : replicas) {
-      ask(replica, method, query, answers, onAnswers);
+    int first = loop.random().nextInt(replicas.length);
+    for (int i = 0; i < MAJORITY; i++) {
+      ask(replicas[(first + i) % replicas.length], method, query, answers, onAnswers);
     }
+    int spare = replicas[(first + MAJORITY) % replicas.length];
+    loop.schedule(LATE, () -> ask(spare, method, query, answers, onAnswers));
   }
 
   private <Q, R> void ask(
@@ -113,7 +121,7 @@ final class LogSampler {
             .skip(samples.size() < SAMPLES_KEPT ? 0 : 1)
             .toList();
     long took = node.host().nanoTime() - sample.nanos();
-    loop.schedule(PERIOD.minusNanos(Math.min(PERIOD.toNanos(), took)), this::sample);
+    loop.schedule(period.minusNanos(Math.min(period.toNanos(), took)), this::sample);
     onSample.run();
   }
 

@@ -53,6 +53,7 @@ final class Relays implements ChangeSource {
   private final Loop loop;
   private final Layout layout;
   private final LogClient log;
+  private final Throttle throttle;
   private final int[] allShards;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
   private final Map<Integer, Long> failedAt = new HashMap<>();
@@ -61,7 +62,8 @@ final class Relays implements ChangeSource {
   private int fetches;
   private long lastAsked;
 
-  Relays(Host host, Loop loop, Layout layout, LogClient log) {
+  Relays(Host host, Loop loop, Layout layout, LogClient log, Throttle throttle) {
+    this.throttle = throttle;
     this.host = host;
     this.loop = loop;
     this.layout = layout;
@@ -182,9 +184,11 @@ final class Relays implements ChangeSource {
   private void hintAtNext(LogApi.ChangesQuery query, LogApi.Changes changes, long chunkBytes) {
     // Chunks that were fetched early must not push one another out of the circle's caches.
     long room = budget() / 4 * circle().length / layout.partitions() / Math.max(1, chunkBytes);
+    // A step rests in proportion to how long a fetch took, so fetching early would escape the pace.
+    long ahead = (long) ((1 + changes.nextStops().size()) * Math.pow(throttle.share(), 2));
     Stream.concat(Stream.of(changes.reached()), changes.nextStops().stream())
         .takeWhile(from -> query.to().holds(from) && !from.equals(query.to()))
-        .limit(Math.max(1, room))
+        .limit(Math.min(ahead, Math.max(1, room)))
         .forEach(from ->
             loop.send(
                 relayOf(query.partition(), from),

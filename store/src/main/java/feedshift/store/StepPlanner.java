@@ -33,7 +33,7 @@ final class StepPlanner {
     this.log = log;
     this.throttle = throttle;
     host = node.host();
-    relays = new Relays(host, node.loop(), node.layout(), log);
+    relays = new Relays(host, node.loop(), node.layout(), log, throttle);
   }
 
   /**

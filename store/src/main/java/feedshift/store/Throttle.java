@@ -25,10 +25,14 @@ final class Throttle {
     this.mindsMachine = mindsMachine;
   }
 
+  /** The part of its time that background work may take now, above 0 and up to 1. */
+  double share() {
+    return mindsMachine ? Math.min(pace, host.roomForBackground()) : pace;
+  }
+
   /** How long to rest after working this long. */
   long restAfter(long workNanos) {
-    double share = mindsMachine ? Math.min(pace, host.roomForBackground()) : pace;
-    return (long) (workNanos * (1 / share - 1));
+    return (long) (workNanos * (1 / share() - 1));
   }
 
   /** A pacer for one task on one thread. */

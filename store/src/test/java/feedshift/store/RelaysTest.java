@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelaysTest {
   private static final int LOG_NODES = 3;
@@ -46,14 +47,15 @@ class RelaysTest {
   private int deriving;
   private int mostAtOnce;
 
-  @Test
-  void theLogDerivesEachChunkOnceAndSeveralAtATime() {
+  @ParameterizedTest
+  @CsvSource({"1, 3", "0.5, 1"})
+  void theLogDerivesEachChunkOnceAndSeveralAtATimeUnlessThrottled(double pace, int atOnce) {
     for (int node = 0; node < LOG_NODES; node++) {
       world.host(node).serve(LogApi.CHANGES, (_, query) -> deriveSlowly(query));
     }
     List<List<Long>> received = new ArrayList<>();
     for (int shard = 0; shard < ROW_NODES; shard++) {
-      received.add(startReplay(shard));
+      received.add(startReplay(shard, pace));
     }
     world.runUntil(
         () -> received.stream().allMatch(chunks -> chunks.size() == CHUNKS), Duration.ofMinutes(1));
@@ -61,7 +63,7 @@ class RelaysTest {
     List<Long> all = LongStream.range(0, CHUNKS).boxed().toList();
     assertThat(received).containsOnly(all);
     assertThat(derived).containsExactlyInAnyOrderElementsOf(all);
-    assertThat(mostAtOnce).isEqualTo(3);
+    assertThat(mostAtOnce).isEqualTo(atOnce);
   }
 
   private CompletableFuture<LogApi.Changes> deriveSlowly(LogApi.ChangesQuery query) {
@@ -88,10 +90,13 @@ class RelaysTest {
   }
 
   /** Returns the list to which the node adds each chunk that it gets. */
-  private List<Long> startReplay(int shard) {
+  private List<Long> startReplay(int shard, double pace) {
     Host host = world.host(LOG_NODES + shard);
     Loop loop = host.newLoop("store");
-    Relays relays = new Relays(host, loop, layout, new LogClient(loop, layout, host.node()));
+    Throttle throttle = new Throttle(host);
+    throttle.setPace(pace, false);
+    Relays relays =
+        new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), throttle);
     List<Long> received = new ArrayList<>();
     world.after(
         Duration.ofSeconds(1), () -> loop.execute(() -> fetch(relays, shard, place(0), received)));

@@ -62,12 +62,14 @@ final class CallsCommand implements Callable<Integer> {
     Timings timings = new Timings(progress);
     try (LocalCluster local = new LocalCluster(null, progress)) {
       progress.say("Timing at size " + factor + "x, in " + local.dir());
+      local.keepFiles(true); // for the nodes' logs, should the run fail
       timings.once(
           "start an empty cluster",
           () -> local.up(List.of("--memory-gb", Integer.toString(memoryGb))));
       try (Rig rig = new Rig(ClusterFile.read(local.clusterFile()), progress)) {
         new TimedOperations(local, rig, new Extremes(posts * factor, factor), timings).run();
       }
+      local.keepFiles(false);
     }
     return timings;
   }

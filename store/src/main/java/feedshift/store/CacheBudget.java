@@ -26,6 +26,15 @@ final class CacheBudget {
     return host.heapBytes() / 12;
   }
 
+  /** What a step has left beside the directory and the relay, but enough to get on with. */
+  static long sorting(Copy copy, boolean isBackfill, Host host) {
+    long heap = host.heapBytes();
+    // Other steps are small, and too frequent to add the indexes up for.
+    return isBackfill
+        ? Math.max(heap / 4, heap * 3 / 5 - copy.reader.directory().indexBytes())
+        : heap;
+  }
+
   static long relayOnceLive(Host host) {
     return host.heapBytes() / 64;
   }

@@ -27,15 +27,16 @@ final class Spool {
   private static final int BLOCK_BYTES = 1 << 20;
 
   /** How much a step may fetch before it stops short of its target. */
-  record Limits(long memoryBytes, long totalBytes, long shardBytes, long headers) {}
+  record Limits(
+      long memoryBytes, long totalBytes, long shardBytes, long headers, SortingRoom room) {}
 
   private final Limits limits;
   private final @Nullable Disk scratch;
   private final Shard[] shards;
   private final AtomicLong totalBytes = new AtomicLong();
+  private final AtomicLong largestShardBytes = new AtomicLong();
   private final List<IntArrayList> ordinals = new ArrayList<>();
   private volatile long headers;
-  private volatile boolean hasFullShard;
 
   /** The name tells this step's files from others'. */
   Spool(int shardCount, Limits limits, @Nullable Disk scratch, String name) {
@@ -59,7 +60,17 @@ final class Spool {
   }
 
   boolean isFull() {
-    return hasFullShard || totalBytes.get() > limits.totalBytes() || headers > limits.headers();
+    long total = totalBytes.get();
+    long largest = largestShardBytes.get();
+    return largest > limits.shardBytes()
+        || total > limits.totalBytes()
+        || headers > limits.headers()
+        || limits
+            .room()
+            .isExceededBy(
+                Math.min(total, limits.memoryBytes()),
+                headers,
+                (double) largest / Math.max(1, total));
   }
 
   /** Hands over the ordinals of the range's headers, once everything has been added. */
@@ -103,9 +114,7 @@ final class Spool {
 
     synchronized void add(byte[] slice, boolean overflows) {
       bytes += slice.length;
-      if (bytes > limits.shardBytes()) {
-        hasFullShard = true;
-      }
+      largestShardBytes.accumulateAndGet(bytes, Math::max);
       if (!overflows || scratch == null) {
         slices.add(slice);
         return;

@@ -42,7 +42,12 @@ final class StepPlanner {
   Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest, @Nullable Disk scratch) {
     long events = target.events() - Arrays.stream(group.getFirst().positions).sum();
     long bytes = events * CHANGE_BYTES_PER_EVENT * group.size() / target.epochs().length;
-    Spool spool = new Spool(group.size(), limits(scratch, bytes), scratch, "step-" + steps++);
+    SortingRoom room =
+        new SortingRoom(
+            CacheBudget.sorting(group.getFirst(), scratch != null, host),
+            (double) group.size() / target.epochs().length,
+            threads());
+    Spool spool = new Spool(group.size(), limits(scratch, bytes, room), scratch, "step-" + steps++);
     return new Step(node, owner, group, target, manner(group, target, newest), spool);
   }
 
@@ -74,17 +79,18 @@ final class StepPlanner {
             && !CacheBudget.holdsAll(target, group.size(), host));
   }
 
-  private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes) {
+  private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes, SortingRoom room) {
     long heap = host.heapBytes();
     if (scratch == null) {
-      return new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128);
+      return new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128, room);
     }
     // A range that fits needs no room for reading shards back, and spares the disk its writes.
     return new Spool.Limits(
         expectedBytes <= heap / 3 ? heap / 3 : heap / 12,
         Math.max(heap / 32, scratch.freeBytes() * 2 / 3),
         heap * 2 / 7 / threads(),
-        heap / 128);
+        heap / 128,
+        room);
   }
 
   private int threads() {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** What the reads of one loop share. */
 final class ReadContext {
   private static final int MAX_OPEN = 4096;
-  private static final int TURN_BITS = 22;
+  private static final int TURN_BITS = 20;
 
   final GatewayNode node;
   final Loop loop;
@@ -52,7 +52,7 @@ final class ReadContext {
   }
 
   /**
-   * Picks which copy a call tries first. The loop keeps to one for about 4 ms, so that the calls of
+   * Picks which copy a call tries first. The loop keeps to one for about 1 ms, so that the calls of
    * concurrent reads go to the same nodes and share packets. For much longer, two gateways that
    * meet at one node would overload it.
    */

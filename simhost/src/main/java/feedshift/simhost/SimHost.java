@@ -76,6 +76,11 @@ final class SimHost implements Host {
   }
 
   @Override
+  public Executor diskReaders() {
+    return workers;
+  }
+
+  @Override
   public Executor background() {
     return background;
   }

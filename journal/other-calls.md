@@ -32,6 +32,23 @@ Between the runs, ties of more than eight began to read each header once and use
 
 ## Run 2: 100,000 and 1,000,000 posts
 
-The full table is in docs/call-costs.md. Only `verify` grew more than tenfold, from 0.55 s to 10.0 s.
+Only `verify` grew more than tenfold, from 0.55 s to 10.0 s.
 With run 1 (0.42 s at 20,000 and 2.2 s at 200,000), the larger sizes lie on one line, at 10 to 11 µs a
 post, and 0.55 s is the odd one out. I did not profile it.
+
+## Runs 3 to 5: the same sizes in 5 GiB of heaps
+
+A row node then has 284 MiB. The worst gap was no time, but a crash: twice, all six row nodes ran out of heap.
+
+| run | commit | what happened | cause | cure |
+| --- | --- | --- | --- | --- |
+| 3 | 2f39c8b | the third move, seconds after a rollback | a closed store's flush timer held its post directory for up to 30 s: 86 MB stayed live, and 11 MB afterwards | closing cancels the timer |
+| 4 | f38a8dc | the first move | one step took 1.9M posts. The spool may have a third of the heap and the posts' sort nearly half, beside the directory; only a log of little but posts reaches both limits | `SortingRoom` adds them up, and ends the range early |
+| 5 | 4b0a8c9 | passed; the table is in docs/call-costs.md | | |
+
+A lower limit on posts alone would have been simpler, but would split the `full` history's backfill in two.
+By the new estimate that history needs a third of a 12.8 GiB heap, of the 60% allowed. That is arithmetic, not a
+run. The same 2M posts now replay in three steps, with at most 187 MB live after a full collection.
+
+A profile of `verify` in run 3 had over 80% of a row node's samples in comparisons, most of them reading the headers
+of tied posts. It merges the runs that a follow and an unfollow left. I left it, since it grew only 5.6 times in run 5.

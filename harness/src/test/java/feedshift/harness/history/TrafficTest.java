@@ -1,8 +1,12 @@
 package feedshift.harness.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +32,15 @@ class TrafficTest {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void aNewerHistoryIsRefused(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("history");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write("{\"format\":2}".getBytes(StandardCharsets.UTF_8));
+    }
+    assertThatThrownBy(() -> History.read(file)).hasMessageEndingWith("not a history of format 1");
   }
 
   @Test

@@ -102,7 +102,9 @@ final class Mover {
         before = now;
         movedAt = System.nanoTime();
       } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
-        throw new RunFailed("`" + verb + "` has stalled at " + now);
+        JsonNode first = shards.stream().filter(done.negate()).findFirst().orElseThrow();
+        throw new RunFailed(
+            "`" + verb + "` has stalled at " + now + ": " + first.path("detail").asString(""));
       }
       whileWaiting.accept(now);
       Threads.sleep(POLL);

@@ -30,6 +30,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
+| [packed-changes](packed-changes.md) | changes are summed and packed, and relays keep several chunks in flight |
+| [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | whole segments are cached, and recent posts get a run of their own |
 
 ## Reads and the network

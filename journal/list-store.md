@@ -49,3 +49,10 @@ append, and the feed order was a plain comparison of numbers, so real loads will
 Eight such shards take 9.5 GiB. That leaves too little of an 11 GiB heap for the post directory and the
 collector, so full scale needs six or fewer to a 16 GiB node. Follows should be the place to save: nearly
 every one pays for a row key and an index slot.
+
+## Short feeds
+
+Five feeds in six have 64 entries or fewer, and an array for each gave the collector a million objects a shard to
+trace. They now lie in slabs too. With two shards of the full history, objects fell from 2.8M to 1.1M, and a full
+collection from 0.7 to 0.4 CPU-seconds. The heap and the cost of folding stayed the same. Touching a scan's rows in
+batches took the two digests from 9.4 to 7.0 and 7.8 CPU-seconds. Wide rows of bodies and followers are most of the objects left.

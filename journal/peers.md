@@ -125,3 +125,25 @@ I tried the prefetch again, since segments are now cached and snapshots pooled. 
 
 It now loses six pairs of seven, and 12% over all seven. I did not adapt it to the cache: for a run in a file it still
 touches the mapping, which a cached segment no longer reads. It is commit 4e3f41a, reverted by the next.
+
+## After packing changes and batching lookups
+
+[docs/peers.md](../docs/peers.md) has the whole run, at 1382c12. The one before it (seed 5150, eight cores) gave 4.1 for
+the backfill (934,000 against 230,000), 7.2 for fan-out, 11.6 and 0.36 for pages (4,460 against 384 and 12,400), and 2.1 for the engine.
+
+**Part of the backfill's gain is a change of method.** The list node's network thread was busy throughout the move, with no
+client: new gateways rehearse 24,000 pages once there are posts, and that ran into the meter. It happens with or without a
+move, so the comparison now waits until the cluster is quiet. The row nodes' own rehearsal is still counted.
+
+| Feedshift alone, seed 5150 | log | row | list | backfill | pages |
+| --- | --- | --- | --- | --- | --- |
+| 6df7f64, not waiting | 7.7 | 27.2 | 7.6 | 1.16M | 6,990, 7,140, 7,000 |
+| waiting, with batched lookups | 4.0 | 27.0 | 1.8 | 1.49M | 5,930, 7,030, 8,460 |
+| again, later | 4.8 | 24.6 | 2.0 | 1.57M | [5,780 to 7,810](cache-misses.md) |
+
+So waiting is worth about 9 CPU-seconds, and without it the ratio of 7.8 would be near 5.7. In the first of these runs a
+row node spent 2.8 s replaying and digesting, 3 s compiling, and about 2.5 s rehearsing and on its loop. Only the first
+grows with the data, so the goal may well be met at `box` size, where the comparison has not been run.
+
+Redis rose by a fifth too, so some of the gain in pages is the machine's. Nine tenths of a page's time in Java is the gather, which finds
+each of about 150 keys in two or three runs. Matching Redis still needs fewer lookups.

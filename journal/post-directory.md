@@ -29,13 +29,29 @@ Only the third was built. The first two lose on bytes written, which is what the
 - **As-of reads.** Shards on one node may stand at different positions (one is started late, or they
   restart from different flushes). So a record carries its stream and offset, and "shown at these
   positions" is a pure function. Twins and rivals are just more records of one identity.
-- **Sorting without the table.** The per-author index holds the time in four-second steps above the ordinal,
+- **Sorting without the table.** The index holds the time in four-second steps, which goes above the ordinal,
   so a feed row is one sort of longs. Only ties look at records.
 - **Spans.** Fan-out sorts one record for each (follower, author), not one for each entry: about a
   sixth as many.
 - **One range.** A backfill spools its changes to scratch files and then builds shard by shard. Several
   memory-sized ranges would have needed no spool, but leave every row in several runs and rescan the
   follows each time.
+
+## Its indexes
+
+At first each author had an array of their posts. At full scale that was 7M small objects on every store node, which
+the collector traced in each cycle. Now a record links to its author's previous one, and the rest is
+two hash tables in 1,024 parts that grow by a quarter.
+
+| 46M records, under ZGC | an array for each author | chains |
+| --- | --- | --- |
+| bytes for each record | about 38 | 26.4 |
+| a full collection, CPU-seconds | 2.4 | 0.1 |
+
+A chain costs a cache miss for each post where an array cost one for each author, and at first that made the
+newest part of a backfill a quarter slower. Fan-out now [walks 64 chains side by side](cache-misses.md).
+Blocks of ordinals in a shared array would avoid the misses, but need compacting, and were not built.
+Deletes lie in the chain too, so a new follower's earlier posts rarely need a header, which may be on disk.
 
 ## The price
 

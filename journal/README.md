@@ -32,7 +32,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
 | [packed-changes](packed-changes.md) | changes are summed and packed, and relays keep several chunks in flight |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
-| [row-cache](row-cache.md) | whole segments are cached, and recent posts get a run of their own |
+| [row-cache](row-cache.md) | whole segments are cached, and old posts get a run of their own |
 
 ## Reads and the network
 
@@ -44,6 +44,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
+| [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [tls](tls.md) | mutual TLS by default, and what it costs |
 | [small-machines](small-machines.md) | background work gets fair turns on busy cores |
 | [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |

@@ -51,3 +51,18 @@ These four went in together between two full-scale runs, so their separate gains
 Own-write checks are 4 of a page's packets and keep the log on the read path. Gateways could instead note
 each acknowledged actor at control, and the visible-cut read would say whether the log need be asked. It adds
 a round trip to every ack and to the 5% of reads that follow a write, which is right at the p99.
+
+## Measured again, on quieter machines
+
+In run 5 the east's gateways had different settings at the same time, under the same load, for 20 s.
+
+| for each packet | packets sent a second | pages over 6 ms | over 10 ms |
+| --- | --- | --- | --- |
+| 120 us | 16,300 | 21 to 27% | 2.1 to 2.7% |
+| 60 us | 27,100 | 9 to 10% | 0.9 to 1.2% |
+| 30 us or none | 29,900 to 30,700 | 7 to 11% | 0.7 to 1.3% |
+
+Less holding gains about a millisecond at p99. But it doubled the packets at the one-core control nodes, whose
+hosts then withheld them for 20 ms at a time. So 120 us stays. The west's leaders waited 2 ms between entries instead of 6:
+the median ack fell from 14.0 to 10.7 ms, but the log's two cores were so busy that ack p99 rose from 21 to 25 ms and page p99
+from 12 to 17. So 6 ms stays too.

@@ -63,3 +63,18 @@ Ranges are over four rounds after one of warm-up.
 
 The parser decodes the body to chars first, because the JDK's decoder is strict about UTF-8 and
 Jackson's is not. That extra pass is inside the figure, which is well under the target of 2 µs.
+
+## A follower's doubt
+
+A read right after its viewer's write is 5% of pages, and so holds the p99. A follower has the write but hears of its
+commit up to 2 ms later, and used to wait for that. Now it answers at once and names the entry that it doubts. The
+other replica asked is the usual leader, whose answer nearly always covers that entry. If not, both are asked again and wait.
+
+On the row store, pages that gathered twice fell from 6 to 18 a second on each eastern gateway to 1 to 10. On the list
+store, page p99 did not improve: it was 11.8 ms before, with less packet holding on most gateways, and 13.0 after. So the gain in latency is not shown.
+
+## Hedges that kept an overload going
+
+A call that was 100 ms late always got a hedge, beyond the ration. Replicas that were all slow thus got three times
+their load. Now only a call whose replica has fallen silent does. A test holds three replicas at 300 ms, and
+counts fewer than 1.2 calls for each read.

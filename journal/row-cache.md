@@ -1,4 +1,4 @@
-# The row store caches whole segments, and a backfill leaves recent posts in a run of their own
+# The row store caches whole segments, and a backfill leaves old posts in a run of their own
 
 ## The problem
 
@@ -37,7 +37,29 @@ replaced file leaves the cache at once, and the resident part is 63%, since ZGC 
 The same run spent about 130 s catching up with the log after its first range, because each post's fan-out
 read follower rows from a cold disk. Follows are now cached from the start of the catch-up.
 
+## Third try: old bodies apart, in one range
+
+Run 4 was the first in which the row store carried the full load, with a page p99 of 37 to 48 ms in the median second.
+Each node read 7,000 to 9,000 cold blocks a second, on its network threads. Most were bodies: a first page reaches back
+about a quarter of all posts, and next pages further, but the cached run had only the newest 14%.
+
+| option | result |
+| --- | --- |
+| end the first range at 60% of the log, with 74% of the heap resident (run 5) | All 18 row nodes ran out of heap. The relay still held a twelfth of it, the files' indexes were not counted, and ZGC rounded segments of 4 to 16 MB up to 2 MiB, which lost 1.2 GB. At 68%: 4,200 to 6,100 cold reads. Nodes began the second range at different times, so relays shared little of it and the log derived it several times |
+| one range, which writes the older half of the bodies as a run of its own (run 6, 1c9aa81) | Chosen. 3,500 to 4,500 cold reads, and the move fell from 224 to 164 s, together with [cheaper replay](README.md). Follows, counters and feeds are now in one run, not two |
+| a cache of single cells | Not built. It would hold just what is hot, but filling it on demand means 55,000 misses a second at the cutover |
+| follows without their times and ids in the cache | Not built. It would free about 1.2 GB on each node, for a quarter more disk. Follows are half of the cache, and the reason that a smaller heap does not work |
+
+The two runs are appended together, so that no restart finds bodies that are ahead of the saved position.
+
+Segments are now 1 MiB, the budget counts the indexes, and the relay shrinks when copies turn live. With 75% resident the
+heap is at 81 to 84% after a collection. The budget was also worked out only once, while the directory's indexes grow by
+about 1 GB an hour at peak, so every row node would have run out of heap in time. It now follows them.
+
+A read first tries memory alone, and moves to a pool of disk readers at its first cold block. Before that, one deep
+page held up all the calls in its packet and behind it. [The runs](full-scale-runs.md) have the figures.
+
 ## What this means for the benchmark
 
 Evicting the files from the page cache does not empty this cache, as it would not empty any database's own. At
-full scale the old feeds, the old bodies and most of the directory, about half of the data, are then cold.
+full scale most feeds, the old bodies and half of the directory are then cold.

@@ -2,7 +2,7 @@
 
 A page gathers about 200 keys from all over the shards, with one call for each node that it needs. If bodies
 and counters are spread over all row nodes, that is every node. If small teams each hold a whole copy, it is one
-team, however large the cluster grows. **We keep whole copies, and a gateway's loop stays with one for 67 ms.**
+team, however large the cluster grows. **We keep whole copies, and a gateway's loop stays with one for a moment.**
 
 | option | a page's gather |
 | --- | --- |
@@ -55,3 +55,20 @@ It did show how they fail: only the spread gather collapsed, in one turn on each
 Whole copies have a price that this run does not show, since everything fitted in memory. Each node must cache the
 hot keys of all its shards, where a spread read would need only a third of them there. And a cluster that
 outgrows three teams pays for more than three replicas of everything.
+
+## At full scale, 67 ms is too long
+
+A gateway's whole stream, 1,430 pages a second, lands on one network thread of each node in its team. That alone is
+about half of a core, and two gateways on one thread overload it until one of them moves on. Row nodes were
+half idle all the same.
+
+| a loop keeps to a team for | pages over 15 ms | over 20 ms | how measured |
+| --- | --- | --- | --- |
+| 67 ms | 21 to 35% | 9 to 18% | run 5, the west's gateways, 6 s |
+| 4 ms | 3.0 to 5.6% | 0.3 to 1.1% | run 5, the east's, the same 6 s |
+| 4 ms | 5.3%, 4.7% | 0.75%, 0.77% | run 6, round 2, each data center, 17 s |
+| 1 ms (chosen) | 3.7%, 3.1% | 0.45%, 0.52% | the same, straight afterwards |
+
+The first two lines are different machines, and the west's log was also busier. Calls that leave in one turn of
+the loop still share their packets. Giving the row nodes' workers a niceness of 5 gained about as much as the last
+step in three pairs of four. I left it out, since on a shared machine it would slow the cuts.

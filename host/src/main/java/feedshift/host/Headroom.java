@@ -9,7 +9,7 @@ final class Headroom {
   static final double LEAST_PACE = 0.15;
 
   /** The pace rises from nothing to full between these shares of idle processor time. */
-  private static final double LEAST_IDLE = 0.15;
+  private static final double LEAST_IDLE = 0.2;
 
   private static final double AMPLE_IDLE = 0.5;
 

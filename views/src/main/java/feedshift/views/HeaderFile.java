@@ -121,6 +121,8 @@ final class HeaderFile {
           positionOf(written), unwritten.getFirst(), first * RECORD_BYTES, count * RECORD_BYTES);
       written += count;
       if (written % PAGE_RECORDS == 0) {
+        // Or a backfill's first sync would write the whole file, while the log's syncs wait.
+        file.writeBack();
         retirePage(file);
       }
     }

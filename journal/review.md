@@ -63,6 +63,7 @@ and now has one.
 | fault | choice |
 | --- | --- |
 | A copy that was rebuilt on a node that had passed verification served without a new one | The node keeps a marker beside each copy that passed, and refuses reads without it. Control alone cannot tell a rebuild from a restart, and barring both would make a restart of all nodes wait for digests |
+| `deploy` made plain HTTP gateways by default, so apps' tokens crossed the network in the clear | HTTPS is the default |
 | Two lost disks let offsets be used again | [Three checks](lost-disks.md) |
 | A deposed log leader still answers an empty append, and drew a gateway's writes from its successor | A second replica must name it. Committing an entry for each probe would be exact too, but costs three syncs a second for each idle gateway |
 
@@ -76,4 +77,3 @@ file's channel when a thread is interrupted in a read, and nothing in a node int
 - A sector that returns a read error is logged and read from a peer, but not overwritten. The scrub reads
   through the page cache, so it misses damage under cached pages.
 - A replay learns headers under the directory's lock at background priority, and a live step can wait for it.
-- Apps' tokens cross the network in the clear unless `deploy --https` or a proxy is used.

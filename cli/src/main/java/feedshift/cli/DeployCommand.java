@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -38,7 +39,7 @@ final class DeployCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-tls",
-      description = "Leave traffic between nodes unencrypted, for a network that you trust.")
+      description = "Leave all traffic unencrypted, for a network that you trust.")
   boolean noTls;
 
   @Mixin DeployPlanner planner = new DeployPlanner();
@@ -48,6 +49,7 @@ final class DeployCommand implements Callable<Integer> {
     if (Files.exists(out) && !force) {
       throw Failure.usage(out + " exists, and a cluster may depend on it; --force replaces it");
     }
+    planner.https = Objects.requireNonNullElse(planner.https, !noTls);
     List<String> lines =
         new String(Files.readAllBytes(hosts), StandardCharsets.UTF_8).lines().toList();
     ClusterConfig config =

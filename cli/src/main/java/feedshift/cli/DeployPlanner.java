@@ -81,8 +81,9 @@ final class DeployPlanner {
 
   @Option(
       names = "--https",
-      description = "Let the gateways serve TLS, with a certificate from the cluster's authority.")
-  boolean https;
+      negatable = true,
+      description = "Whether the gateways serve TLS. Default: yes, unless --no-tls is given.")
+  @Nullable Boolean https;
 
   ClusterConfig plan(List<Machine> unassigned) {
     if (rowCopies != null && (rowCopies < 3 || rowCopies > 30)) {
@@ -174,7 +175,7 @@ final class DeployPlanner {
 
       String url =
           machine.roles().contains(Role.GATEWAY)
-              ? url(https ? "https" : "http", machine.host(), httpPort + place)
+              ? url(Boolean.TRUE.equals(https) ? "https" : "http", machine.host(), httpPort + place)
               : null;
       int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
       nodes.add(

@@ -75,6 +75,16 @@ class OperationsTest {
   }
 
   @Test
+  void tokensTravelInTheClearOnlyIfThatIsAskedFor() {
+    deploy();
+    assertThat(read().nodes()).anyMatch(Node::servesHttps);
+    for (String flag : List.of("--no-https", "--no-tls")) {
+      deploy("--force", flag);
+      assertThat(read().nodes()).noneMatch(Node::servesHttps);
+    }
+  }
+
+  @Test
   void aNewGatewayGetsTheSchemeAndAPlaceInTheCertificate() throws CertificateParsingException {
     deploy("--https");
     assertThat(run("nodes", "add", "g9", "west", "2", "gateway,row", "host=192.0.2.9")).isZero();

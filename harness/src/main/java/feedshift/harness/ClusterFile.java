@@ -32,7 +32,7 @@ public record ClusterFile(String appToken, String adminToken, List<ClusterFile.N
       }
       if (cluster.nodes.stream()
           .anyMatch(node -> node.url() != null && node.url().startsWith("https:"))) {
-        throw new RunFailed("the load generator speaks only plain HTTP; deploy without --https");
+        throw new RunFailed("the load generator speaks only plain HTTP; deploy with --no-https");
       }
       return cluster;
     } catch (JacksonException e) {

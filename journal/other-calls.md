@@ -50,5 +50,9 @@ A lower limit on posts alone would have been simpler, but would split the `full`
 By the new estimate that history needs a third of a 12.8 GiB heap, of the 60% allowed. That is arithmetic, not a
 run. The same 2M posts now replay in three steps, with at most 187 MB live after a full collection.
 
+The same fault had a worse form. With 15 shards moved and cached, starting the 16th killed all three serving row
+nodes (1.6M posts, the same heaps), since any backfill sorts every post. A rebalance takes the same path. The room now
+also leaves out what the live copies hold, and that shard replays in three steps.
+
 A profile of `verify` in run 3 had over 80% of a row node's samples in comparisons, most of them reading the headers
 of tied posts. It merges the runs that a follow and an unfollow left. I left it, since it grew only 5.6 times in run 5.

@@ -64,7 +64,7 @@ final class Advancer implements Step.Owner {
     this.plans = plans;
     this.onStepEnded = onStepEnded;
     log = new LogClient(node.loop(), node.layout(), host.node());
-    planner = new StepPlanner(node, log, throttle);
+    planner = new StepPlanner(node, copies, log, throttle);
     resumeAt = host.nanoTime();
     node.loop().execute(() -> node.loop().every(REGRANT_EVERY, this::regrant));
   }

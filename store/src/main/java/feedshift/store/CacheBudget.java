@@ -26,13 +26,20 @@ final class CacheBudget {
     return host.heapBytes() / 12;
   }
 
-  /** What a step has left beside the directory and the relay, but enough to get on with. */
-  static long sorting(Copy copy, boolean isBackfill, Host host) {
+  /**
+   * What a backfill's step has left beside the directory, the relay and the live copies' cache, but
+   * enough to get on with.
+   */
+  static long sorting(List<Copy> onNode, Host host) {
     long heap = host.heapBytes();
-    // Other steps are small, and too frequent to add the indexes up for.
-    return isBackfill
-        ? Math.max(heap / 4, heap * 3 / 5 - copy.reader.directory().indexBytes())
-        : heap;
+    long indexes = onNode.getFirst().reader.directory().indexBytes();
+    long live =
+        onNode.stream().filter(copy -> copy.isLive).mapToLong(copy -> copy.store.bytes()).sum();
+    return sorting(heap, indexes, live);
+  }
+
+  static long sorting(long heap, long indexBytes, long liveBytes) {
+    return Math.max(heap / 12, Math.max(heap / 4, heap * 3 / 5 - indexBytes) - liveBytes);
   }
 
   static long relayOnceLive(Host host) {

@@ -23,13 +23,15 @@ final class StepPlanner {
 
   private final StoreNode node;
   private final Host host;
+  private final Copies copies;
   private final LogClient log;
   private final Relays relays;
   private final Throttle throttle;
   private long steps;
 
-  StepPlanner(StoreNode node, LogClient log, Throttle throttle) {
+  StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle) {
     this.node = node;
+    this.copies = copies;
     this.log = log;
     this.throttle = throttle;
     host = node.host();
@@ -44,7 +46,7 @@ final class StepPlanner {
     long bytes = events * CHANGE_BYTES_PER_EVENT * group.size() / target.epochs().length;
     SortingRoom room =
         new SortingRoom(
-            CacheBudget.sorting(group.getFirst(), scratch != null, host),
+            scratch == null ? host.heapBytes() : CacheBudget.sorting(copies.all(), host),
             (double) group.size() / target.epochs().length,
             threads());
     Spool spool = new Spool(group.size(), limits(scratch, bytes, room), scratch, "step-" + steps++);

@@ -38,6 +38,17 @@ class SpoolTest {
     assertThat(spool.isFull()).isTrue();
   }
 
+  @Test
+  void aRangeThatFitsAnEmptyNodeDoesNotFitBesideAFullCache() {
+    long heap = 300 * MIB;
+    long indexes = 40 * MIB;
+    for (long live : new long[] {0, heap}) {
+      SortingRoom room = new SortingRoom(CacheBudget.sorting(heap, indexes, live), 1.0 / SHARDS, 1);
+      assertThat(room.isExceededBy(10 * MIB, 1_500_000, 1)).isEqualTo(live > 0);
+      assertThat(room.isExceededBy(MIB, 150_000, 1)).isFalse();
+    }
+  }
+
   private void add(int posts, int bytes, int shards) {
     spool.add(
         IntArrayList.wrap(new int[posts]),

@@ -56,8 +56,19 @@ Segments are now 1 MiB, the budget counts the indexes, and the relay shrinks whe
 heap is at 81 to 84% after a collection. The budget was also worked out only once, while the directory's indexes grow by
 about 1 GB an hour at peak, so every row node would have run out of heap in time. It now follows them.
 
-A read first tries memory alone, and moves to a pool of disk readers at its first cold block. Before that, one deep
-page held up all the calls in its packet and behind it. [The runs](full-scale-runs.md) have the figures.
+## Cold reads stay on the network threads
+
+I expected a deep page's dozens of cold reads to make the p99, by holding up the calls behind it. In 3c4cb02 a read tries memory
+alone, and starts again on a pool of disk readers at its first cold block. In run 6, round 4, the west's row nodes changed
+between the two ways every 8 s under the full load.
+
+| pages | with the pool | on the network threads |
+| --- | --- | --- |
+| over 15 ms | 2.4, 6.8, 5.9% | 5.7, 5.7, 5.0% |
+| over 20 ms | 0.2, 1.5, 1.0% | 1.7, 0.9, 0.8% |
+
+That is no gain, and a cold gather does its first half twice, so the pool left the tree. These disks answer in about
+0.1 ms. On disks ten times slower it would probably win, which I did not measure.
 
 ## What this means for the benchmark
 

@@ -26,7 +26,6 @@ final class FileWindow {
 
   /** Gives the place in {@link #bytes} of a verified block. */
   int load(Segment segment, int block) {
-    NotInMemory.checkThatFilesMayBeRead();
     int[] offsets = segment.offsets();
     long position = segment.position() + offsets[block];
     int length = offsets[block + 1] - offsets[block];

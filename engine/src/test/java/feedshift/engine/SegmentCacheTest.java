@@ -73,18 +73,6 @@ class SegmentCacheTest {
   }
 
   @Test
-  void aThreadThatMustNotWaitIsToldOfAColdBlockAndTheSnapshotStaysGood() {
-    store.cache(new Store.Cache(List.of(HOT), List.of(), Long.MAX_VALUE));
-    world.runFor(Duration.ofSeconds(1));
-    try (Snapshot snapshot = store.read(store.version())) {
-      assertThat(NotInMemory.readOrThrow(() -> snapshot.get(HOT, 2, 0)).getLong()).isEqualTo(14);
-      assertThatThrownBy(() -> NotInMemory.readOrThrow(() -> snapshot.get(COLD, 2, 0)))
-          .isInstanceOf(NotInMemory.class);
-      assertThat(snapshot.get(COLD, 2, 0).getLong()).isEqualTo(14);
-    }
-  }
-
-  @Test
   void damageNeverEntersTheCache() {
     overwriteFile("0.rows");
     store.cache(new Store.Cache(List.of(), List.of(HOT), Long.MAX_VALUE));

@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** A node on real threads, sockets and files. It listens from the moment it is made. */
 public final class RealHost implements Host, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RealHost.class);
-  private static final int DISK_READERS_PER_CORE = 4;
   private static final int CRASH_EXIT_CODE = 70;
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
@@ -43,7 +42,6 @@ public final class RealHost implements Host, AutoCloseable {
   private final Transport transport;
   private final Server server;
   private final ThreadPoolExecutor workers;
-  private final ThreadPoolExecutor diskReaders;
   private final ThreadPoolExecutor background;
   private final BackgroundPriority backgroundPriority;
   private volatile boolean closed;
@@ -68,7 +66,6 @@ public final class RealHost implements Host, AutoCloseable {
       throw e;
     }
     workers = threads.pool("worker", cores, () -> {});
-    diskReaders = threads.lazyPool("disk-reader", DISK_READERS_PER_CORE * cores, () -> {});
     backgroundPriority = new BackgroundPriority(threads, metrics);
     background =
         threads.pool(
@@ -122,11 +119,6 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Executor workers() {
     return workers;
-  }
-
-  @Override
-  public Executor diskReaders() {
-    return diskReaders;
   }
 
   @Override
@@ -226,7 +218,6 @@ public final class RealHost implements Host, AutoCloseable {
     loops.forEach(NettyLoop::close);
     transport.close();
     Threads.stop(workers);
-    Threads.stop(diskReaders);
     Threads.stop(background);
     backgroundPriority.close();
     disk.closeFiles();

@@ -34,9 +34,6 @@ public interface Host {
   /** Threads for urgent work that would hold up a loop. */
   Executor workers();
 
-  /** Threads for urgent work that mostly waits for the disk, and so more of them than cores. */
-  Executor diskReaders();
-
   /** Threads for replay, compaction and digests, which get a small share of a busy core. */
   Executor background();
 

@@ -76,11 +76,6 @@ final class SimHost implements Host {
   }
 
   @Override
-  public Executor diskReaders() {
-    return workers;
-  }
-
-  @Override
   public Executor background() {
     return background;
   }

@@ -3,7 +3,6 @@ package feedshift.store;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
-import feedshift.engine.NotInMemory;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
@@ -19,7 +18,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -27,9 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads, on the network threads unless they need the disk, from immutable versions. This is
- * the fence: a copy answers only at a cut in which its store owns the shard, under the epoch that
- * the caller names.
+ * Answers reads on the network threads, from immutable versions. This is the fence: a copy answers
+ * only at a cut in which its store owns the shard, under the epoch that the caller names.
  */
 final class ReadService {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
@@ -48,7 +45,6 @@ final class ReadService {
   private final Role role;
   private final Copies copies;
   private final List<Waiting> waiting = new ArrayList<>();
-  private final Semaphore diskPlaces = new Semaphore(MOST_WAITING);
   private volatile BitSet barred = new BitSet();
 
   ReadService(StoreNode node, Copies copies) {
@@ -103,10 +99,7 @@ final class ReadService {
     BooleanSupplier attempt =
         () -> {
           try {
-            return answer.complete(NotInMemory.readOrThrow(read));
-          } catch (NotInMemory e) {
-            readFromDisk(read, answer);
-            return true;
+            return answer.complete(read.get());
           } catch (RuntimeException e) {
             return e != NOT_YET && answer.completeExceptionally(e);
           }
@@ -122,25 +115,6 @@ final class ReadService {
       });
     }
     return answer;
-  }
-
-  /** A deep page takes dozens of disk reads, which would hold up every call behind it. */
-  private <R> void readFromDisk(Supplier<R> read, CompletableFuture<R> answer) {
-    if (!diskPlaces.tryAcquire()) {
-      answer.completeExceptionally(
-          new Refused(Refused.Reason.OVERLOADED, "too many reads wait for the disk"));
-      return;
-    }
-    host.diskReaders()
-        .execute(() -> {
-          try {
-            answer.complete(read.get());
-          } catch (RuntimeException e) {
-            answer.completeExceptionally(e);
-          } finally {
-            diskPlaces.release();
-          }
-        });
   }
 
   private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Set<Role> owners) {

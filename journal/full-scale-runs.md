@@ -66,14 +66,64 @@ Nine list nodes and seven gateways, to give the list heaps room; 45 shards. [The
   on, to get a result, but `bench` had just given up.
 - Afterwards, with no traffic, a rollback brought all 90 shards back to the list store. I did not time it.
 
-## What to try next
+## What changed before run 4
 
-1. Ration every hedge unless the replica is silent, and let a row node drop calls whose deadline has passed.
-2. Move the segment cache off the heap, so that the collector has only short-lived objects.
-3. Read cold blocks on other threads than the network's.
-4. Before a cutover, mirror a growing share of real reads to the row store, and cut over only if it keeps up. The
-   rehearsal's 6,600 pages warm the code, but prove nothing about 10,000 a second.
-5. For the baseline: fewer packets for each page, by keeping recent writers at control rather than asking the log.
+The machines. On this later day a round trip inside a site took 0.6 to 1.5 ms instead of 2, and none lost more than a few
+percent to its neighbours. **So much of the gain over run 3 is not ours**, and I did not run the old code again to say how much.
+The code had [rationed hedges](read-path.md#hedges-that-kept-an-overload-going), [a directory](post-directory.md) that the collector need
+not trace, and cutovers that [keep within their evidence](README.md#control). Runs 4 to 6 have run 3's shape and 10 load machines.
 
-The unthrottled control, faults in mid-move, a partition and a capped row store were not run at this scale, and
-neither were 1,000 machines.
+A rehearsal of 2f39c8b's parent, cb5e370, came first, on 8 machines with 24 cores: 40.7M entries in 56 s under 3,200 pages a second, none
+wrong. Its western two-core machines were overloaded throughout, with a worst page p99 of 1,036 ms. It only tested the scripts.
+
+## Runs 4 to 6
+
+Times are in ms unless marked. Every round kept 300,000 events and 20,000 pages a second, and ended with the final check. These rounds
+had shortened phases and kept the list nodes, and runs 4, 5 and 6.2 were built with uncommitted changes or probes.
+
+| run | commit, seed | entries | move | worst page p99: before, move, after | ack p99: before, move | refused writes, failed reads | wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 2f39c8b, 31 | 2.14B | 224 s | 623, **1,090**, 104 | 130, 206 | 0, 0 | 0 of 15.2M |
+| 5 | 8132ae6, 32 | 2.27B | 425 s | 20, **516**, 473 | 28, 48 | 28, 0 | 0 of 25.4M |
+| 6.1 | 1c9aa81, 33 | 2.12B | 164 s | 14, **49**, 1,622 | 24, 39 | 0, 130 | 0 of 12.7M |
+| 6.2 | 1382c12 | 2.31B | 223 s | 15, **32**, 25 | 37, 33 | 0, 0 | 0 of 17.3M |
+| 6.3, machines lost | 3c4cb02 | 2.61B | 254 s | 25, **1,229**, 181 | 25, 39 | 42, 0 | 0 of 15.6M |
+| 6.4, unthrottled, then capped and partitioned | 3c4cb02 | 2.78B | 226 s | see below | 29, 40 | 0, 463 | see below |
+
+The loads took 360, 325 and 351 s.
+
+**Run 4** was the first to reach its end. Its tail was [stalled links](stalled-links.md), and then [cold reads](row-cache.md#third-try-old-bodies-apart-in-one-range).
+After it I probed 36 four-core machines in each site, dropped the worst 6, and put gateways and list nodes on the quietest. That flatters the later runs.
+
+**Run 5** tried [several settings at once](packets.md#measured-again-on-quieter-machines), the worse ones in the west. All row nodes ran out
+of heap in mid-move. I restarted them twice, and the move went on from their files. A restarted node replays its shards one after another, since each
+was saved at another position, and that took about two minutes. It is not mended.
+
+**Run 6.1** showed that the throttle did nothing to spare the log: at a pace of 0.27 the fetch was as fast as ever, and acks took 40 ms. Relays
+fetched chunks early, so a step saw quick fetches and rested little. After the move, one gateway's whole network stalled for 3 s, which gave
+the 1,622 ms and the failed reads. A seventh of the east's requests went there regardless.
+
+**Run 6.2** mended the throttle. Acks took 27 to 35 ms while the log was read. Its ratio of 0.88 is luck, since a stall raised the short baseline.
+The two-core log machines were about 70% busy, and their hosts withheld time from them.
+
+**Run 6.3** cut off and killed machines at peak, without a word to their peers.
+
+| fault | effect |
+| --- | --- |
+| a log node that led a partition, 28 s into the move; back 20 s later | writes to it waited at most 0.64 s at p99, and 42 got 503 and were sent again. Page p99 of those seconds was 15 and 44 ms |
+| an eastern row node, 63 s into the move, for good | none on pages. The move ended with two copies of its shards. The east's page p99 afterwards was 24 ms in the median second, and 313 in the first |
+| a western row node while it served | page p99 was 52 ms in that second, then 19 to 34 with two seconds above 60 |
+| a rollback of all shards, under the load | 0.42 s. One eastern second had a page p99 of 811 ms, with acks as slow, so I take it for a stalled link but cannot show it |
+
+The round's worst window was none of these. A write stall of 2 s at 196 s held all of the generator's connections to a gateway, and pages waited behind it.
+
+**Run 6.4** was the control run. Unthrottled, the east moved 2.78B entries in about 160 s, and its ack p99 was 35 to 48 ms while the log was read, against
+27 to 35 throttled. That is twice the usual 22 ms and not the brief's four times, since background threads still have a low priority. I restarted
+the west's row nodes in mid-move, for [an experiment](row-cache.md#cold-reads-stay-on-the-network-threads). Then came two tests, which overlapped by my mistake:
+
+- **Capped memory failed.** One eastern team restarted with a heap of 6.4 GB and 1.4 GB of page cache, for 16 GB of data on each node. Follows no longer fitted the
+  cache, fan-out read 20,000 to 42,000 blocks a second, and the nodes did not keep up with the cuts.
+- **A partition of 60 s.** Both sides served throughout, with a page p99 of 16 to 36 ms. `bench` counted 6,875 probes as stale, about as many as it sent
+  abroad in that time, since it does not know of partitions. No other rule was broken. The east caught up 9 s after the heal and **the west 13 s, against the
+  promised 10**, with a page p99 of 55 to 175 ms in most of those seconds. The east, a team short, then fell into an overload for at least 10 s, with pages at 4 s,
+  463 failed reads and 24,846 writes that had to be sent again.

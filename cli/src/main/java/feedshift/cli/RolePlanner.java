@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 final class RolePlanner {
   /** Each role's part of the cores, from the load that it carries at full scale. */
   private static final Map<Role, Double> SHARES =
-      new EnumMap<>(Map.of(Role.GATEWAY, 0.23, Role.LOG, 0.20, Role.LIST, 0.17, Role.ROW, 0.40));
+      new EnumMap<>(Map.of(Role.GATEWAY, 0.19, Role.LOG, 0.26, Role.LIST, 0.26, Role.ROW, 0.29));
 
   private static final int MACHINES_FOR_SEPARATE_LOG = 8;
   private static final int MACHINES_FOR_SEPARATE_CONTROL = 16;

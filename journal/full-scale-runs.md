@@ -73,7 +73,7 @@ percent to its neighbours. **So much of the gain over run 3 is not ours**, and I
 The code had [rationed hedges](read-path.md#hedges-that-kept-an-overload-going), [a directory](post-directory.md) that the collector need
 not trace, and cutovers that [keep within their evidence](README.md#control). Runs 4 to 6 have run 3's shape and 10 load machines.
 
-A rehearsal of 2f39c8b's parent, cb5e370, came first, on 8 machines with 24 cores: 40.7M entries in 56 s under 3,200 pages a second, none
+A rehearsal of cb5e370 came first, on 8 machines with 24 cores: 40.7M entries in 56 s under 3,200 pages a second, none
 wrong. Its western two-core machines were overloaded throughout, with a worst page p99 of 1,036 ms. It only tested the scripts.
 
 ## Runs 4 to 6

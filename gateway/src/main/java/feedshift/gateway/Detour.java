@@ -12,6 +12,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,13 +34,21 @@ final class Detour<Q, R> {
   static final Kind<LogApi.Append, LogApi.Appended> APPEND =
       kind(98, LogApi.APPEND, PartitionWriter.PATIENCE);
 
+  /** A loss that stalls one link often stalls others to the same node. */
+  private static final long SILENCE_BEFORE_ANOTHER_NANOS = 15_000_000;
+
+  private final Host host;
   private final int self;
   private final Loop loop;
   private final Layout layout;
   private final Kind<Q, R> kind;
+  private final BitSet warm = new BitSet();
   private int through;
+  private boolean isAwaited;
+  private long awaitedSince;
 
   Detour(Host host, Loop loop, Layout layout, Kind<Q, R> kind) {
+    this.host = host;
     self = host.node();
     this.layout = layout;
     this.loop = loop;
@@ -72,14 +81,25 @@ final class Detour<Q, R> {
   }
 
   void call(int node, Q query, Loop.Reply<R> reply) {
+    if (isAwaited && host.nanoTime() - awaitedSince > SILENCE_BEFORE_ANOTHER_NANOS) {
+      goThroughOneAfter(through);
+    }
+    if (!isAwaited) {
+      isAwaited = true;
+      awaitedSince = host.nanoTime();
+    }
     int tried = through;
     loop.call(
         tried,
         kind.passOn(),
         new Errand<>(node, query),
         kind.timeout(),
-        reply::answered,
+        answer -> {
+          isAwaited &= through != tried;
+          reply.answered(answer);
+        },
         refusal -> {
+          isAwaited &= through != tried;
           if (refusal.reason().leavesDoubt() && through == tried) {
             goThroughOneAfter(tried);
           }
@@ -95,7 +115,11 @@ final class Detour<Q, R> {
             .min(Comparator.comparing((Integer other) -> other <= gateway))
             .orElse(self);
     through = next;
-    loop.execute(() -> loop.keepWarm(next));
+    isAwaited = false;
+    if (!warm.get(next)) {
+      warm.set(next);
+      loop.execute(() -> loop.keepWarm(next));
+    }
   }
 
   private static <Q, R> Kind<Q, R> kind(int id, Method<Q, R> direct, Duration timeout) {

@@ -52,6 +52,7 @@ final class PartitionWriter {
   }
 
   private static final int MAX_IN_FLIGHT = 2;
+  private static final int MAX_WITH_OVERTAKEN = 8;
   private static final int MERGED_BYTES = 1024 * 1024;
   static final Duration PATIENCE = Duration.ofSeconds(6);
   private static final Duration SILENCE_BEFORE_DETOUR = Duration.ofMillis(20);
@@ -99,7 +100,7 @@ final class PartitionWriter {
   void add(Write write) {
     waiting.add(write);
     if (!hasRoom()) {
-      flights.getFirst().testLink();
+      testLink();
     } else if (!flushPlanned) {
       flushPlanned = true;
       loop.execute(this::plannedFlush);
@@ -113,7 +114,33 @@ final class PartitionWriter {
   }
 
   private boolean hasRoom() {
-    return flights.size() < (needsDetour() ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT);
+    if (!needsDetour()) {
+      return flights.size() < MAX_IN_FLIGHT;
+    }
+    return flights.size() < MAX_WITH_OVERTAKEN
+        && flights.stream().filter(flight -> !flight.isOvertaken).count() < MAX_IN_FLIGHT;
+  }
+
+  /**
+   * Tries the detour each time that the silence has doubled. An import is left alone, since the
+   * leader holds it back on purpose.
+   */
+  private void testLink() {
+    Flight last = flights.getLast();
+    long silence = host.nanoTime() - last.sentNanos;
+    if (silence > last.testAfterNanos && flights.stream().noneMatch(Flight::isBulk)) {
+      last.testAfterNanos = 2 * silence;
+      List<Flight> earlier = List.copyOf(flights);
+      detour.call(
+          last.node,
+          new LogApi.Append(partition, new byte[0]),
+          Loop.Reply.of(
+              _ -> {
+                earlier.forEach(flight -> flight.isOvertaken = true);
+                flush();
+              },
+              _ -> {}));
+    }
   }
 
   void tick() {
@@ -223,29 +250,13 @@ final class PartitionWriter {
     final List<Write> writes = new ArrayList<>();
     final int node = finder.leader();
     final long sentNanos = host.nanoTime();
-    boolean isTested;
+    long testAfterNanos = SILENCE_BEFORE_DETOUR.toNanos();
 
     /** The leader has answered a later append by the detour, so this one's link has stalled. */
     boolean isOvertaken;
 
     boolean isBulk() {
       return writes.stream().anyMatch(write -> write.isBulk);
-    }
-
-    /** An import is left alone, since the leader holds it back on purpose. */
-    void testLink() {
-      if (!isTested && host.nanoTime() - sentNanos > SILENCE_BEFORE_DETOUR.toNanos() && !isBulk()) {
-        isTested = true;
-        detour.call(
-            node,
-            new LogApi.Append(partition, new byte[0]),
-            Loop.Reply.of(
-                _ -> {
-                  isOvertaken = true;
-                  flush();
-                },
-                _ -> {}));
-      }
     }
 
     @Override

@@ -13,6 +13,8 @@ work took part of those cores too: in four samples the nodes got 1.6 to 1.7 of t
 - **A fixed niceness.** Always ends, but brings back the stalls measured in transport.md.
 - **Raise the thread while it starves.** Needs `CAP_SYS_NICE` or a nice limit of 20.
 
+[sharing-cores](sharing-cores.md) has since narrowed what follows.
+
 The host does the third where it may, and otherwise the second, at niceness 5. A thread that is
 runnable for 0.2 s and gets under a tenth of a core gets `SCHED_BATCH`, until two seconds pass without
 it having to share a core. The watchdog is Java, so it cannot rescue a thread during a safepoint.

@@ -35,7 +35,7 @@ final class BackgroundPriority implements AutoCloseable {
     lentSeconds =
         Counter.builder()
             .name("feedshift_background_starved_seconds_total")
-            .help("Time in which background work took fair turns, for want of spare processor time")
+            .help("Time in which a backfill left the idle priority, for want of idle cores")
             .withoutExemplars()
             .register(metrics);
     watchdog =

@@ -71,18 +71,20 @@ saved. That was the first sync of six post directories, about 800 MiB, so they a
   than row nodes now aim at 85% of their heap.
 - A restarted list node left its last range unfolded. The first live cut folded it, for 3 to 4 s, and up to 425,000
   writes were refused. A replay now folds its own runs, and four restarts since had none refused.
-- A row node has one optimizing compiler thread, and its rehearsal is paced and mostly reads short pages. I did not
-  measure these apart.
+- A row node's rehearsal is paced, and mostly reads short pages. I did not measure that apart.
 
 ## Tried, and left out
 
 Turns of 0.5 ms for the loops, so that they preempt the collector and the workers, showed no gain that stood out
-from the noise in five rounds.
+from the noise in four pairs of rounds.
+
+One optimizing compiler thread for a row node, in place of two (9e56603), was to halve the burst. But hot methods then
+waited behind long compilations. In two of six cold rounds, live steps took 2 to 5 cores for over 10 s, against 0.6 once
+compiled. With two threads, two rounds stayed under 1.1.
 
 ## Still open
 
 - Single seconds in a move's first ten, while the log is scanned, have a page p99 of 20 to 70 ms on the slower machine. I did
   not find why.
-- The compiler's work is not paced. In one round on 18 cores, beside other work, row nodes' live steps took four times their
-  usual processor time for 20 s, probably in code that was not yet optimized. That round gave 49 ms and 66.6 s.
+- The compiler's work is not paced, so the second in which row nodes turn live can still fill the machine.
 - A process that may not raise its threads' priority gets only niceness 10 and the two paces. I did not measure that.

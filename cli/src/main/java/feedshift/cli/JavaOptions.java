@@ -32,10 +32,7 @@ final class JavaOptions implements Runnable {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
-      if (roles.contains(Role.ROW)) {
-        // All row nodes compile their read path at the same moment of a move.
-        options.add("-XX:CICompilerCount=2");
-      } else {
+      if (!roles.contains(Role.ROW)) {
         // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
         options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
       }

@@ -4,9 +4,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when one background thread leaves the idle priority. The first loan is short, since a thread
- * mostly starves behind one other while cores are free. Loans double for as long as it starves
- * again after each.
+ * Decides when one background thread leaves the idle priority. The first loan is short, since a
+ * thread mostly starves behind one other while cores are free. Loans double for as long as it
+ * starves again after each.
  */
 final class Loans {
   static final long LOOK_MILLIS = 100;

@@ -120,9 +120,13 @@ final class Bench {
 
   /** Returns how long it took. */
   long runUntil(BooleanSupplier condition) {
+    return runUntil(condition, 30_000);
+  }
+
+  long runUntil(BooleanSupplier condition, long limitMillis) {
     long start = now;
     while (!condition.getAsBoolean()) {
-      assertThat(now - start).as(() -> shard(0).toString()).isLessThan(120_000);
+      assertThat(now - start).as(() -> shard(0).toString()).isLessThan(limitMillis);
       step(List.of());
     }
     return now - start;
@@ -134,7 +138,7 @@ final class Bench {
 
   void run(long millis) {
     long end = now + millis;
-    runUntil(() -> now >= end);
+    runUntil(() -> now >= end, Long.MAX_VALUE);
   }
 
   private void step(List<Command> commands) {

@@ -178,10 +178,12 @@ class RetreatTest {
   }
 
   private void runUntilStopped() {
-    bench.runUntil(() -> {
-      mostOnRowStore = Math.max(mostOnRowStore, bench.shardsOnRowStore());
-      return bench.shard(7).detail().startsWith("cutovers have stopped");
-    });
+    bench.runUntil(
+        () -> {
+          mostOnRowStore = Math.max(mostOnRowStore, bench.shardsOnRowStore());
+          return bench.shard(7).detail().startsWith("cutovers have stopped");
+        },
+        120_000);
   }
 
   private void assertEpochsStay() {

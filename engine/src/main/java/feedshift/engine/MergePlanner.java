@@ -105,7 +105,8 @@ final class MergePlanner {
     if (running > 1) {
       return null;
     }
-    int to = stack.leadingFiles();
+    // A merge across this point would leave no set of files that matches the saved position.
+    int to = stack.durableFiles();
     int from = to;
     while (from > 0 && isFree(stack.runs().get(from - 1))) {
       from--;

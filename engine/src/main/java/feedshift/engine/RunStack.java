@@ -3,6 +3,7 @@ package feedshift.engine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The newest version's runs, oldest first, with their positions. The store's lock guards it. */
@@ -65,13 +66,19 @@ final class RunStack {
     return count;
   }
 
-  Manifest.State durableState() {
-    for (int count = leadingFiles(); ; count--) {
-      byte[] position = positions.get(count);
-      if (position != null) {
-        return new Manifest.State(FileRun.among(runs.subList(0, count)), position);
-      }
+  /** The leading files, less any whose companion from the same append is still in memory. */
+  int durableFiles() {
+    int count = leadingFiles();
+    while (positions.get(count) == null) {
+      count--;
     }
+    return count;
+  }
+
+  Manifest.State durableState() {
+    int count = durableFiles();
+    return new Manifest.State(
+        FileRun.among(runs.subList(0, count)), Objects.requireNonNull(positions.get(count)));
   }
 
   long memoryBytes() {

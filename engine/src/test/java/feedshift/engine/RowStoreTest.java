@@ -108,6 +108,23 @@ class RowStoreTest {
   }
 
   @Test
+  void aCompactionAfterARestartKeepsWhatWasSavedBeforeRunsAppendedTogether() {
+    for (int seed = 0; seed < 10; seed++) {
+      Rig rig = new Rig(seed, 1 << 20);
+      for (int file = 0; file < 7; file++) {
+        rig.append(8, true);
+      }
+      rig.settle();
+      rig.losePowerAndOpen();
+      rig.appendTogether(8);
+      rig.world.runFor(Duration.ofMillis(100));
+      rig.losePowerAndOpen();
+      assertThat(rig.appended()).isEqualTo(7);
+      rig.check(0);
+    }
+  }
+
+  @Test
   void anIdleStoreSavesItsRunsAndThePositionOfEmptyOnes() {
     Rig rig = new Rig(1, 1 << 20);
     rig.append(50, false);

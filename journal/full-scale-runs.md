@@ -47,7 +47,8 @@ The same shape, with a cut every 100 ms.
 
 ## Run 3: c52f9a9, with row nodes at 86c0dff, seed 13
 
-Nine list nodes and seven gateways, to give the list heaps room; 45 shards. [The figures](../docs/performance.md#full-scale).
+Nine list nodes and seven gateways, to give the list heaps room; 45 shards. The load took 667 s. One load machine's page p99 for 5 s was
+95 ms at the median before the move and 96 ms in the backfill, with 166 ms at worst, and its ack p99 was 99 ms.
 
 - The baseline was twice as slow as in run 2, at 95 ms. I did not find out why. One gateway fewer is one suspect,
   and another is that a gateway's machine, quiet when I chose it, was losing 41% of its time when I looked.
@@ -127,3 +128,27 @@ the west's row nodes in mid-move, for [an experiment](row-cache.md#cold-reads-st
   abroad in that time, since it does not know of partitions. No other rule was broken. The east caught up 9 s after the heal and **the west 13 s, against the
   promised 10**, with a page p99 of 55 to 175 ms in most of those seconds. The east, a team short, then fell into an overload for at least 10 s, with pages at 4 s,
   463 failed reads and 24,846 writes that had to be sent again.
+
+## Run 7: 570e72a, seed 34
+
+The first run of the whole workload as it is defined: full phases, `finish`, eviction and the final check, from a clean commit.
+[The figures](../docs/performance.md#full-scale). Two-core log nodes had set the ack p99, so they got 3 cores, paid for with one log node, one
+list node and one gateway fewer in each data center. Ack p99 fell to 20 ms before the move and 23 ms in it.
+
+- The probe found no machine that stalled, so this was also the quietest cluster of all. I cannot split the gain over 6.2 between that and the shape.
+- Only 7 of 908 seconds had a page p99 over 30 ms. **The run still misses the floor, at 31.5 ms.** That window straddles the end of `finish`:
+  the west's second of the eviction had 34 ms, and the second after next had 65 ms, with the east at 45. I did not run it again to get a luckier number.
+- 80 of the 96 shards had moved at 166 s. The last 16, which are one row node's worth, took 44 s more. Without that straggler the move would be under 200 s.
+- Three row nodes had allocation stalls of up to 131 ms while they built their runs, on background threads and before they served. The heap has no slack there.
+- Pages cost 11 ms at the median on the row store and 6.6 on the list store. 3.6 ms of that is the injected latency, if a page needs two round trips.
+
+## What to try next
+
+| miss | cause, as far as it is known | design |
+| --- | --- | --- |
+| page p99 of 20 ms on the row store, against 15 | two round trips of 2 ms, and a gather that waits for the slowest of three nodes' cold reads | keep hot posts' counters beside the feeds, so that most pages need one round trip |
+| the seconds after the eviction | cold reads of feeds and old bodies all at once | a cache of single cells, filled before the cutover |
+| capped memory | fan-out reads a follower row for each post, and these rows are half of the cache | [follows without times and ids](row-cache.md#third-try-old-bodies-apart-in-one-range) in the cache, and batched reads of a cut's cold rows |
+| 200 s | the slowest of 18 row nodes | cut over once two of a shard's three copies are verified |
+| 128 cores | memory, not CPU: the processes use 56 of 256 cores in the move | two row copies until `finish`, and the third on the freed list machines |
+| 13 s to catch up | not profiled | |

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 
 /** Sends a stretch of each data center's stream through ordinary ingest, as fast as it is taken. */
 final class Loader {
@@ -31,7 +32,7 @@ final class Loader {
    */
   static void send(Rig rig, Workload workload, List<Share> shares, long from, long to) {
     Loader loader = new Loader(rig, workload, from, to);
-    long total = shares.stream().mapToLong(share -> (to - from) / share.count()).sum();
+    long total = shares.stream().mapToLong(loader::eventsOf).sum();
     List<Runnable> senders = new ArrayList<>();
     for (Share share : shares) {
       int wanted =
@@ -45,6 +46,14 @@ final class Loader {
       }
     }
     Threads.runAll(senders);
+  }
+
+  private long eventsOf(Share share) {
+    long stride = (long) share.count() * BATCH_EVENTS;
+    return LongStream.iterate(
+            from + (long) share.rank() * BATCH_EVENTS, start -> start < to, start -> start + stride)
+        .map(start -> Math.min(BATCH_EVENTS, to - start))
+        .sum();
   }
 
   private void sendBatches(Share share, AtomicLong nextBatch, long total) {

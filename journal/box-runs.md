@@ -4,10 +4,91 @@ Both data centers and the generator share one 32-core AMD EPYC virtual machine a
 (ext4). Heaps total 50 GiB, or 78 GiB from 9171f17 on. Nothing else ran in the machine, and most of its
 memory had been touched beforehand. Each series used another machine of that kind. Times are in ms unless marked.
 
-**At 9171f17 the move's 60 s is met, with no wrong answer or refused write. The goals and floors for page
-and ack p99 are missed in all three runs.** The cutover's 20 ms was met in one of them.
+**At 9e00134 the worst page p99 is 25 to 31 ms, against the baseline's 42 to 150 in the same series. Its goal and the
+ack ratio are still missed in all three runs, and the move's 60 s in two.** [sharing-cores](sharing-cores.md) and
+[heap-pages](heap-pages.md) have the causes.
 
-## The final comparison: 9171f17, now [the baseline](baseline.md), against e4d048b
+## The latest comparison: 9e00134 against [the baseline](baseline.md), 9171f17
+
+`bin/feedshift bench --scale box --seed N --warm-up-s 10 --baseline-s 20 --after-s 20`, in the order shown, with both
+final checks cut to 10,000 feeds. No run had a wrong answer, a refused write or a failed read.
+
+| commit | seed | load | move | worst page p99: before, move, finish, after | ack p99: before, move | cutover | CPU time withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9171f17 | 401 | 135 s | 58.7 s | 7.1, **150**, 14.8, 10.3 | 14.8, 34.3 | 11.5 | 14 s |
+| 9e00134 | 401 | 135 s | 59.7 s | 6.3, **25.9**, 12.7, 9.9 | 14.5, 20.0 | 10.1 | 53 s |
+| 9171f17 | 402 | 134 s | 67.3 s | 13.2, **72.7**, 39.4, 19.3 | 19.1, 38.7 | 23.6 | 382 s |
+| 9e00134 | 402 | 169 s | 70.5 s | 7.3, **25.3**, 18.9, 11.9 | 14.7, 23.6 | 27.1 | 198 s |
+| 9171f17 | 403 | 120 s | 70.8 s | 7.8, **42.5**, 31.7, 28.7 | 14.8, 27.5 | 55.7 | 264 s |
+| 9e00134 | 403 | 161 s | 72.3 s | 7.2, **30.7**, 12.5, 11.0 | 14.6, 23.0 | 8.8 | 129 s |
+
+The median worst page p99 fell from 72.7 to 25.9 ms, below the baseline's range. The move is no faster, and two loads
+were 35 to 41 s slower, perhaps because the heaps take their pages meanwhile. The median run by page p99, seed 401, is
+[results/box.json](../results/box.json), without its `phases`. Its `plan` is written from the command line.
+
+**This is worse than f054b89's series below**, where the host withheld 4 to 33 s a run. Here it withheld more, and the
+baseline's own moves took 59 to 71 s, against 45 to 54 s in its first series. But the code changed too, so I cannot put it
+all down to the host. Seed 401's worst seconds came where row nodes turn live, and 570e72a had since given their compilers a
+second thread, on evidence from a faster machine alone. The next thing to run is 9e00134 against f054b89 on a quiet host.
+Headroom also ignores time that the host withholds.
+
+## On the way there, on 32 cores
+
+c5d1aa8 ran with phases of 10 s and a final check of 2,000 feeds. f054b89 ran with 8, 10 and 5 s and 1,000 feeds, in turn
+with a copy whose `Headroom` rises between 0.25 and 0.6. None had a wrong answer, a refused write or a failed read.
+
+| commit | seed | load | move | worst page p99 | ack p99 against before | cutover | CPU time withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c5d1aa8 | 301 | 148 s | 47.8 s | 126 | 1.89 | 26.4 | 17 s |
+| c5d1aa8 | 302 | 134 s | 41.6 s | 69.1 | 1.70 | 10.5 | 8 s |
+| c5d1aa8 | 303 | 117 s | 37.8 s | 81.9 | 1.81 | 16.8 | 3 s |
+| more headroom | 311 | 153 s | 61.9 s | 12.6 | 1.13 | 8.6 | 20 s |
+| f054b89 | 311 | 151 s | 47.3 s | 11.1 | 1.27 | 14.0 | 7 s |
+| more headroom | 312 | 141 s | 58.6 s | 14.5 | 1.20 | 8.8 | 33 s |
+| f054b89 | 312 | 142 s | 48.2 s | 13.1 | 1.19 | 9.6 | 7 s |
+| more headroom | 313 | 119 s | 52.6 s | 10.9 | 1.13 | 7.9 | 4 s |
+| f054b89 | 313 | 108 s | 47.3 s | 24.6 | 1.23 | 10.5 | 5 s |
+
+## Rounds on part of a faster, shared machine
+
+Seed 1, `--keep-list`, phases of 3 to 15 s, and a final check of 300 feeds. Each round adds about 2M entries at the usual rate.
+Other work used the remaining cores, the memory and the disk. *Warm* nodes had made a move before. No round had a wrong answer.
+
+| code | cores | entries | move | worst page p99 | ack p99 against before | note |
+| --- | --- | --- | --- | --- | --- | --- |
+| cb5e370 | 22 | 102M | 42.0 s | 92.2 | 1.69 | |
+| with heap pages | 22 | 104M | 25.4 s | 68.6 | 4.42 | 62,584 writes refused after the list nodes' restart |
+| 583487c | 22 | 106M | 25.7 s | 799 | 1.31 | 81,813 refused |
+| niceness 10 for all | 22 | 107M | 22.0 s | 107 | 2.26 | 296,479 refused, 195 reads failed |
+| c5d1aa8 | 22 | 109M | 25.5 s | 9.7 | 1.32 | 424,947 refused, 505 reads failed |
+| with 20b8585 | 22 | 102M | 27.3 s | 21.4 | 1.51 | none refused from here on |
+| the same | 22 | 103M | 26.7 s | 12.2 | 1.76 | |
+| the same, short turns | 22 | 105M | 28.9 s | 8.1 | 2.64 | warm |
+| the same | 22 | 107M | 23.7 s | 18.3 | 1.48 | warm |
+| a throttle that learns the usual noise | 18 | 101M | 30.3 s | 375 | 8.66 | it learnt the load's, and hardly throttled; dropped |
+| f054b89 | 18 | 102M | 41.8 s | 8.3 | 1.15 | |
+| the same | 18 | 104M | 43.4 s | 9.5 | 4.14 | syncs of up to 90 ms |
+| the same, short turns | 18 | 106M | 48.1 s | 10.1 | 3.20 | |
+| the same, `--no-throttle` | 18 | 108M | 29.3 s | 432 | 9.81 | |
+| 34718c0, headroom 0.2 to 0.55, directory written back | 18 | 102M | 66.6 s | 48.6 | 5.26 | slow syncs, and live steps long uncompiled |
+| the same | 18 | 105M | 57.1 s | 10.4 | 1.10 | |
+| the same, short turns | 18 | 107M | 35.2 s | 25.7 | 2.64 | warm; the generator ran 115 ms late |
+| the same | 18 | 109M | 34.6 s | 7.0 | 0.97 | warm |
+| the same, short turns | 18 | 111M | 36.9 s | 7.9 | 1.03 | warm |
+| the same | 18 | 113M | 36.2 s | 6.4 | 1.05 | warm |
+| 9a2ac69 and the launcher of fc99952 | 22 | 102M | 52.9 s | 930 | 56.8 | the disk slowed to 450 MB/s, then stalled for a second |
+| the same, `--no-throttle` | 22 | 104M | 26.0 s | 11.7 | 1.25 | |
+| the same, both rates twice | 22 | 107M | 30.0 s | 6.7 | 1.06 | warm |
+| with two compiler threads | 22 | 110M | 35.5 s | 7.6 | 1.09 | |
+| the same | 22 | 112M | 34.5 s | 7.0 | 1.07 | |
+| the same, events four times | 22 | 118M | 45.8 s | 9.3 | 1.15 | warm, as are all below |
+| pages four times | 22 | 122M | 36.7 s | 6.8 | 1.05 | |
+| `--unbatched`, a quarter of the pages | 22 | 124M | 35.9 s | 305 | 1.05 | median page 55 ms on the list store, 291 on the row store |
+| both rates four times | 22 | 130M | 45.9 s | 9.3 | 1.06 | |
+| the same, `--no-throttle` | 22 | 137M | 27.8 s | 52.5 | 1.40 | |
+| both rates eight times | 22 | 165M | 131 s | 2,474 | 101 | 14 writes unanswered; a probe took 4.0 s, with its own round trips |
+
+## An earlier comparison: 9171f17 against e4d048b
 
 `bin/feedshift bench --scale box --seed N --warm-up-s 10 --baseline-s 10 --after-s 10`, in the order shown.
 To save time, both commits' final check was cut from 100,000 random feeds to 10,000 (`Sample.RANDOM`).
@@ -39,8 +120,7 @@ The host disturbed e4d048b's seed 202, which also left 66,937 writes unanswered.
 The dirty pages are gone, and with them the stalls of a second. What remains comes mostly in the last 15 s of
 the move, with single seconds at up to 376 ms. I have not found its cause.
 
-The median run, seed 203, is [results/box.json](../results/box.json), without its `phases`. Its `plan` is
-written from the command line. The earlier series follow, oldest first.
+The earlier series follow, oldest first.
 
 ## e4d048b, alternating with efe2702
 

@@ -25,6 +25,7 @@ A small C program timed 2 GiB of a memory file, which is what ZGC's heap is, on 
 
 Eighteen nodes prepared 78 GiB in 16 s, all of it in huge pages, and in 38 s once when the machine's memory was
 nearly full. The price is that a node holds its whole heap from the start. In a move they grew to that anyway.
+On a slower machine, a history that was loaded meanwhile came in no sooner than before, and twice later.
 
 | 22 cores, one run each | the move | loading the history | kernel's cores in the backfill |
 | --- | --- | --- | --- |

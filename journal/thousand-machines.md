@@ -48,3 +48,11 @@ move, but add no calls of their own beyond one for each result and plan.
 
 List nodes are the closest to the budget, because a page gathers from nearly all twelve. More of them would
 help little until there are more than a page has entries.
+
+## On real machines
+
+I asked for 1,000 one-core machines twice, half an hour apart, and then for 300. None could be started. So **the move has
+not run on 1,000 machines**, and there is no `results/thousand.json`.
+
+The full data would not fit them in any case. Every store node holds the whole post directory, 3.2 GB for 44M posts, and
+these machines have 4 GiB. The plan was a tenth of the data and of the rates. Full scale on such machines needs a directory that is split by author.

@@ -51,8 +51,32 @@ help little until there are more than a page has entries.
 
 ## On real machines
 
-I asked for 1,000 one-core machines twice, half an hour apart, and then for 300. None could be started. So **the move has
-not run on 1,000 machines**, and there is no `results/thousand.json`.
+Two requests for 1,000 one-core machines and one for 300 were refused. The fourth, some hours later, was met. Starting the
+machines took longer than using them, so there was one run, at cd900fe, after a rehearsal on 100.
 
-The full data would not fit them in any case. Every store node holds the whole post directory, 3.2 GB for 44M posts, and
-these machines have 4 GiB. The plan was a tenth of the data and of the rates. Full scale on such machines needs a directory that is split by author.
+| machines | data and rates | entries | load | move | worst page p99: before, move, finish, after | ack p99: before, move | wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 92 and 8, seed 41 | a fiftieth, with 1,200 pages a second | 41M | 33 s | 18.5 s | 10.7, 17.4, 29.7, 18.0 ms | 11.1, 11.1 ms | 0 of 1.2M |
+| 968 and 32, seed 42 | a tenth | 207M | 48 s | 50.1 s | 24.6, **36.4**, 99.8, 22.8 ms | 11.1, 19.6 ms | 0 of 2.7M |
+
+`finish` lasts 4 s, so its figure is not a 10 s window. [The docs](../docs/performance.md#a-thousand-machines) have the rest.
+
+The full data would not fit. Every list node holds the whole post directory, 3.2 GB for 44M posts, and these machines have 4 GiB. Nor would the full
+page rate: each page calls nearly every list node. Full scale on such machines needs a directory that is split by author.
+
+**The simulation's counts held.** It gave a log node 2,650 messages a second and a gateway 2,850, and they had 2,700 and 2,500. A control node had 3,300
+on average, and none used a tenth of its core. No part of the cluster needed a restart or a changed setting.
+
+**It counted messages by the second, and so missed the bursts.** These are what I read from the seconds. None was profiled, and there was no budget to try a cure.
+
+| seen | likely cause | design |
+| --- | --- | --- |
+| Ack p99 rose from 11 to 18 ms when the row copies turned live, and stayed there | All 360 row nodes ask every partition for a new cut at the same instant: 180 calls at once on each follower's one core | send live cuts through the relays, or spread the calls over half of the interval |
+| In the move's first two seconds, ack p99 was 62 to 87 ms and page p99 31 to 46 | Fifteen circles of relays begin to scan at once, on log nodes whose scan is not compiled yet. Own-write checks wait there too | start the circles one after another |
+| The worst window: 13 eastern seconds of 24 to 57 ms, while the west had 12 to 18 | About ten of them came before the first cutover. List nodes digest on the one core that serves, and a page waits for the slowest of twelve | digest before the move, and keep it current |
+| Page p99 of 150 and 260 ms in the east's two seconds after the list nodes stopped, with acks as slow | [Discarded machine code](discarded-code.md), or the hosts taking 64 GB back | |
+
+The east's machines were slower throughout, with a median page of 5.6 ms against 4.2. I did not choose among the machines.
+
+More machines did not make the move quicker for its size: 4.1M entries a second, against 10.4M on 256 cores. They went into 30 copies, each of which replays
+everything, and a shard waits for the slowest of its 30. With three copies on 120 nodes each, a page would have called about 90 of them.

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
       "1:a gateway refused",
       "2:wrong flags or cluster file",
       "3:a data center did not answer",
-      "4:with --wait, a shard failed or the cutovers stopped"
+      "4:with --wait, a shard failed, the cutovers stopped, or finish came too early"
     })
 final class MigrateCommand {
   /** The flags that every step takes. */
@@ -134,19 +134,18 @@ final class MigrateCommand {
 
   @Command(description = "Frees the list copies of shards that are on the row store.")
   void finish(@Mixin Wish wish) throws InterruptedException {
+    Migration migration = wish.scope.open();
+    Finish finish = new Finish(migration.status());
     Map<Dc, MigrationStatus> statuses =
-        run(wish, "finish", Map.of(), shard -> !shard.isIn("moved") || shard.hasMismatch());
+        run(migration, wish, "finish", Map.of(), shard -> !finish.awaits(shard));
     failIfAny(wish, statuses, Shard::hasMismatch, "failed");
-    statuses.forEach((dc, status) -> {
-      BitSet freed = status.numbersOf(MigrateCommand::isOnRowStore);
-      System.err.println(
-          freed.isEmpty()
-              ? dc + ": nothing is freed, since none of these shards is on the row store"
-              : dc
-                  + ": frees the list copies of shards "
-                  + ShardList.format(freed)
-                  + "; a rollback must now rebuild them from the log first");
-    });
+    statuses.forEach((dc, status) ->
+        finish.describe(status).forEach(line -> System.err.println(dc + ": " + line)));
+    failIfAny(
+        wish,
+        statuses,
+        finish::hasMissed,
+        "are between the stores and keep their list copies; repeat finish once they have moved");
   }
 
   private static void noteIdle(Map<Dc, MigrationStatus> statuses, String step) {
@@ -167,7 +166,16 @@ final class MigrateCommand {
   private static Map<Dc, MigrationStatus> run(
       Wish wish, String action, Map<String, Object> options, Predicate<Shard> arrived)
       throws InterruptedException {
-    Migration migration = wish.scope.open();
+    return run(wish.scope.open(), wish, action, options, arrived);
+  }
+
+  private static Map<Dc, MigrationStatus> run(
+      Migration migration,
+      Wish wish,
+      String action,
+      Map<String, Object> options,
+      Predicate<Shard> arrived)
+      throws InterruptedException {
     migration.ask(action, options);
     if (wish.wait && action.equals("start")) {
       migration

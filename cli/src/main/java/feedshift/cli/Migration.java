@@ -79,7 +79,7 @@ final class Migration {
                   if (answer.status() != 200) {
                     throw answer.refusal();
                   }
-                  return MigrationStatus.of(answer.json(), shards);
+                  return MigrationStatus.of(dc, answer.json(), shards);
                 })));
     return statuses;
   }

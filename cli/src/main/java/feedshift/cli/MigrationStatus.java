@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 /** One data center's answer to {@code GET /v1/admin/migration}, narrowed to the chosen shards. */
 record MigrationStatus(JsonNode json, List<Shard> shards) {
   record Shard(
+      Dc dc,
       int number,
       String serving,
       int epoch,
@@ -39,13 +40,14 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     }
   }
 
-  static MigrationStatus of(JsonNode json, BitSet chosen) {
+  static MigrationStatus of(Dc dc, JsonNode json, BitSet chosen) {
     return new MigrationStatus(
         json,
         json.path("shards")
             .valueStream()
             .map(shard ->
                 new Shard(
+                    dc,
                     shard.path("shard").asInt(),
                     shard.path("serving").asString(),
                     shard.path("epoch").asInt(),

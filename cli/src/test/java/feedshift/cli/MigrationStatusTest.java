@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.Dc;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,7 +20,8 @@ class MigrationStatusTest {
       """;
 
   private final MigrationStatus status =
-      MigrationStatus.of(JsonMapper.shared().readTree(STATUS), BitSet.valueOf(new long[] {7}));
+      MigrationStatus.of(
+          Dc.EAST, JsonMapper.shared().readTree(STATUS), BitSet.valueOf(new long[] {7}));
 
   @Test
   void namesEachShortageOnce() {

@@ -59,6 +59,10 @@ final class Delivery {
     return log.someEntries(delivered + 1, log.committed(), SLICE_BYTES);
   }
 
+  void peerRejoins() {
+    listener.peerRejoins();
+  }
+
   void leading(boolean leading) {
     listener.leading(leading);
   }

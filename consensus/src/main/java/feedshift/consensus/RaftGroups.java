@@ -37,7 +37,7 @@ public final class RaftGroups {
     this.segmentBytes = segmentBytes;
     RaftMetrics.register(host, replicas);
     host.serve(RaftApi.RAFT, this::pass);
-    host.serve(RaftApi.SURVEY, (from, survey) -> ask(survey.group(), from, Replica::status));
+    host.serve(RaftApi.SURVEY, (from, survey) -> ask(survey.group(), from, Replica::serveSurvey));
     host.serve(
         RaftApi.COPY, (from, copy) -> ask(copy.group(), from, replica -> replica.serveCopy(copy)));
     host.serve(

@@ -144,6 +144,11 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         standing, state.term(), log.last(), log.committed(), state.ballot().term() == 0, mayFound);
   }
 
+  Status serveSurvey() {
+    state.delivery().peerRejoins();
+    return status();
+  }
+
   Entries serveCopy(RaftApi.Copy request) {
     Position after = request.after();
     if (after.index() > log.last().index() || log.termAt(after.index()) != after.term()) {

@@ -22,6 +22,9 @@ public interface ReplicatedLog {
     /** The entries from this index on were not committed, and are gone. */
     default void truncatedFrom(long index) {}
 
+    /** Another member is rejoining, and may have come back with an old disk. */
+    default void peerRejoins() {}
+
     /** Called once for each entry after the index given at opening, in order. */
     void committed(long index, byte[] entry);
 

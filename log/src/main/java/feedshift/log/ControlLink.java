@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's reports to control, and what it learns from the answers. */
+/** A replica's reports to control, and what it learns from the answers. */
 final class ControlLink {
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long FRESH_NANOS = Duration.ofMillis(500).toNanos();
@@ -72,7 +72,7 @@ final class ControlLink {
     return now() - contactAt;
   }
 
-  /** Whether control's leader has answered in this leadership. */
+  /** Whether control's leader has answered on this link. */
   boolean hasReported() {
     return reported != null;
   }

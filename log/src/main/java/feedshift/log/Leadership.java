@@ -53,6 +53,10 @@ final class Leadership {
   private final DiskReserve diskReserve;
   private final Witnesses witnesses;
   private final ControlLink control;
+
+  /** Whether a member has started since control last said how far it has seen the partition. */
+  private final boolean awaitsControl;
+
   private final Mirror mirror;
   private final Lane homeLane;
   private final Lane mirrorLane;
@@ -76,7 +80,8 @@ final class Leadership {
       RecentEntries recent,
       Inbox inbox,
       DiskReserve diskReserve,
-      Witnesses witnesses) {
+      Witnesses witnesses,
+      boolean awaitsControl) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;
@@ -84,6 +89,7 @@ final class Leadership {
     this.inbox = inbox;
     this.diskReserve = diskReserve;
     this.witnesses = witnesses;
+    this.awaitsControl = awaitsControl;
     tail = recent.committed();
     homeLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
@@ -111,6 +117,13 @@ final class Leadership {
     String objection = witnesses.objectionTo(tail);
     if (objection != null) {
       inbox.refuseAll(new Refused(Refused.Reason.NOT_READY, objection));
+      return;
+    }
+    if (awaitsControl && !control.hasReported()) {
+      inbox.refuseAll(
+          new Refused(
+              Refused.Reason.NOT_READY,
+              "a replica has started, and control has yet to confirm the log's length"));
       return;
     }
     if (diskReserve.isBreached()) {

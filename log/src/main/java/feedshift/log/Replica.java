@@ -38,6 +38,12 @@ final class Replica implements ReplicatedLog.Listener {
 
   private volatile @Nullable Leadership leadership;
 
+  /**
+   * Asks control how far it has seen the partition, from the time that any member starts until it
+   * has an answer. Followers ask too, so that a failover need not wait for one.
+   */
+  private @Nullable ControlLink inquiry;
+
   /** How long a leader bears being unfit. It doubles, since the others may be no fitter. */
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
@@ -69,6 +75,7 @@ final class Replica implements ReplicatedLog.Listener {
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
+    inquiry = new ControlLink(partition, loop, recent, witnesses);
   }
 
   void join(RaftGroups groups, int[] members) {
@@ -133,6 +140,15 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   @Override
+  public void peerRejoins() {
+    if (inquiry != null) {
+      inquiry.stop();
+    }
+    inquiry = new ControlLink(partition, loop, recent, witnesses);
+    inquiry.report();
+  }
+
+  @Override
   public void truncatedFrom(long index) {
     ownWrites.truncatedFrom(index);
     waiters.wake();
@@ -164,7 +180,15 @@ final class Replica implements ReplicatedLog.Listener {
     if (leading) {
       leadership =
           new Leadership(
-              partition, loop, log(), indexKeeper, recent, inbox, diskReserve, witnesses);
+              partition,
+              loop,
+              log(),
+              indexKeeper,
+              recent,
+              inbox,
+              diskReserve,
+              witnesses,
+              inquiry != null && !inquiry.hasReported());
     }
     loop.execute(this::appendWaiting);
   }
@@ -180,6 +204,12 @@ final class Replica implements ReplicatedLog.Listener {
 
   private void tick() {
     waiters.wake();
+    if (inquiry != null && inquiry.hasReported()) {
+      inquiry.stop();
+      inquiry = null;
+    } else if (inquiry != null) {
+      inquiry.report();
+    }
     Leadership current = leadership;
     if (current != null) {
       current.control().report();

@@ -3,6 +3,7 @@ package feedshift.log;
 import static feedshift.core.Dc.EAST;
 import static feedshift.core.Dc.WEST;
 import static feedshift.log.TestCluster.CLIENT;
+import static feedshift.log.TestCluster.EAST_CONTROL;
 import static feedshift.log.TestCluster.EAST_LOG;
 import static feedshift.log.TestCluster.WEST_LOG;
 import static feedshift.log.TestCluster.checkIns;
@@ -18,22 +19,19 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The east's log goes back to old disks, with 10 of the 20 events that the west has mirrored. */
+/** The east's log goes back to old disks, with 10 of the 20 events that were saved. */
 class LostDisksTest {
   private final TestCluster cluster = new TestCluster(3);
   private final SimWorld world = cluster.world;
 
-  @BeforeEach
-  void loseSavedEventsDuringAPartition() {
+  private void loseSavedEventsDuringAPartition() {
     cluster.append(EAST, checkIns(0, 10));
     world.runFor(Duration.ofSeconds(1));
-    List<SimDisk.Snapshot> old =
-        Arrays.stream(EAST_LOG).mapToObj(node -> world.disk(node).snapshot()).toList();
+    List<SimDisk.Snapshot> old = snapshots();
     cluster.append(EAST, checkIns(10, 10));
     cluster.awaitReported(WEST, 20, 0);
     Arrays.stream(EAST_LOG).forEach(world::kill);
@@ -47,25 +45,69 @@ class LostDisksTest {
 
   @Test
   void theWestKeepsTheOffsetsFromBeingUsedAgain() {
+    loseSavedEventsDuringAPartition();
     world.heal();
     assertWritesAreRefused("lacks events that were saved");
   }
 
   @Test
   void soDoesControl() {
+    loseSavedEventsDuringAPartition();
     cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0), 0, 0);
     assertWritesAreRefused("lacks events that were saved");
+  }
+
+  /** The third replica may lead, though it has only been cut off and has never restarted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void noWriteIsTakenBeforeControlHasAnswered(int round) {
+    int behind = EAST_LOG[round % EAST_LOG.length];
+    int[] others = Arrays.stream(EAST_LOG).filter(node -> node != behind).toArray();
+    world.partition(EAST_LOG, WEST_LOG);
+    cluster.append(EAST, checkIns(0, 10));
+    world.runFor(Duration.ofMillis(200L * round));
+    List<SimDisk.Snapshot> old = snapshots();
+    world.partition(new int[] {behind}, others);
+    world.runFor(Duration.ofSeconds(2)); // or a deposed leader would keep the events
+    cluster.append(EAST, checkIns(10, 10));
+    Arrays.stream(others).forEach(world::kill);
+    world.heal();
+    world.partition(EAST_LOG, WEST_LOG);
+    world.partition(EAST_LOG, new int[] {EAST_CONTROL});
+    world.runFor(Duration.ofSeconds(1));
+    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0), 0, 0);
+    for (int node : others) {
+      world.disk(node).restore(old.get(node));
+      cluster.boot(node);
+    }
+    assertThatThrownBy(() -> cluster.append(EAST, checkIns(100, 10)))
+        .isInstanceOf(AssertionError.class);
+    world.heal();
+    world.partition(EAST_LOG, WEST_LOG);
+    assertWritesAreRefused("lacks events that were saved");
+  }
+
+  @Test
+  void aFailoverDoesNotWaitForControl() {
+    world.partition(EAST_LOG, new int[] {EAST_CONTROL});
+    world.kill(cluster.leader(EAST));
+    assertThat(cluster.append(EAST, checkIns(0, 10)).outcomes()).hasSize(10);
   }
 
   /** With 10 more events the lengths agree, and so does the last event. */
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
   void offsetsThatWereUsedAgainAreNoticedWhenTheLinkReturns(int further) {
+    loseSavedEventsDuringAPartition();
     cluster.append(EAST, checkIns(100, 9));
     cluster.append(EAST, checkIns(19, 1 + further));
     world.heal();
     assertWritesAreRefused("other events at the same offsets");
     assertThat(cluster.reported[WEST.ordinal()]).isEqualTo(new Place(20, 0));
+  }
+
+  private List<SimDisk.Snapshot> snapshots() {
+    return Arrays.stream(EAST_LOG).mapToObj(node -> world.disk(node).snapshot()).toList();
   }
 
   private void assertWritesAreRefused(String reason) {

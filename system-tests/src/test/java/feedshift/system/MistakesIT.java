@@ -48,6 +48,11 @@ class MistakesIT {
   }
 
   @Test
+  void aNodeHasHelpToo() {
+    Shell.feedshift("node", "--help").succeeded();
+  }
+
+  @Test
   void aWrongClusterFileIsExplained(Cluster cluster) throws IOException {
     assertExplained("", "cluster.json");
     assertExplained("{\"nodes\": [", "line 1");

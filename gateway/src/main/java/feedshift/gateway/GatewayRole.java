@@ -152,7 +152,8 @@ public final class GatewayRole {
               .setMaxInitialLineLength(MAX_LINE_BYTES)
               .setMaxHeaderSize(MAX_LINE_BYTES)
               .setMaxChunkSize(64 * 1024);
-      channel.pipeline().addLast(new HttpServerCodec(sizes), connection);
+      // The codec's own limit on pipelining drops the waiting requests unanswered.
+      channel.pipeline().addLast(new HttpServerCodec(sizes, Integer.MAX_VALUE), connection);
       loop.eventLoop()
           .register(channel)
           .addListener(registered -> {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
 
   private static final Duration LINGER_LIMIT = Duration.ofSeconds(10);
+
+  /** The last of so many waiting requests ends the connection, and the client repeats the rest. */
+  private static final int MOST_PIPELINED = 128;
+
   private static final byte[] NO_BODY = {};
 
   private final SocketChannel channel;
@@ -62,6 +67,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean inputEnded;
   private long deadlineNanos;
   private int unsentBytes;
+  private int unreadRequests;
+  private boolean overflowed;
 
   HttpConnection(SocketChannel channel, Gateway gateway, Host host, HttpLimits limits) {
     this.channel = channel;
@@ -81,10 +88,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (closing || !(message instanceof HttpObject part)) {
+    overflowed |= message instanceof HttpRequest && unreadRequests == MOST_PIPELINED;
+    if (closing || overflowed || !(message instanceof HttpObject part)) {
       ReferenceCountUtil.release(message);
       return;
     }
+    unreadRequests += part instanceof HttpRequest ? 1 : 0;
     unread.add(part);
     drain();
   }
@@ -166,7 +175,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             NO_BODY,
             client);
     receiving = request;
-    keepAlive = HttpUtil.isKeepAlive(head);
+    unreadRequests--;
+    keepAlive = HttpUtil.isKeepAlive(head) && !(overflowed && unreadRequests == 0);
     headOnly = request.method().equals("HEAD");
     allow(limits.upload());
     if (head.decoderResult().isFailure()) {
@@ -282,9 +292,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!keepAlive) {
       // Closing with input unread would reset the connection, and could lose the answer.
       stopReading();
-      channel.shutdownOutput();
+      endOutput();
     }
     drain();
+  }
+
+  /** Netty ends the socket's output behind TLS's back, which a client takes for a truncation. */
+  private void endOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      channel.shutdownOutput();
+    } else {
+      tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+    }
   }
 
   private void stopReading() {

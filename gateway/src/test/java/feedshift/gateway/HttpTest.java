@@ -78,6 +78,15 @@ class HttpTest {
   }
 
   @Test
+  void aVeryLongPipelineIsAnsweredUpToAnOrderlyClose() throws IOException {
+    String answers = gateway.exchange(("GET /v1/counters?users=1" + HEADERS + "\r\n").repeat(2000));
+    assertThat(statuses(answers)).hasSizeGreaterThan(128).containsOnly("200");
+    if (statuses(answers).size() < 2000) {
+      assertThat(answers.substring(answers.lastIndexOf("HTTP/1.1"))).contains("Connection: close");
+    }
+  }
+
+  @Test
   void aChunkedGzipBodyIsSentAfterContinue() throws Exception {
     byte[] body = gzip((checkin(12, 1) + "\n" + checkin(12, 2)).getBytes(UTF_8));
     var response =

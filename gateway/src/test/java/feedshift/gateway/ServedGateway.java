@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Layout;
 import feedshift.host.RealHost;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway on a loopback port, in front of a {@link FakeCluster}. */
 final class ServedGateway implements AutoCloseable {
@@ -19,14 +21,23 @@ final class ServedGateway implements AutoCloseable {
   private final List<RealHost> hosts = new ArrayList<>();
 
   ServedGateway(Path folder, HttpLimits limits) throws IOException, InterruptedException {
+    this(folder, limits, null);
+  }
+
+  /** With a certificate, it serves HTTPS. */
+  ServedGateway(Path folder, HttpLimits limits, ClusterConfig.@Nullable Tls tls)
+      throws IOException, InterruptedException {
     List<ServerSocket> free = new ArrayList<>();
     while (free.size() <= Fixtures.NODES) {
       free.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
     }
     port = free.getLast().getLocalPort();
+    String url = (tls == null ? "http" : "https") + "://127.0.0.1:" + port;
     Layout layout =
-        Fixtures.layout(
-            node -> free.get(node).getLocalPort(), "http://127.0.0.1:" + port, folder.toString());
+        new Layout(
+            Fixtures.layout(node -> free.get(node).getLocalPort(), url, folder.toString())
+                .config()
+                .withTls(null, tls));
     for (int node = 0; node < Fixtures.NODES; node++) {
       free.get(node).close();
       hosts.add(new RealHost(layout, node));

@@ -1,0 +1,54 @@
+package feedshift.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig;
+import feedshift.host.Authority;
+import feedshift.host.Pem;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class HttpsTest {
+  /** The JDK's own client would not tell, since it takes a bare end of the stream too. */
+  @Test
+  void theLastAnswerIsFollowedByTlsCloseNotify(@TempDir Path folder) throws Exception {
+    ClusterConfig.Tls tls = Authority.create().issueForGateways(List.of("127.0.0.1"));
+    EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (ServedGateway gateway = new ServedGateway(folder, HttpLimits.forHeap(1 << 30), tls)) {
+      SslHandler client =
+          SslContextBuilder.forClient()
+              .trustManager(Pem.certificate(tls.authority()))
+              .build()
+              .newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", gateway.port);
+      Channel channel =
+          new Bootstrap()
+              .group(thread)
+              .channel(NioSocketChannel.class)
+              .handler(client)
+              .connect("127.0.0.1", gateway.port)
+              .sync()
+              .channel();
+      channel.writeAndFlush(Unpooled.copiedBuffer("GET /healthz HTTP/1.0\r\n\r\n", UTF_8)).sync();
+
+      assertThat(client.sslCloseFuture().await().cause()).isNull();
+    } finally {
+      thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+}

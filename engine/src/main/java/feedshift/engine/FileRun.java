@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import java.io.UncheckedIOException;
@@ -49,14 +50,25 @@ final class FileRun extends BlockRun {
     return mapped.byteSize();
   }
 
-  /** Copies from the mapping, which takes no system call. */
-  void copy(long position, byte[] into, int length) {
+  /**
+   * Copies a block from the mapping, which takes no system call, and verifies it.
+   *
+   * <p>At a page that the disk cannot supply, compiled code copies nothing and carries on. The JVM
+   * throws at its next safepoint, which taking a stack trace is sure to reach.
+   */
+  void copyBlock(long position, byte[] into, int length) {
+    Bytes.setInt(into, length - Integer.BYTES, 0); // or the last block could pass for this one
+    Throwable fault;
     try {
       MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, position, into, 0, length);
-    } catch (InternalError fault) {
-      // This is how the JVM reports a mapped page that the disk cannot supply.
-      throw damaged(position, fault.toString());
+      if (RowFile.isIntact(into, 0, length)) {
+        return;
+      }
+      fault = new DamagedData("a block fails its checksum");
+    } catch (InternalError unreadable) {
+      fault = unreadable;
     }
+    throw damaged(position, String.valueOf(fault.getMessage()));
   }
 
   /** Reads past the mapping, so that a scan takes no page faults. */

@@ -33,15 +33,16 @@ final class FileWindow {
     lastBlockEnd = position + length;
     if (position < start || position + length > start + size) {
       if (blocksInOrder < SCAN_AFTER_BLOCKS) {
-        file.copy(position, emptied(length), length);
+        file.copyBlock(position, emptied(length), length);
+        start = position;
         size = length;
-      } else {
-        int ahead =
-            Math.max(length, Math.min(SCAN_BYTES, offsets[segment.blocks()] - offsets[block]));
-        file.read(position, emptied(ahead), 0, ahead);
-        size = ahead;
+        return 0;
       }
+      int ahead =
+          Math.max(length, Math.min(SCAN_BYTES, offsets[segment.blocks()] - offsets[block]));
+      file.read(position, emptied(ahead), 0, ahead);
       start = position;
+      size = ahead;
     }
     int at = (int) (position - start);
     if (!RowFile.isIntact(bytes, at, length)) {

@@ -3,6 +3,7 @@ package feedshift.views;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -49,7 +50,9 @@ final class HeaderFile {
     cachedPages = (int) (cacheBytes / PAGE_BYTES);
   }
 
-  /** Passes on the file's records, and trims it at the first that is torn or damaged. */
+  /**
+   * Passes on the file's records, and trims it at the first that is torn, damaged or unreadable.
+   */
   void load(Consumer<Header> loaded) {
     if (file == null) {
       return;
@@ -59,7 +62,11 @@ final class HeaderFile {
     while (positionOf(size + 1) <= file.size()) {
       byte[] page = startPage();
       int bytes = (int) Math.min(PAGE_BYTES, file.size() - positionOf(size));
-      file.read(positionOf(size), page, 0, bytes);
+      try {
+        file.read(positionOf(size), page, 0, bytes);
+      } catch (UncheckedIOException badSector) {
+        break;
+      }
       int end = size + bytes / RECORD_BYTES;
       for (; size < end && tryRead(size, header); written = ++size) {
         loaded.accept(header);

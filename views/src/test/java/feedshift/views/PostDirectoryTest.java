@@ -6,6 +6,9 @@ import feedshift.runtime.DiskFile;
 import feedshift.simhost.SimDisk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,33 @@ class PostDirectoryTest {
                   .filter(post -> directory.read(post, new Header()).id != Long.MAX_VALUE - post))
           .isEmpty();
     }
+  }
+
+  /** A mapped read of such a sector stops the node, so its next start has to get past it. */
+  @Test
+  void anUnreadableSectorEndsTheFileLikeADamagedRecord() {
+    DiskFile file = new SimDisk().open("directory");
+    Headers headers = new Headers();
+    for (int post = 0; post < 40_000; post++) {
+      headers.add(header(post, false, 0, post));
+    }
+    PostDirectory.open(1, file, 0).learn(headers.toArray(), new IntArrayList());
+    DiskFile failing =
+        (DiskFile)
+            Proxy.newProxyInstance(
+                DiskFile.class.getClassLoader(),
+                new Class<?>[] {DiskFile.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("read") && (long) arguments[0] > 1000) {
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                  }
+                  return method.invoke(file, arguments);
+                });
+
+    PostDirectory reopened = PostDirectory.open(1, failing, 0);
+    assertThat(reopened.size()).isEqualTo(1 << 14);
+    reopened.learn(headers.toArray(), new IntArrayList());
+    assertThat(PostDirectory.open(1, file, 0).read(39_999, new Header()).id).isEqualTo(39_999);
   }
 
   @Test

@@ -66,6 +66,15 @@ final class Frames {
     return new Refused(refusal.reason(), refusal.detail(), refusal.leader());
   }
 
+  /** The frame, for another thread or a later turn. A large writer is never used again anyway. */
+  static ByteWriter detach(ByteWriter frame) {
+    if (frame.array().length > KEPT_SCRATCH_BYTES) {
+      SCRATCH.remove();
+      return frame;
+    }
+    return new ByteWriter(frame.size()).put(frame.array(), 0, frame.size());
+  }
+
   static Refused tooLarge(Method<?, ?> method) {
     return new Refused(Refused.Reason.FAILED, "a " + method.name() + " message exceeds 64 MiB");
   }

@@ -172,8 +172,8 @@ final class IncomingConnection extends Connection {
       send(frame);
       return;
     }
-    byte[] body = frame.toArray();
-    Runnable sending = () -> send(body, body.length);
+    ByteWriter body = Frames.detach(frame);
+    Runnable sending = () -> send(body);
     onThread(delayed ? () -> delay(sending) : sending);
   }
 

@@ -3,12 +3,17 @@ package feedshift.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,20 @@ class FramingTest {
       buffer.release();
     });
     assertThat(received).containsExactlyElementsOf(sent);
+  }
+
+  @Test
+  void aLargeAnswerIsCopiedOnceOnItsWayOut() {
+    var gathered =
+        new StoreApi.Gathered(
+            new long[400], Collections.nCopies(200, new byte[32 << 10]), new long[9], new long[9]);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    ByteWriter first = Frames.detach(Frames.answer(1, StoreApi.GATHER, gathered));
+    long before = threads.getCurrentThreadAllocatedBytes();
+    ByteWriter second = Frames.detach(Frames.answer(2, StoreApi.GATHER, gathered));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(second.size() * 5L / 4);
+    assertThat(new ByteReader(first.array()).getVarLong()).isEqualTo(1);
   }
 
   @Test

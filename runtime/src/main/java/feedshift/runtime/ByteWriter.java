@@ -93,6 +93,12 @@ public final class ByteWriter {
     return putSized(from, 0, from.length);
   }
 
+  /** Makes room in one step, where doubling would leave as much again in garbage. */
+  void expect(long more) {
+    // A little extra, or the small fields that follow would double it after all.
+    ensure((int) Math.min(more + more / 16, Integer.MAX_VALUE / 2));
+  }
+
   private void ensure(int more) {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));

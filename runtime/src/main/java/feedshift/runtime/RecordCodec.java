@@ -26,7 +26,8 @@ final class RecordCodec {
 
   private static Codec<Object> forType(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return forList(forType(list.getActualTypeArguments()[0]));
+      Type element = list.getActualTypeArguments()[0];
+      return element == byte[].class ? forByteArrays() : forList(forType(element));
     }
     Class<?> raw = (Class<?>) type;
     if (raw.isRecord()) {
@@ -114,6 +115,20 @@ final class RecordCodec {
           }
           return values;
         });
+  }
+
+  private static Codec<Object> forByteArrays() {
+    Codec<Object> list = forList(forType(byte[].class));
+    return codec(
+        (List<byte[]> values, ByteWriter out) -> {
+          long bytes = 0;
+          for (byte[] value : values) {
+            bytes += value.length;
+          }
+          out.expect(bytes);
+          list.write(values, out);
+        },
+        list::read);
   }
 
   private static Codec<Object> forSealed(List<Class<?>> kinds) {

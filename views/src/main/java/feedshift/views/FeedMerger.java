@@ -94,6 +94,9 @@ final class FeedMerger implements Table.RowMerger {
   private int placeOf(int entry, IntArrayList entries, int from) {
     int[] elements = entries.elements();
     int ordinal = FeedCells.ordinal(entry);
+    if (from < entries.size() && FeedCells.ordinal(elements[from]) == ordinal) {
+      return from; // an unfollow's removals mostly stand in a row
+    }
     int guess = from;
     for (int left = entries.size() - from; left > 0; left /= 2) {
       guess += FeedCells.ordinal(elements[guess + left / 2]) > ordinal ? left - left / 2 : 0;

@@ -74,6 +74,7 @@ final class FeedWriter {
     long[] sorted = keys.elements();
     Arrays.sort(sorted, 0, keys.size());
     entries.clear();
+    entries.ensureCapacity(keys.size());
     int tieStart = 0;
     for (int i = keys.size() - 1; i >= 0; i--) {
       entries.add(SortKey.entry(sorted[i]));

@@ -2,8 +2,13 @@ package feedshift.views;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The guesses that spare header reads never change an answer. */
@@ -16,6 +21,43 @@ class ShortcutsTest {
         assertEquals(place, Search.around(3, 40, guess, i -> i < wanted));
       }
     }
+  }
+
+  @Test
+  void anUnfollowsRemovalsMeetTheirEntriesWithoutASearch() {
+    int posts = 100_000;
+    int[] comparisons = {0};
+    IntArrayList kept = new IntArrayList();
+    new FeedMerger(
+            (a, b) -> {
+              comparisons[0]++;
+              return Integer.compare(b, a);
+            })
+        .merge(
+            1,
+            List.of(
+                part(IntStream.iterate(posts, i -> i >= 0, i -> i - 1)),
+                part(IntStream.iterate(posts, i -> i > 0, i -> i - 1).map(FeedCells::removalOf))),
+            (_, _, cell, offset, length) ->
+                FeedCells.read(new ByteReader(cell, offset, length), kept));
+    assertEquals(IntArrayList.of(0), kept);
+    assertEquals(1, comparisons[0]);
+  }
+
+  private static Table.RowPart part(IntStream entries) {
+    ByteWriter cell = new ByteWriter();
+    entries.forEach(cell::putInt);
+    return new Table.RowPart() {
+      @Override
+      public ByteReader value() {
+        return new ByteReader(cell.toArray());
+      }
+
+      @Override
+      public boolean next() {
+        return false;
+      }
+    };
   }
 
   @Test

@@ -48,6 +48,9 @@ final class Advancer implements Step.Owner {
   /** One replay at a time, since it may take most of the node's memory. */
   private @Nullable Step replay;
 
+  /** Whether that replay only brings its copies to where others stand. */
+  private boolean isJoining;
+
   private long resumeAt;
 
   Advancer(
@@ -94,15 +97,14 @@ final class Advancer implements Step.Owner {
         }
         continue;
       }
-      List<Copy> group =
+      List<Copy> alike =
           copies.all().stream()
-              .filter(copy ->
-                  copy.isLive == first.isLive
-                      && Arrays.equals(copy.positions, first.positions)
-                      && target.equals(targetOf(copy)))
+              .filter(copy -> copy.isLive == first.isLive && target.equals(targetOf(copy)))
               .toList();
-      if (group.stream().noneMatch(copy -> copy.store.isBehind())) {
-        start(group, target);
+      Leg leg = Leg.next(first, alike, target);
+      if (leg.copies().stream().noneMatch(copy -> copy.store.isBehind())) {
+        isJoining |= leg.joinsOthers();
+        start(leg.copies(), leg.end());
       }
     }
   }
@@ -202,7 +204,7 @@ final class Advancer implements Step.Owner {
     for (Copy copy : step.copies) {
       copy.step = null;
       if (!copy.isLive && !copy.isClosed()) {
-        boolean endsRound = Arrays.equals(copy.positions, step.target.positions());
+        boolean endsRound = !isJoining && Arrays.equals(copy.positions, step.target.positions());
         // Even after stopping short, or a slow chase could keep other copies from their replay.
         boolean isNear =
             newest - Arrays.stream(copy.positions).sum() <= liveGap
@@ -219,6 +221,7 @@ final class Advancer implements Step.Owner {
     }
     if (step.manner.isReplay()) {
       replay = null;
+      isJoining = false;
     }
     onStepEnded.run();
   }

@@ -67,7 +67,7 @@ final class CutHistory {
     return cut.number() + 1 >= visible ? cuts.get(cut.number() + 1) : null;
   }
 
-  private static boolean holds(Cut cut, long[] positions) {
+  static boolean holds(Cut cut, long[] positions) {
     for (int stream = 0; stream < positions.length; stream++) {
       if (cut.positions()[stream] < positions[stream]) {
         return false;

@@ -1,0 +1,176 @@
+package feedshift.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ControlApi.ShardPlan;
+import feedshift.core.Counters;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.core.Role;
+import feedshift.engine.Snapshot;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import feedshift.views.ChangeSet;
+import feedshift.views.ChangeWriter;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One store node's replays of a log in which event n is a check-in by user n mod 100. */
+class AdvancerTest {
+  private static final int LOG_NODES = 3;
+  private static final int STORE = LOG_NODES;
+  private static final int SHARDS = 8;
+  private static final int USERS = 100;
+  private static final ShardPlan HELD =
+      new ShardPlan(new int[] {STORE}, new int[0], true, false, 0, 0);
+
+  private final SimWorld world = new SimWorld(1);
+  private long eventsRead;
+  private Copies copies;
+
+  AdvancerTest() {
+    world.setMachine(2, 64 << 10); // so that a copy is live only 1,024 events from the end
+    for (int node = 0; node < LOG_NODES; node++) {
+      world
+          .host(node)
+          .serve(LogApi.CHANGES, (_, query) -> CompletableFuture.completedFuture(changes(query)));
+    }
+  }
+
+  @Test
+  void aListReplayLeavesNothingForTheFirstLiveStepToFold() {
+    run(Role.LIST, SHARDS, 300);
+    for (Copy copy : copies.all()) {
+      assertThat(copy.store.read(copy.store.version() - 1)).isNull();
+      long bytes = copy.store.bytes();
+      copy.store.forgetBefore(copy.store.version());
+      assertThat(copy.store.bytes()).isEqualTo(bytes);
+    }
+  }
+
+  @Test
+  void copiesThatWereSavedAtDifferentPlacesShareOneReplay() {
+    for (int shard = 0; shard < SHARDS; shard++) {
+      run(Role.ROW, shard, 1000 + 100 * (shard * 3 % SHARDS));
+      world.runFor(Duration.ofSeconds(40));
+    }
+    eventsRead = 0;
+    run(Role.ROW, SHARDS, 5000);
+
+    assertThat(eventsRead).isEqualTo(4000);
+    for (long user = 0; user < USERS; user++) {
+      Copy copy = copies.get(Layout.bucket(user, SHARDS));
+      long[] counters = new long[Counters.Subject.USER.slots()];
+      try (Snapshot snapshot = copy.store.read(copy.store.version())) {
+        copy.reader.counters(snapshot, Counters.Subject.USER, user, 0, counters, 0);
+      }
+      assertThat(Arrays.stream(counters).max()).hasValue(5000 / USERS);
+    }
+  }
+
+  /** Starts the node afresh, and brings one shard to a cut, or all if {@code only} is no shard. */
+  private void run(Role role, int only, long events) {
+    Layout layout = layout(role);
+    int[] epochs = new int[SHARDS];
+    Arrays.fill(epochs, role == Role.LIST ? 1 : 2);
+    if (world.isUp(STORE)) {
+      world.kill(STORE);
+    }
+    copies = null;
+    world.boot(
+        STORE, host -> start(host, layout, role, only, new Cut(1, new long[] {events, 0}, epochs)));
+    world.runUntil(
+        () ->
+            copies != null
+                && copies.all().stream().filter(copy -> copy.appliedCut() == 1).count()
+                    == (only == SHARDS ? SHARDS : 1),
+        Duration.ofMinutes(1));
+  }
+
+  private void start(Host host, Layout layout, Role role, int only, Cut cut) {
+    Loop loop = host.newLoop("store");
+    Throttle throttle = new Throttle(host);
+    copies =
+        new Copies(
+            loop,
+            layout,
+            () ->
+                role == Role.LIST
+                    ? new ListStorage(host, layout)
+                    : new RowStorage(host, layout, throttle));
+    BitSet all = new BitSet();
+    all.set(0, SHARDS);
+    copies.keepOnly(all);
+    for (Copy copy : List.copyOf(copies.all())) {
+      if (only < SHARDS && copy.shard != only) {
+        copies.all().remove(copy);
+      }
+    }
+    CutHistory cuts = new CutHistory();
+    cuts.add(List.of(cut), cut.number(), host.nanoTime());
+    Advancer advancer =
+        new Advancer(
+            new StoreNode(host, loop, layout, role), copies, cuts, throttle, _ -> HELD, () -> {});
+    loop.execute(() -> loop.every(Duration.ofMillis(10), advancer::advance));
+  }
+
+  private LogApi.Changes changes(LogApi.ChangesQuery query) {
+    ChangeWriter writer = new ChangeWriter(SHARDS);
+    for (long offset = query.from().east(); offset < query.to().east(); offset++) {
+      ByteWriter bytes = new ByteWriter();
+      new Event(
+              offset % USERS,
+              offset,
+              1_700_000_000_000L + offset,
+              EventType.CHECKIN,
+              7,
+              0,
+              0,
+              null,
+              null)
+          .write(bytes);
+      writer.add(new EventView().wrap(bytes.array(), 0, bytes.size()), 0, offset, true);
+      eventsRead++;
+    }
+    ChangeSet changes = writer.finish();
+    return new LogApi.Changes(
+        query.to(),
+        changes.headers(),
+        Arrays.stream(query.shards()).mapToObj(shard -> changes.shards()[shard]).toList(),
+        List.of());
+  }
+
+  private static Layout layout(Role role) {
+    List<ClusterConfig.Node> nodes =
+        IntStream.range(0, LOG_NODES + 3)
+            .mapToObj(n ->
+                new ClusterConfig.Node(
+                    "n" + n,
+                    Dc.EAST,
+                    List.of(n < LOG_NODES ? Role.LOG : role),
+                    "localhost",
+                    n,
+                    0,
+                    null,
+                    "n" + n,
+                    2,
+                    256,
+                    0))
+            .toList();
+    return new Layout(
+        new ClusterConfig(1, "app", "admin", "secret", 1, SHARDS, 3, 20, 0, 0, nodes));
+  }
+}

@@ -31,6 +31,9 @@ final class Advancer implements Step.Owner {
    */
   private static final long LIVE_GAP_EVENTS = 200_000;
 
+  /** Keeps what is fetched ahead to about a thirtieth of the heap. */
+  private static final long HEAP_BYTES_PER_EARLY_EVENT = 1500;
+
   private static final int MOST_REPLAY_ROUNDS = 5;
   private static final Duration REGRANT_EVERY = Duration.ofSeconds(10);
 
@@ -52,6 +55,7 @@ final class Advancer implements Step.Owner {
   private boolean isJoining;
 
   private long resumeAt;
+  private long fetchedAheadThrough;
 
   Advancer(
       StoreNode node,
@@ -107,6 +111,33 @@ final class Advancer implements Step.Owner {
         start(leg.copies(), leg.end());
       }
     }
+    for (Copy copy : copies.all()) {
+      if (copy.step != null && !copy.step.manner.isReplay()) {
+        fetchAhead(copy.step);
+      }
+    }
+  }
+
+  /**
+   * Asks for later cuts as soon as they are known. Or a slow log would cost each cut a whole fetch,
+   * and control would take that lag for an overload and hold back the other data center's events.
+   */
+  private void fetchAhead(Step step) {
+    Cut before = step.target;
+    for (int ahead = 0; ahead < LogClient.CUTS_AHEAD; ahead++) {
+      Cut next = cuts.following(before);
+      if (next == null
+          || (ahead > 0
+              && next.events() - step.target.events()
+                  > host.heapBytes() / HEAP_BYTES_PER_EARLY_EVENT)) {
+        return;
+      }
+      if (next.number() > fetchedAheadThrough) {
+        fetchedAheadThrough = next.number();
+        step.fetchEarly(before, next, log);
+      }
+      before = next;
+    }
   }
 
   /** How much of its replay a copy has done, from 0 to 1. */
@@ -150,14 +181,6 @@ final class Advancer implements Step.Owner {
         && plans.apply(copy.shard).paused()
         && newest != null
         && !planner.serves(copy, newest);
-  }
-
-  @Override
-  public void fetched(Step step) {
-    Cut next = step.manner.isReplay() ? null : cuts.following(step.target);
-    if (next != null) {
-      step.fetchOnTo(next, log);
-    }
   }
 
   @Override

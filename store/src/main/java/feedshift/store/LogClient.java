@@ -7,9 +7,12 @@ import feedshift.core.Role;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches changes from a partition's replicas, trying one after another until one answers. */
@@ -23,6 +26,9 @@ final class LogClient implements ChangeSource {
   /** Up to this many store nodes ask the same replica, which then derives each range only once. */
   private static final int NODES_FOR_ONE_REPLICA = 32;
 
+  /** How many cuts beyond its step a node may be fetching. */
+  static final int CUTS_AHEAD = 3;
+
   /** A fetch that began before any step wanted it. */
   private static final class Early {
     final LogApi.ChangesQuery query;
@@ -33,6 +39,10 @@ final class LogClient implements ChangeSource {
 
     Early(LogApi.ChangesQuery query) {
       this.query = query;
+    }
+
+    void giveUp() {
+      isWanted = () -> false;
     }
 
     boolean answers(LogApi.ChangesQuery other) {
@@ -51,8 +61,8 @@ final class LogClient implements ChangeSource {
 
   private final int[] replay;
 
-  /** At most one for each partition. */
-  private final @Nullable Early[] early;
+  /** For each partition, oldest first. */
+  private final List<ArrayDeque<Early>> early;
 
   LogClient(Loop loop, Layout layout, int node) {
     this.loop = loop;
@@ -63,7 +73,7 @@ final class LogClient implements ChangeSource {
     liveTimeout = LIVE_TIMEOUT.plusMillis(layout.slackMillis());
     live = new int[layout.partitions()];
     replay = new int[layout.partitions()];
-    early = new Early[layout.partitions()];
+    early = Stream.generate(ArrayDeque<Early>::new).limit(layout.partitions()).toList();
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
     boolean isRelay =
         layout.node(node).roles().contains(Role.ROW) && Relays.areWorthwhile(layout, dc);
@@ -84,12 +94,15 @@ final class LogClient implements ChangeSource {
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable onGivenUp) {
-    Early begun = early[query.partition()];
-    if (begun == null || !begun.answers(query)) {
+    ArrayDeque<Early> guesses = early.get(query.partition());
+    while (!guesses.isEmpty() && query.from().holds(guesses.getFirst().query.to())) {
+      guesses.remove().giveUp();
+    }
+    if (guesses.isEmpty() || !guesses.getFirst().answers(query)) {
       fetch(query, isWanted, onChanges, onGivenUp, 0, 0);
       return;
     }
-    early[query.partition()] = null;
+    Early begun = guesses.remove();
     begun.isWanted = isWanted;
     begun.onChanges = onChanges;
     begun.onGivenUp = onGivenUp;
@@ -98,14 +111,14 @@ final class LogClient implements ChangeSource {
     }
   }
 
-  /** Starts on what will probably be fetched next, in place of the partition's last such guess. */
+  /** Starts on what will probably be fetched after the partition's earlier such guesses. */
   void fetchEarly(LogApi.ChangesQuery query) {
     Early begun = new Early(query);
-    Early replaced = early[query.partition()];
-    if (replaced != null) {
-      replaced.isWanted = () -> false;
+    ArrayDeque<Early> guesses = early.get(query.partition());
+    if (guesses.size() == CUTS_AHEAD) {
+      guesses.remove().giveUp();
     }
-    early[query.partition()] = begun;
+    guesses.add(begun);
     fetch(
         query,
         () -> begun.isWanted.getAsBoolean(),

@@ -45,9 +45,6 @@ final class Step {
   interface Owner {
     boolean isPaused(Copy copy);
 
-    /** The step has all that it is going to fetch. */
-    void fetched(Step step);
-
     /** The copy's store now holds the positions. */
     void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds);
 
@@ -159,12 +156,12 @@ final class Step {
     }
   }
 
-  /** Fetches for the step after this one, while this one builds. */
-  void fetchOnTo(Cut next, LogClient log) {
+  /** Fetches for a later step of the same copies, while this one runs. */
+  void fetchEarly(Cut before, Cut next, LogClient log) {
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      LogApi.Place start = LogApi.Place.of(target.positions(), partition);
+      LogApi.Place start = LogApi.Place.of(before.positions(), partition);
       LogApi.Place end = LogApi.Place.of(next.positions(), partition);
-      if (!start.equals(end) && Arrays.equals(reached, target.positions())) {
+      if (!start.equals(end)) {
         log.fetchEarly(new LogApi.ChangesQuery(partition, start, end, shards, false));
       }
     }
@@ -211,7 +208,6 @@ final class Step {
       end();
       return;
     }
-    owner.fetched(this);
     loop.offload(
         manner.threads(),
         () ->

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One store node's replays of a log in which event n is a check-in by user n mod 100. */
+/** One store node's steps through a log in which event n is a check-in by user n mod 100. */
 class AdvancerTest {
   private static final int LOG_NODES = 3;
   private static final int STORE = LOG_NODES;
@@ -39,14 +39,22 @@ class AdvancerTest {
 
   private final SimWorld world = new SimWorld(1);
   private long eventsRead;
+  private Duration logDelay = Duration.ZERO;
   private Copies copies;
+  private CutHistory cuts;
 
   AdvancerTest() {
     world.setMachine(2, 64 << 10); // so that a copy is live only 1,024 events from the end
     for (int node = 0; node < LOG_NODES; node++) {
       world
           .host(node)
-          .serve(LogApi.CHANGES, (_, query) -> CompletableFuture.completedFuture(changes(query)));
+          .serve(
+              LogApi.CHANGES,
+              (_, query) -> {
+                CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
+                world.after(logDelay, () -> answer.complete(changes(query)));
+                return answer;
+              });
     }
   }
 
@@ -79,6 +87,25 @@ class AdvancerTest {
       }
       assertThat(Arrays.stream(counters).max()).hasValue(5000 / USERS);
     }
+  }
+
+  @Test
+  void aSlowLogDelaysEachCutButDoesNotLowerTheirRate() {
+    world.setMachine(2, 64 << 20);
+    run(Role.LIST, SHARDS, 100);
+    logDelay = Duration.ofMillis(300);
+    Copy copy = copies.get(0);
+    int[] epochs = cuts.newest().epochs();
+    for (long cut = 2; cut <= 100; cut++) {
+      cuts.add(
+          List.of(new Cut(cut, new long[] {100 * cut, 0}, epochs)),
+          copy.appliedCut(),
+          world.nanoTime());
+      world.runFor(Duration.ofMillis(100));
+      assertThat(cut - copy.appliedCut()).isLessThanOrEqualTo(4);
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(eventsRead).isEqualTo(100 * 100);
   }
 
   /** Starts the node afresh, and brings one shard to a cut, or all if {@code only} is no shard. */
@@ -119,7 +146,7 @@ class AdvancerTest {
         copies.all().remove(copy);
       }
     }
-    CutHistory cuts = new CutHistory();
+    cuts = new CutHistory();
     cuts.add(List.of(cut), cut.number(), host.nanoTime());
     Advancer advancer =
         new Advancer(

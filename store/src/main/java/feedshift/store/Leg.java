@@ -17,12 +17,13 @@ import java.util.List;
 record Leg(List<Copy> copies, Cut end, boolean joinsOthers) {
   /** The next step for {@code first} or for those behind it, among copies with the same target. */
   static Leg next(Copy first, List<Copy> alike, Cut target) {
-    // A copy that starts from nothing would keep the others waiting for a whole backfill.
+    // A copy that is far behind, as in a backfill, must not keep the others waiting.
+    long nearby = events(first) - events(first) / 8;
     List<Copy> saved =
         first.isLive || events(first) == 0
             ? List.of(first)
             : alike.stream()
-                .filter(copy -> events(copy) > 0 && isOnSameStore(copy, first, target))
+                .filter(copy -> events(copy) >= nearby && isOnSameStore(copy, first, target))
                 .sorted(Comparator.comparingLong(Leg::events))
                 .toList();
     long[] from = saved.getFirst().positions;

@@ -21,6 +21,7 @@ import feedshift.simhost.SimWorld;
 import feedshift.views.ChangeSet;
 import feedshift.views.ChangeWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +39,7 @@ class AdvancerTest {
       new ShardPlan(new int[] {STORE}, new int[0], true, false, 0, 0);
 
   private final SimWorld world = new SimWorld(1);
+  private final List<Long> replayStarts = new ArrayList<>();
   private long eventsRead;
   private Duration logDelay = Duration.ZERO;
   private Copies copies;
@@ -72,7 +74,7 @@ class AdvancerTest {
   @Test
   void copiesThatWereSavedAtDifferentPlacesShareOneReplay() {
     for (int shard = 0; shard < SHARDS; shard++) {
-      run(Role.ROW, shard, 1000 + 100 * (shard * 3 % SHARDS));
+      run(Role.ROW, shard, 1000 + 10 * ((shard + 1) * 3 % SHARDS));
       world.runFor(Duration.ofSeconds(40));
     }
     eventsRead = 0;
@@ -87,6 +89,17 @@ class AdvancerTest {
       }
       assertThat(Arrays.stream(counters).max()).hasValue(5000 / USERS);
     }
+  }
+
+  @Test
+  void aCopyDoesNotWaitForOneThatIsFarBehind() {
+    run(Role.ROW, 0, 4000);
+    world.runFor(Duration.ofSeconds(40));
+    run(Role.ROW, 1, 100);
+    world.runFor(Duration.ofSeconds(40));
+    replayStarts.clear();
+    run(Role.ROW, SHARDS, 6000);
+    assertThat(replayStarts.getFirst()).isEqualTo(4000);
   }
 
   @Test
@@ -155,6 +168,7 @@ class AdvancerTest {
   }
 
   private LogApi.Changes changes(LogApi.ChangesQuery query) {
+    replayStarts.add(query.from().east());
     ChangeWriter writer = new ChangeWriter(SHARDS);
     for (long offset = query.from().east(); offset < query.to().east(); offset++) {
       ByteWriter bytes = new ByteWriter();

@@ -31,6 +31,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
 | [packed-changes](packed-changes.md) | changes are summed and packed, and relays keep several chunks in flight |
+| [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | whole segments are cached, and old posts get a run of their own |
 

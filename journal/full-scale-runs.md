@@ -98,7 +98,7 @@ After it I probed 36 four-core machines in each site, dropped the worst 6, and p
 
 **Run 5** tried [several settings at once](packets.md#measured-again-on-quieter-machines), the worse ones in the west. All row nodes ran out
 of heap in mid-move. I restarted them twice, and the move went on from their files. A restarted node replays its shards one after another, since each
-was saved at another position, and that took about two minutes. It is not mended.
+was saved at another position, and that took about two minutes. [They now share it](catching-up.md#after-a-restart).
 
 **Run 6.1** showed that the throttle did nothing to spare the log: at a pace of 0.27 the fetch was as fast as ever, and acks took 40 ms. Relays
 fetched chunks early, so a step saw quick fetches and rested little. After the move, one gateway's whole network stalled for 3 s, which gave

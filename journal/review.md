@@ -72,6 +72,29 @@ earlier term, but the release that we use compares the terms. And an append that
 follower's commit index, but what is applied never goes back, and the next append raises it again. The JDK closes a
 file's channel when a thread is interrupted in a read, and nothing in a node interrupts a thread.
 
+## A fourth reading: Netty and the JDK
+
+Netty 4.2.21 had no sources jar to be had, so I read the 4.2 branch at 0bb88a3e06, shortly after 4.2.7: `HttpServerCodec`,
+`HttpObjectDecoder.decodeLast`, `ByteToMessageDecoder`, `AbstractNioByteChannel`, `SslHandler`'s decoding and closing,
+`VoidChannelPromise` and `SingleThreadIoEventLoop`. Of the release itself I read the bytecode of `HttpServerCodec`, which
+is where the first fault was. From JDK 25 I read `FileChannelImpl`'s truncate, force and map, `SharedSession`, and
+`MappedByteBuffer`'s documentation. Each fault has a test that failed before its fix.
+
+| fault | choice |
+| --- | --- |
+| The release's codec throws at 129 pipelined requests, and the waiting ones got no answer | The gateway counts them itself, answers 128 and then closes in order. With no limit, one read could leave thousands of parsed requests on the heap |
+| `shutdownOutput` goes past the TLS handler, so a last answer ended without `close_notify` | The handler closes its output first |
+| At a mapped page that the disk cannot supply, optimized code copies nothing, and `InternalError` comes later. In a probe the `catch` worked in the interpreter and the quick compiler, and missed in the optimizing one. So the node stopped and did not mend the file, and meanwhile the window's last block could pass for the new one | The old checksum is wiped first, and the check and a stack trace are inside the `try` |
+| The same fault in the post directory stops the node, and its next start would have waited for ever on the read error | The start trims the file there. Its reads are too many and too small to guard |
+
+Nothing was wrong with short reads and writes, interrupts, `force`, the syncs of folders, a map beyond a file's end,
+closing a shared arena, half-closed input, a request cut short, or the release of buffers. I did not read Netty's
+allocator or its BoringSSL engine.
+
+The same round mended `finish --wait`, which exited with 0 over a shard that had been sent back, and waited for ever on
+one that moved just after the command. Keeping the wish for such a shard would free the list copy of the very shard
+that had harmed pages, with nobody asked, so the command fails instead.
+
 ## Left as it is
 
 - A sector that returns a read error is logged and read from a peer, but not overwritten. The scrub reads

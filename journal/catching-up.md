@@ -1,0 +1,48 @@
+# Catching up after a partition or a restart
+
+In [run 6.4](full-scale-runs.md) the two sides needed 9 and 13 s for a minute's backlog of 9M events, against the
+promised 10. That run was not profiled, and **nothing here was tried at full scale**. I measured the parts.
+
+| part | cost | how I know |
+| --- | --- | --- |
+| reconnecting | 0.25 to 0.50 s on a local cluster, in five cuts of 6 s. Up to about 1.2 s where packets are dropped, since an attempt lasts 0.9 s | the second figure is from reading |
+| the mirror | a pull carries 6 MiB of a partition's 50 MB. Locally, 800,000 events showed after 2.7 and 1.5 s | at full scale, the same log nodes loaded over 2M events a second |
+| control's limit | 1.5M events a second, so 6 s. It falls once the stores lag by over 250 ms | reading |
+| a row node's work | 1.2 µs an event in cuts of 30,000, 0.85 in cuts of 165,000 and 0.7 in cuts of 660,000 | a throwaway program with one of 48 shards, 14M posts and the full rates, times 16; two runs after a first of 1.5 |
+
+So 7.5 s is the least. I had expected the row nodes' processors to take the rest, but three cores at 0.85 µs are twice
+what control admits. The likelier cause is the fetch. A store fetched one cut ahead, and only if it knew that cut when
+its own fetch ended. While the mirror keeps log nodes busy, a slow fetch is paid for each cut, and control takes that lag
+for an overload.
+
+## Options
+
+A throwaway model of control's rule and one store gave these seconds for the backlog, without the reconnect, and the
+highest lag in ms. At 1,500 ms the log refuses writes.
+
+| the store applies, a second | a fetch takes | before | cuts as far apart as the lag, up to 600 ms | that, and 2.2M a second | two cuts ahead |
+| --- | --- | --- | --- | --- | --- |
+| 1.2M | 100 ms | 9.2, 705 | 10.8, 995 | 10.4, 1,425 | 9.2, 705 |
+| 1.2M | 300 ms | 14.4, 1,300 | 13.0, 1,130 | 12.2, 1,625 | 9.7, 735 |
+| 1.8M | 100 ms | 6.9, 485 | 8.4, 715 | 7.3, 980 | 6.6, 320 |
+| 1.8M | 200 ms | 8.5, 745 | 8.9, 905 | 8.2, 995 | 6.6, 435 |
+| 1.8M | 300 ms | 14.7, 1,135 | 9.9, 1,085 | 8.8, 1,140 | 7.2, 535 |
+
+Fetches of 200 to 300 ms would explain both measured times, though I have no figure for them. Every change to control's
+rule lost somewhere, in time or in lag. Fetching ahead lost nowhere, so a store now asks for up to three cuts as soon as
+it knows them. `AdvancerTest` has a log that takes 300 ms for cuts 100 ms apart: the store stays within four cuts, and
+before it fell further behind.
+
+A store that applies under about 1.2M events a second, four times the usual load, still misses the 10 s.
+
+## After a restart
+
+Each copy is saved at its own time, so a restarted row node replayed 16 ranges in turn, for two minutes at full scale.
+Now the hindmost copy goes as far as the next, and they go on as one. In `AdvancerTest`, eight copies read 4,000 events
+where they had read 29,200.
+
+My first version let any copy lead, so one in mid-backfill would have kept the others waiting. Only copies within an
+eighth of each other share now. I saw that while reading seed 6100279, the one failure in a sweep of 600: a node with a
+16 KiB heap replayed at little over the traffic's rate, and was not ready in 30 s. No answer was wrong. That replay was
+of one copy from nothing, so sharing did not slow it, and the seed passes now only because its run takes another course.
+The next 2,400 seeds, from 6200000, passed.

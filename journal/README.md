@@ -49,7 +49,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [tls](tls.md) | mutual TLS by default, and what it costs |
 | [small-machines](small-machines.md) | background work gets fair turns on busy cores |
 | [sharing-cores](sharing-cores.md) | a move leaves cores idle, and only a node that serves nothing uses the idle priority |
-| [discarded-code](discarded-code.md) | whether the compiler may leave out branches that have not been taken |
+| [discarded-code](discarded-code.md) | the compiler goes on leaving out branches that have not been taken |
 | [heap-pages](heap-pages.md) | a node gives its heap huge pages in the background, as it starts |
 | [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |

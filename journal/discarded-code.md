@@ -31,4 +31,19 @@ stalled for long stretches, with or without them, so only its west is shown. Tim
 In the second pair the options cut the row nodes' optimizing compiler from 89 to 72 CPU-seconds, and left the backfill's 47 as they were. Serving cost more: 118 against
 108 CPU-seconds on the gateways' loops, and 60 against 53 on the row nodes' network threads.
 
-So the discards are real, but these runs do not show that they make the slow seconds.
+## At `box` scale
+
+Three alternating pairs on a quiet 32-core machine, on an early form of the rehearsed move, with short phases and a final check of 1,000 feeds. No answer was wrong.
+
+| seed | load: default, with | move | worst page p99 in the move | ack ratio |
+| --- | --- | --- | --- | --- |
+| 501 | 152, 197 s | 44.3, 54.2 s | 9.7, 26.6 ms | 1.21, 6.16 |
+| 502 | 94, 188 s | 37.0, 45.7 s | 9.8, 17.8 ms | 1.14, 1.16 |
+| 503 | 108, 156 s | 45.2, 39.5 s | 13.6, 13.3 ms | 1.30, 1.09 |
+
+The run with 6.16 looks like a stall of the disk. The options always ran second, which may explain part of the slower loads.
+
+## Decision
+
+**The default stays.** The discards are real, but removing them bought no lower p99, and it cost a tenth of the serving CPU. So I have not shown that they make
+the slow seconds. Commit 21589b6 has the options, and the next one removes them.

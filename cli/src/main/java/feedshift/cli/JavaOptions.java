@@ -17,13 +17,6 @@ final class JavaOptions implements Runnable {
   /** A row node has no such reserve, since its cache leaves little room as it is. */
   private static final int USUAL_HEAP_PERCENT = 85;
 
-  /**
-   * By default the compiler leaves out each branch that has not yet been taken, and discards the
-   * code when one is. A move's start, a cutover and a lost peer would then slow every node at once.
-   */
-  private static final List<String> COMPILE_EVERY_BRANCH =
-      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
-
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
   static List<String> of(int heapMb, int cores, List<Role> roles) {
@@ -37,7 +30,6 @@ final class JavaOptions implements Runnable {
                 "-XX:+PerfDisableSharedMem"));
     if (heapMb >= PAUSE_FREE_HEAP_MB) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
-      options.addAll(COMPILE_EVERY_BRANCH);
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
       if (!roles.contains(Role.ROW)) {

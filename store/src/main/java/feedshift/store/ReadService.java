@@ -39,11 +39,22 @@ final class ReadService {
 
   private record Waiting(long deadline, BooleanSupplier attempt, CompletableFuture<?> answer) {}
 
+  /** The copies that answer, and the stores in whose epochs they do. */
+  private static final class Source {
+    final Set<Role> owners;
+    volatile Copies copies;
+
+    Source(Copies copies, Set<Role> owners) {
+      this.copies = copies;
+      this.owners = owners;
+    }
+  }
+
   private final Host host;
   private final Loop loop;
   private final Layout layout;
   private final Role role;
-  private final Copies copies;
+  private final Source rehearsed;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
 
@@ -52,12 +63,12 @@ final class ReadService {
     loop = node.loop();
     layout = node.layout();
     role = node.role();
-    this.copies = copies;
-    serve(StoreApi.FEED, StoreApi.GATHER, EnumSet.of(role), _ -> true);
+    serve(StoreApi.FEED, StoreApi.GATHER, new Source(copies, EnumSet.of(role)), _ -> true);
+    rehearsed = new Source(copies, EnumSet.of(Role.LIST, Role.ROW));
     serve(
         StoreApi.REHEARSE_FEED,
         StoreApi.REHEARSE_GATHER,
-        EnumSet.of(Role.LIST, Role.ROW),
+        rehearsed,
         caller -> caller == host.node());
   }
 
@@ -65,19 +76,24 @@ final class ReadService {
   private void serve(
       Method<StoreApi.FeedQuery, StoreApi.FeedRow> feed,
       Method<StoreApi.GatherQuery, StoreApi.Gathered> gather,
-      Set<Role> owners,
+      Source source,
       IntPredicate callers) {
     host.serve(
         feed,
-        (from, query) -> callers.test(from) ? answer(() -> feed(query, owners)) : notForOthers());
+        (from, query) -> callers.test(from) ? answer(() -> feed(query, source)) : notForOthers());
     host.serve(
         gather,
-        (from, query) -> callers.test(from) ? answer(() -> gather(query, owners)) : notForOthers());
+        (from, query) -> callers.test(from) ? answer(() -> gather(query, source)) : notForOthers());
   }
 
   private static <R> CompletableFuture<R> notForOthers() {
     return CompletableFuture.failedFuture(
         new Refused(Refused.Reason.FAILED, "a node rehearses only with itself"));
+  }
+
+  /** Has these copies answer the node's own rehearsed reads, and no others. */
+  void rehearseOn(Copies copies) {
+    rehearsed.copies = copies;
   }
 
   /** Refuses reads of these shards from now on. The set must not change afterwards. */
@@ -117,8 +133,8 @@ final class ReadService {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Set<Role> owners) {
-    try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch(), owners)) {
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Source source) {
+    try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch(), source)) {
       long[] entries =
           shard.read((reader, snapshot) ->
               reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
@@ -136,7 +152,7 @@ final class ReadService {
     }
   }
 
-  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Set<Role> owners) {
+  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Source source) {
     Gathering gathering = new Gathering(query);
     Opened[] shardOfKey = new Opened[gathering.keys()];
     @Nullable Opened[] shards = new Opened[layout.shards()];
@@ -145,7 +161,7 @@ final class ReadService {
         int number = layout.shardOf(gathering.subjectOf(key));
         Opened shard = shards[number];
         if (shard == null) {
-          shard = open(number, query.cut(), query.epochs()[number], owners);
+          shard = open(number, query.cut(), query.epochs()[number], source);
           shards[number] = shard;
         }
         shardOfKey[key] = shard;
@@ -168,11 +184,12 @@ final class ReadService {
     }
   }
 
-  private Opened open(int shard, long cut, int epoch, Set<Role> owners) {
-    if (!owners.contains(Role.servingIn(epoch))) {
+  private Opened open(int shard, long cut, int epoch, Source source) {
+    if (!source.owners.contains(Role.servingIn(epoch))) {
       throw new Refused(
           Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not the " + role + " store's");
     }
+    Copies copies = source.copies;
     Copy copy = copies.get(shard);
     List<Version> window = copy == null ? List.of() : copy.window();
     if (copy == null || window.isEmpty()) {
@@ -195,16 +212,19 @@ final class ReadService {
       throw new Refused(
           Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
     }
-    return new Opened(copy, window.get(index), snapshot, window.subList(index + 1, window.size()));
+    return new Opened(
+        copies, copy, window.get(index), snapshot, window.subList(index + 1, window.size()));
   }
 
-  private final class Opened implements AutoCloseable {
+  private static final class Opened implements AutoCloseable {
+    final Copies copies;
     final Copy copy;
     final Version version;
     final Snapshot snapshot;
     final List<Version> later;
 
-    Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {
+    Opened(Copies copies, Copy copy, Version version, Snapshot snapshot, List<Version> later) {
+      this.copies = copies;
       this.version = version;
       this.copy = copy;
       this.snapshot = snapshot;

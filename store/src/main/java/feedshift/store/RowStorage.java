@@ -37,11 +37,17 @@ final class RowStorage implements Storage {
   private final ShardReader reader;
   private final long memoryPerShard;
 
+  /** The node's own storage. */
   RowStorage(Host host, Layout layout, Throttle throttle) {
+    this(host, layout, throttle, host.disk().folder("rows"), memoryPerShard(host, layout));
+  }
+
+  RowStorage(Host host, Layout layout, Throttle throttle, Disk folder, long memoryPerShard) {
     this.host = host;
     this.layout = layout;
     this.throttle = throttle;
-    folder = host.disk().folder("rows");
+    this.folder = folder;
+    this.memoryPerShard = memoryPerShard;
     folder.delete(SCRATCH);
     directoryFile = folder.open(DIRECTORY);
     try {
@@ -55,9 +61,12 @@ final class RowStorage implements Storage {
       directoryFile.close();
       throw e;
     }
+  }
+
+  private static long memoryPerShard(Host host, Layout layout) {
     int nodesPerCopy =
         layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
-    memoryPerShard = host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);
+    return host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class StoreRole {
   private final Digester digester;
   private final ReadService reads;
   private final ReadRehearsal rehearsal;
+  private final MoveRehearsal moveRehearsal;
   private final Vouching vouching;
   private final BitSet wanted = new BitSet();
 
@@ -77,6 +78,7 @@ public final class StoreRole {
     vouching = new Vouching(host);
     reads = new ReadService(node, copies);
     rehearsal = new ReadRehearsal(node, copies, throttle);
+    moveRehearsal = new MoveRehearsal(node, copies, reads);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -125,8 +127,9 @@ public final class StoreRole {
     try {
       copies.openSaved();
       if (plan != null) {
+        moveRehearsal.follow(isOnlyRow && wanted.isEmpty(), cuts.newest());
         copies.keepOnly(wanted);
-        rehearsal.beginIfDue();
+        rehearsal.beginIfDue(moveRehearsal.pagesRead());
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();

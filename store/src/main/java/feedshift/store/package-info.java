@@ -13,6 +13,7 @@
  *       ReadRehearsal} warms it up.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
  *       it, and replays too.
+ *   <li>Before a move: {@link MoveRehearsal} gets all this compiled, with {@link MadeUpEvents}.
  * </ul>
  */
 package feedshift.store;

@@ -76,6 +76,7 @@ public record Digest(long[] buckets, long entries) {
     private final PostDirectory directory;
     private final boolean isFeed;
     private final RowSink out;
+    private final int[] fingerprints = new int[FeedCells.CHUNK];
     private long row = -1;
     private long hash;
     private long entries;
@@ -97,15 +98,19 @@ public record Digest(long[] buckets, long entries) {
         hash = Bytes.mix(hash + column, Event.contentHash(value, offset, length));
         return;
       }
+      int count = length / Integer.BYTES;
+      int[] prints = fingerprints;
+      for (int i = 0; i < count; i++) {
+        prints[i] = FeedCells.ordinal(Bytes.getInt(value, offset + i * Integer.BYTES));
+      }
+      directory.toFingerprints(prints, count);
       long sum = hash;
-      for (int at = offset; at < offset + length; at += Integer.BYTES) {
-        int entry = Bytes.getInt(value, at);
-        sum =
-            sum * MULTIPLIER
-                + (directory.fingerprint(FeedCells.ordinal(entry)) | (entry & Integer.MIN_VALUE));
+      for (int i = 0; i < count; i++) {
+        int removal = Bytes.getInt(value, offset + i * Integer.BYTES) & Integer.MIN_VALUE;
+        sum = sum * MULTIPLIER + (prints[i] | removal);
       }
       hash = sum;
-      entries += length / Integer.BYTES;
+      entries += count;
     }
 
     void endRow() {

@@ -7,7 +7,6 @@ import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Turns deliveries into the sorted rows of one feed table. */
@@ -22,6 +21,7 @@ final class FeedWriter {
   private final CellSink out;
   private final Pacer pacer;
   private final LongArrayList keys = new LongArrayList();
+  private final KeySorter sorter = new KeySorter();
   private final IntArrayList entries = new IntArrayList();
   private final ByteWriter cell = new ByteWriter();
   private final LongArrayList rows = new LongArrayList();
@@ -72,7 +72,7 @@ final class FeedWriter {
 
   private void writeRow(long row) {
     long[] sorted = keys.elements();
-    Arrays.sort(sorted, 0, keys.size());
+    sorter.sort(sorted, keys.size());
     entries.clear();
     entries.ensureCapacity(keys.size());
     int tieStart = 0;

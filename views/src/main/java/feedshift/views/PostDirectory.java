@@ -212,8 +212,9 @@ public final class PostDirectory implements FeedOrder {
     return facts.isShared(ordinal);
   }
 
-  int fingerprint(int ordinal) {
-    return facts.fingerprint(ordinal);
+  /** Replaces the first {@code count} ordinals with their posts' fingerprints. */
+  void toFingerprints(int[] ordinals, int count) {
+    facts.toFingerprints(ordinals, count);
   }
 
   /** Of one post's records, the one that feeds hold at these positions, or {@link #NO_POST}. */

@@ -16,16 +16,17 @@ final class PostFacts {
   /** Zero for a delete, which is in no feed. */
   private static final int STEP = 0;
 
-  private static final int FINGERPRINT = 1;
-
-  /** A delete has this in place of a fingerprint. */
-  private static final int DELETED_POST = FINGERPRINT;
-
   /**
    * The author's previous record, so that an author's posts need no array of their own; and, lowest
    * bit, whether the record is shared.
    */
-  private static final int LINK = 2;
+  private static final int LINK = 1;
+
+  /**
+   * A page starts with these two fields of each record. Fingerprints fill it from its end, so that
+   * a digest reads a third as much memory. A delete has its post's ordinal there.
+   */
+  private static final int FRONT_FIELDS = 2;
 
   private static final int FIELDS = 3;
 
@@ -35,15 +36,23 @@ final class PostFacts {
   void add(int ordinal, Header header, int previous) {
     int index = ordinal >>> PAGE_BITS;
     int at = startOf(ordinal);
-    if (index == pages.length || at == pages[index].length) {
+    if (index == pages.length || placeOf(ordinal) * FIELDS == pages[index].length) {
       int[][] grown = Arrays.copyOf(pages, index + 1);
-      grown[index] = index == 0 ? Arrays.copyOf(grown[0], 2 * at) : new int[PAGE_RECORDS * FIELDS];
+      grown[index] = index == 0 ? doubled(grown[0]) : new int[PAGE_RECORDS * FIELDS];
       pages = grown;
     }
     int[] page = pages[index];
     page[at + STEP] = header.delete ? 0 : SortKey.step(header.time);
-    page[at + FINGERPRINT] = header.delete ? PostDirectory.NO_POST : header.fingerprint();
+    page[backOf(ordinal, page)] = header.delete ? PostDirectory.NO_POST : header.fingerprint();
     page[at + LINK] = (previous + 1) << 1;
+  }
+
+  private static int[] doubled(int[] page) {
+    int records = page.length / FIELDS;
+    int[] doubled = new int[2 * page.length];
+    System.arraycopy(page, 0, doubled, 0, records * FRONT_FIELDS);
+    System.arraycopy(page, page.length - records, doubled, doubled.length - records, records);
+    return doubled;
   }
 
   void markShared(int ordinal) {
@@ -65,12 +74,14 @@ final class PostFacts {
   }
 
   void setDeletedPost(int delete, int post) {
-    pages[delete >>> PAGE_BITS][startOf(delete) + DELETED_POST] = post;
+    int[] page = pages[delete >>> PAGE_BITS];
+    page[backOf(delete, page)] = post;
   }
 
   /** A post that the delete names, or {@link PostDirectory#NO_POST} if none had arrived. */
   int deletedPost(int delete) {
-    return get(delete, DELETED_POST);
+    int[] page = pages[delete >>> PAGE_BITS];
+    return page[backOf(delete, page)];
   }
 
   /** The time, as {@link SortKey#step} gives it. */
@@ -78,8 +89,16 @@ final class PostFacts {
     return get(ordinal, STEP);
   }
 
-  int fingerprint(int ordinal) {
-    return get(ordinal, FINGERPRINT);
+  /**
+   * Replaces the first {@code count} ordinals with their fingerprints. The loop is so tight that
+   * the processor overlaps its cache misses.
+   */
+  void toFingerprints(int[] ordinals, int count) {
+    int[][] all = pages;
+    for (int i = 0; i < count; i++) {
+      int[] page = all[ordinals[i] >>> PAGE_BITS];
+      ordinals[i] = page[backOf(ordinals[i], page)];
+    }
   }
 
   long bytes() {
@@ -91,6 +110,14 @@ final class PostFacts {
   }
 
   private static int startOf(int ordinal) {
-    return (ordinal & (PAGE_RECORDS - 1)) * FIELDS;
+    return placeOf(ordinal) * FRONT_FIELDS;
+  }
+
+  private static int backOf(int ordinal, int[] page) {
+    return page.length - 1 - placeOf(ordinal);
+  }
+
+  private static int placeOf(int ordinal) {
+    return ordinal & (PAGE_RECORDS - 1);
   }
 }

@@ -18,22 +18,8 @@ final class Records {
   private int size;
 
   Records(int width, long expected) {
-    this(width, new long[Math.toIntExact(Math.max(expected, 4) * width)]);
-  }
-
-  private Records(int width, long[] fields) {
     this.width = width;
-    this.fields = fields;
-  }
-
-  /** Takes over an array of records, and keeps those in which one field is not zero. */
-  static Records withNonZero(long[] fields, int width, int field) {
-    Records records = new Records(width, fields);
-    for (int at = 0; at < fields.length; at += width) {
-      records.move(fields, at, fields, records.size * width);
-      records.size += fields[at + field] == 0 ? 0 : 1;
-    }
-    return records;
+    fields = new long[Math.toIntExact(Math.max(expected, 4) * width)];
   }
 
   int size() {

@@ -53,12 +53,8 @@ final class BackfillPace {
     String trouble = trouble(rowStoreServes, lagMillis);
     boolean quiet = trouble.isEmpty() && pages.isQuiet() && acks.isQuiet();
     quietPeriods = quiet ? quietPeriods + 1 : 0;
-    boolean wasInForce = isInForce;
-    isInForce = work == Work.THROTTLED && quietPeriods < QUIET_PERIODS;
-    if (!isInForce || !wasInForce) {
-      pace = isInForce ? START : 1;
-      heldBy = "a gentle start";
-      badPeriods = 0;
+    if (!isInForce || !applies(work)) {
+      restart(work);
     } else if (!trouble.isEmpty()) {
       if (++badPeriods >= BAD_PERIODS) {
         pace = Math.max(FLOOR, pace * DECREASE);
@@ -72,6 +68,24 @@ final class BackfillPace {
     boolean isBaseline = work == Work.NONE || pace <= FLOOR;
     pages.endPeriod(isBaseline);
     acks.endPeriod(isBaseline);
+  }
+
+  /** Starts gently at once. Until the period's end, new work would fill the machine. */
+  void notice(Work work) {
+    if (!isInForce) {
+      restart(work);
+    }
+  }
+
+  private boolean applies(Work work) {
+    return work == Work.THROTTLED && quietPeriods < QUIET_PERIODS;
+  }
+
+  private void restart(Work work) {
+    isInForce = applies(work);
+    pace = isInForce ? START : 1;
+    heldBy = "a gentle start";
+    badPeriods = 0;
   }
 
   double pace() {

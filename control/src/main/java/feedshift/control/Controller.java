@@ -202,10 +202,7 @@ final class Controller {
 
   void endThrottlePeriod(long now) {
     refresh(now);
-    BackfillPace.Work work = BackfillPace.Work.NONE;
-    for (int number = 0; number < waitsFor.length; number++) {
-      work = Collections.max(List.of(work, work(number)));
-    }
+    BackfillPace.Work work = work();
     throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
@@ -238,6 +235,14 @@ final class Controller {
         || (serving & ~fleet.live(number)) != 0;
   }
 
+  private BackfillPace.Work work() {
+    BackfillPace.Work work = BackfillPace.Work.NONE;
+    for (int number = 0; number < waitsFor.length; number++) {
+      work = Collections.max(List.of(work, work(number)));
+    }
+    return work;
+  }
+
   private BackfillPace.Work work(int number) {
     Shard shard = ledger.shard(number);
     int working = shard.holders() & fleet.reporting(number);
@@ -260,6 +265,7 @@ final class Controller {
           new Plan(
               ledger.planVersion(),
               IntStream.range(0, waitsFor.length).mapToObj(this::shardPlan).toList());
+      throttle.notice(work());
     }
     return plan;
   }

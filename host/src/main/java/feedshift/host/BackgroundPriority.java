@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class BackgroundPriority implements AutoCloseable {
   private final Counter lentSeconds;
   private final boolean mayRaise;
   private volatile boolean isOnStandby;
+  private volatile @Nullable ProcessThreads process;
 
   @SuppressWarnings("FutureReturnValueIgnored") // the task is guarded
   BackgroundPriority(Threads threads, PrometheusRegistry metrics) {
@@ -51,14 +53,30 @@ final class BackgroundPriority implements AutoCloseable {
   }
 
   /** Makes a thread of this process a background thread. */
-  void enroll(int threadId, int niceness) {
+  void enroll(int threadId) {
+    watch(threadId, NICENESS);
+  }
+
+  /** For a node that has the process to itself: has the JVM's threads yield too. */
+  void takeOverProcess() {
+    Linux.threadsNamed(ProcessThreads.OPTIMIZER).forEach(threadId -> watch(threadId, 0));
+    process = new ProcessThreads(id -> watched.stream().anyMatch(one -> one.threadId == id));
+  }
+
+  /** The thread has this niceness on a machine of its own. */
+  private void watch(int threadId, int niceness) {
     Linux.demote(threadId, Linux.Policy.BATCH, niceness);
     watched.add(new Watched(threadId, niceness));
   }
 
-  /** Takes effect at the next look, unless the process may not raise a thread's priority again. */
+  /** Has no effect if the process may not raise a thread's priority again. */
   void setStandby(boolean isOnStandby) {
+    boolean ends = this.isOnStandby && !isOnStandby;
     this.isOnStandby = isOnStandby && mayRaise;
+    if (ends) {
+      // Reads are on their way, and cannot wait for the next look.
+      watchdog.execute(this::setProcess);
+    }
   }
 
   double roomForBackground() {
@@ -87,31 +105,40 @@ final class BackgroundPriority implements AutoCloseable {
   private void look() {
     headroom.look(times.read());
     watched.forEach(Watched::look);
+    setProcess();
     if (isOnStandby && watched.stream().anyMatch(thread -> thread.loans.isLent())) {
       lentSeconds.inc(Loans.LOOK_MILLIS / 1000.0);
     }
   }
 
+  private void setProcess() {
+    ProcessThreads others = process;
+    if (others != null) {
+      others.setYielding(isOnStandby && headroom.isShared());
+    }
+  }
+
   private record Share(Linux.Policy policy, int niceness) {
     static final Share IDLE = new Share(Linux.Policy.IDLE, NICENESS);
-    static final Share LENT = new Share(Linux.Policy.BATCH, NICENESS);
+    static final Share LOW = new Share(Linux.Policy.BATCH, NICENESS);
   }
 
   private final class Watched {
     private final int threadId;
-    private final Share serving;
+    private final Share alone;
     private final Loans loans = new Loans();
     private Share share;
 
     Watched(int threadId, int niceness) {
       this.threadId = threadId;
-      serving = new Share(Linux.Policy.BATCH, niceness);
-      share = serving;
+      alone = new Share(Linux.Policy.BATCH, niceness);
+      share = alone;
     }
 
     void look() {
       loans.look(isOnStandby && Linux.isRunnable(threadId), () -> Linux.cpuNanos(threadId));
-      Share wanted = !isOnStandby ? serving : loans.isLent() ? Share.LENT : Share.IDLE;
+      Share busy = headroom.isShared() && mayRaise ? Share.LOW : alone;
+      Share wanted = !isOnStandby ? busy : loans.isLent() ? Share.LOW : Share.IDLE;
       if (!share.equals(wanted)) {
         share = wanted;
         Linux.demote(threadId, share.policy(), share.niceness());

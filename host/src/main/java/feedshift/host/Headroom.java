@@ -6,12 +6,12 @@ package feedshift.host;
  * node that has its machine to itself sets no such limit.
  */
 final class Headroom {
-  static final double LEAST_PACE = 0.15;
+  static final double LEAST_PACE = 0.12;
 
   /** The pace rises from nothing to full between these shares of idle processor time. */
-  private static final double LEAST_IDLE = 0.2;
+  private static final double LEAST_IDLE = 0.22;
 
-  private static final double AMPLE_IDLE = 0.5;
+  private static final double AMPLE_IDLE = 0.58;
 
   /** The machine is shared if other processes take this much of it. */
   private static final double LEAST_FOREIGN = 0.25;
@@ -36,6 +36,10 @@ final class Headroom {
     return pace;
   }
 
+  boolean isShared() {
+    return foreign >= LEAST_FOREIGN;
+  }
+
   void look(Times now) {
     double total = now.total() - earlier.total();
     if (total > 0) {
@@ -44,7 +48,7 @@ final class Headroom {
       idle += SMOOTHING * (idleNow - idle);
       foreign += SMOOTHING * (foreignNow - foreign);
       double room = (idle - LEAST_IDLE) / (AMPLE_IDLE - LEAST_IDLE);
-      pace = foreign < LEAST_FOREIGN ? 1 : Math.clamp(room, LEAST_PACE, 1);
+      pace = isShared() ? Math.clamp(room, LEAST_PACE, 1) : 1;
     }
     earlier = now;
   }

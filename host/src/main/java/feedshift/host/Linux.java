@@ -52,6 +52,8 @@ final class Linux {
   /** The kernel's own turns last up to 3 ms. */
   private static final long LONG_TURN_NANOS = 3_200_000;
 
+  private static final int SCHED_OTHER = 0;
+  private static final int PRIO_PROCESS = 0;
   private static final int PR_SET_TIMERSLACK = 29;
   private static final int MADV_RANDOM = 1;
   private static final int MADV_POPULATE_WRITE = 23;
@@ -80,13 +82,27 @@ final class Linux {
    * any thread that wakes can take the core from it, because its turns are longer than theirs.
    */
   static boolean demote(int threadId, Policy policy, int niceness) {
+    return schedule(threadId, policy.number, niceness, LONG_TURN_NANOS);
+  }
+
+  /** Makes a thread an ordinary one again. */
+  static void restore(int threadId, int niceness) {
+    schedule(threadId, SCHED_OTHER, niceness, 0);
+  }
+
+  /** The calling thread's niceness. */
+  static int niceness() {
+    return call("getpriority", PRIO_PROCESS, 0);
+  }
+
+  private static boolean schedule(int threadId, int policy, int niceness, long turnNanos) {
     Long schedSetattr = SCHED_SETATTR.get(System.getProperty("os.arch"));
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
-      attributes.set(JAVA_INT, 4, policy.number);
+      attributes.set(JAVA_INT, 4, policy);
       attributes.set(JAVA_INT, 16, niceness);
-      attributes.set(JAVA_LONG, 24, LONG_TURN_NANOS);
+      attributes.set(JAVA_LONG, 24, turnNanos);
       return schedSetattr != null
           && call("syscall", schedSetattr, (long) threadId, attributes, 0L) == 0;
     }
@@ -98,6 +114,14 @@ final class Linux {
       MemorySegment mask = arena.allocate(JAVA_LONG, MOST_CORES / Long.SIZE);
       call("sched_getaffinity", 0, mask.byteSize(), mask);
       return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  /** Keeps a thread to these cores, as far as the system lets it. */
+  static void confine(int threadId, BitSet cores) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
+      call("sched_setaffinity", threadId, mask.byteSize(), mask);
     }
   }
 

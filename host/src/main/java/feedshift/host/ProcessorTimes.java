@@ -11,8 +11,8 @@ final class ProcessorTimes {
   private static final int IDLE = 4;
   private static final int IO_WAIT = 5;
 
-  /** Time that the machine's host withheld follows. No pace of ours would win that back. */
-  private static final int LAST_COUNTED = 7;
+  /** Time that the machine's host withheld, in which a core had work. */
+  private static final int STOLEN = 8;
 
   /** The place of the user time among the fields after the command's name. */
   private static final int OWN_USER = 11;
@@ -29,7 +29,7 @@ final class ProcessorTimes {
       for (String line; (line = lines.readLine()) != null && line.startsWith("cpu"); ) {
         String[] fields = line.split(" ", -1);
         if (cores.get(Integer.parseInt(fields[0].substring("cpu".length())))) {
-          for (int i = 1; i <= LAST_COUNTED; i++) {
+          for (int i = 1; i <= STOLEN; i++) {
             long ticks = Long.parseLong(fields[i]);
             total += ticks;
             inProcesses += i < IDLE ? ticks : 0;

@@ -30,7 +30,6 @@ public final class RealHost implements Host, AutoCloseable {
   private static final int CRASH_EXIT_CODE = 70;
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
-  private static final String OPTIMIZER_THREAD = "C2 Compiler";
 
   private final int node;
   private final int cores;
@@ -71,7 +70,7 @@ public final class RealHost implements Host, AutoCloseable {
         threads.pool(
             "background",
             Math.max(1, cores - 1),
-            () -> backgroundPriority.enroll(Linux.threadId(), BackgroundPriority.NICENESS));
+            () -> backgroundPriority.enroll(Linux.threadId()));
     transport.traffic().register(metrics);
     transport.encryption().register(metrics);
   }
@@ -160,7 +159,7 @@ public final class RealHost implements Host, AutoCloseable {
    */
   public void tuneProcess() {
     HeapPages.prepareInBackground();
-    Linux.threadsNamed(OPTIMIZER_THREAD).forEach(id -> backgroundPriority.enroll(id, 0));
+    backgroundPriority.takeOverProcess();
   }
 
   /** Serves metrics and readiness over plain HTTP, for as long as the process lives. */

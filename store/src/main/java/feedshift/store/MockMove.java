@@ -28,6 +28,9 @@ final class MockMove implements Step.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(MockMove.class);
   private static final int SHARDS = 2;
 
+  /** About a third of a core. A bulk load leaves no headroom, and a move may follow it at once. */
+  private static final double PACE = 0.4;
+
   /** The events of each replayed range. The first gives sorts enough records to pace themselves. */
   private static final int[] REPLAYS = {600_000, 40_000};
 
@@ -70,7 +73,7 @@ final class MockMove implements Step.Owner {
     layout = node.layout();
     shards.set(0, Math.min(SHARDS, layout.shards()));
     throttle = new Throttle(host);
-    throttle.setPace(1, true);
+    throttle.setPace(PACE, false);
     copies =
         new Copies(
             loop,

@@ -36,15 +36,19 @@ final class MoveRehearsal {
   private int pagesRead;
   private long began;
 
-  MoveRehearsal(StoreNode node, Copies realCopies, ReadService reads) {
+  MoveRehearsal(StoreNode node, Copies realCopies, ReadService reads, boolean isWanted) {
     this.node = node;
     this.realCopies = realCopies;
     this.reads = reads;
     host = node.host();
-    isWanted = host.gainsFromRehearsal() && host.heapBytes() >= LEAST_HEAP_BYTES;
+    this.isWanted = isWanted;
     if (host.disk().list().contains(FOLDER)) {
       deleteFolder();
     }
+  }
+
+  static boolean suits(Host host) {
+    return host.gainsFromRehearsal() && host.heapBytes() >= LEAST_HEAP_BYTES;
   }
 
   /** Begins or ends, given whether the node has nothing else to do. */

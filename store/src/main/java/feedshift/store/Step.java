@@ -54,6 +54,9 @@ final class Step {
     void ended(Step step);
   }
 
+  private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MOST_COUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   final List<Copy> copies;
   final Cut target;
   final Manner manner;
@@ -99,7 +102,8 @@ final class Step {
     }
     fetching = layout.partitions();
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      fetch(partition);
+      // Partitions that began together would also go on to work and rest together.
+      fetchAfter(partition, STAGGER_NANOS * (partition + 1) / layout.partitions());
     }
   }
 
@@ -135,6 +139,17 @@ final class Step {
   private Pacer pacer(BooleanSupplier cancelled) {
     Throttle throttle = manner.throttle();
     return throttle == null ? Throttle.unpaced(cancelled) : throttle.pacer(cancelled);
+  }
+
+  /** Fetches after the rest that so much work calls for. */
+  private void fetchAfter(int partition, long workNanos) {
+    Throttle throttle = manner.throttle();
+    long rest = throttle == null ? 0 : throttle.restAfter(workNanos);
+    if (rest == 0) {
+      fetch(partition);
+    } else {
+      loop.schedule(Duration.ofNanos(rest), () -> fetch(partition));
+    }
   }
 
   private void fetch(int partition) {
@@ -182,17 +197,7 @@ final class Step {
           for (Dc home : Dc.values()) {
             reached[layout.stream(home, partition)] = changes.reached().position(home);
           }
-          Throttle throttle = manner.throttle();
-          long rest =
-              throttle == null
-                  ? 0
-                  : throttle.restAfter(
-                      Math.min(host.nanoTime() - began, TimeUnit.MILLISECONDS.toNanos(250)));
-          if (rest == 0) {
-            fetch(partition);
-          } else {
-            loop.schedule(Duration.ofNanos(rest), () -> fetch(partition));
-          }
+          fetchAfter(partition, Math.min(host.nanoTime() - began, MOST_COUNTED_NANOS));
         },
         failure -> {
           failAll(failure);

@@ -69,16 +69,20 @@ final class StepPlanner {
       // Reads fail until this is done, so it yields to nothing.
       return new Step.Manner(true, log, host.workers(), threads(), null, false);
     }
-    // Later rounds chase live traffic, and would never catch it at the throttle's floor.
     return new Step.Manner(
         true,
         isMoving(group, target) ? relays : log,
         host.background(),
         threads(),
-        first.replayRounds == 0 ? throttle : null,
+        throttleFor(first.replayRounds),
         node.role() == Role.ROW
             && Arrays.stream(first.positions).sum() == 0
             && !CacheBudget.holdsAll(target, group.size(), host));
+  }
+
+  /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */
+  private @Nullable Throttle throttleFor(int roundsDone) {
+    return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.machineOnly() : null;
   }
 
   private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes, SortingRoom room) {

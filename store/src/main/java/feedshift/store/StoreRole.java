@@ -78,7 +78,7 @@ public final class StoreRole {
     vouching = new Vouching(host);
     reads = new ReadService(node, copies);
     rehearsal = new ReadRehearsal(node, copies, throttle);
-    moveRehearsal = new MoveRehearsal(node, copies, reads);
+    moveRehearsal = new MoveRehearsal(node, copies, reads, isOnlyRow && MoveRehearsal.suits(host));
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -127,7 +127,7 @@ public final class StoreRole {
     try {
       copies.openSaved();
       if (plan != null) {
-        moveRehearsal.follow(isOnlyRow && wanted.isEmpty(), cuts.newest());
+        moveRehearsal.follow(wanted.isEmpty(), cuts.newest());
         copies.keepOnly(wanted);
         rehearsal.beginIfDue(moveRehearsal.pagesRead());
         digester.follow(copies.all(), this::planOf, copies::vouchFor);

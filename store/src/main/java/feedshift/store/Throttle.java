@@ -4,6 +4,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds background work to the share of time that control allows and the machine has room for. */
 final class Throttle {
@@ -13,11 +14,22 @@ final class Throttle {
   private static final long MOST_COUNTED_NANOS = 10_000_000;
 
   private final Host host;
+  private final @Nullable Throttle whole;
   private volatile double pace = 1;
   private volatile boolean mindsMachine;
 
   Throttle(Host host) {
+    this(host, null);
+  }
+
+  private Throttle(Host host, @Nullable Throttle whole) {
     this.host = host;
+    this.whole = whole;
+  }
+
+  /** A view that leaves control's pace out, and so slows work only on a shared machine. */
+  Throttle machineOnly() {
+    return new Throttle(host, this);
   }
 
   void setPace(double pace, boolean mindsMachine) {
@@ -27,7 +39,8 @@ final class Throttle {
 
   /** The part of its time that background work may take now, above 0 and up to 1. */
   double share() {
-    return mindsMachine ? Math.min(pace, host.roomForBackground()) : pace;
+    boolean minds = whole == null ? mindsMachine : whole.mindsMachine;
+    return Math.min(pace, minds ? host.roomForBackground() : 1);
   }
 
   /** How long to rest after working this long. */

@@ -44,6 +44,19 @@ class BackfillPaceTest {
   }
 
   @Test
+  void newWorkIsPacedBeforeThePeriodEnds() {
+    run(100, Work.NONE, 500, () -> 4000);
+    throttle.notice(Work.NONE);
+    assertThat(throttle.pace()).isEqualTo(1);
+    throttle.notice(Work.THROTTLED);
+    assertThat(throttle.pace()).isEqualTo(BackfillPace.START);
+    assertThat(throttle.isInForce()).isTrue();
+    run(24, Work.THROTTLED, 500, () -> 4000);
+    throttle.notice(Work.THROTTLED);
+    assertThat(throttle.pace()).isEqualTo(1);
+  }
+
+  @Test
   void oneSlowSecondBeforeTheMoveDoesNotExcuseASlowMove() {
     run(100, Work.NONE, 1600, () -> 4000);
     run(4, Work.NONE, 1600, () -> 200_000);

@@ -51,7 +51,7 @@ public final class GatewayRole {
   static GatewayRole start(RealHost host, Layout layout, HttpLimits limits) {
     List<NettyLoop> loops =
         IntStream.range(0, Math.max(1, host.cores() / CORES_PER_LOOP))
-            .mapToObj(i -> host.newLoop("gateway-" + i))
+            .mapToObj(i -> host.newUrgentLoop("gateway-" + i))
             .toList();
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
     GatewayNode node = GatewayNode.start(host, shared, layout);

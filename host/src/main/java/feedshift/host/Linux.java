@@ -85,8 +85,8 @@ final class Linux {
     return schedule(threadId, policy.number, niceness, LONG_TURN_NANOS);
   }
 
-  /** Makes a thread an ordinary one again. */
-  static void restore(int threadId, int niceness) {
+  /** Has a thread share its core in the usual way, unless the system refuses the niceness. */
+  static void setOrdinary(int threadId, int niceness) {
     schedule(threadId, SCHED_OTHER, niceness, 0);
   }
 

@@ -39,7 +39,7 @@ final class ProcessThreads {
           if (yields) {
             Linux.demote(threadId, Linux.Policy.BATCH, BackgroundPriority.NICENESS);
           } else {
-            Linux.restore(threadId, usualNiceness);
+            Linux.setOrdinary(threadId, usualNiceness);
           }
         });
     Linux.threadsNamed(OPTIMIZER)

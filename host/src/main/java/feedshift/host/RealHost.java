@@ -30,6 +30,10 @@ public final class RealHost implements Host, AutoCloseable {
   private static final int CRASH_EXIT_CODE = 70;
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
+  private static final int LEAST_LARGE_CORES = 8;
+
+  /** Nine tenths of a core that one other thread wants. */
+  private static final int URGENCY = 10;
 
   private final int node;
   private final int cores;
@@ -112,6 +116,18 @@ public final class RealHost implements Host, AutoCloseable {
   public NettyLoop newLoop(String name) {
     NettyLoop loop = new NettyLoop(transport, name);
     loops.add(loop);
+    return loop;
+  }
+
+  /**
+   * A loop that every request passes. It is so busy that a fair share of a core would leave it
+   * behind, so on a large machine that it shares it goes first, if the process may.
+   */
+  public NettyLoop newUrgentLoop(String name) {
+    NettyLoop loop = newLoop(name);
+    if (Linux.allowedCores().cardinality() >= Math.max(LEAST_LARGE_CORES, 2 * cores)) {
+      loop.execute(() -> Linux.setOrdinary(Linux.threadId(), Linux.niceness() - URGENCY));
+    }
     return loop;
   }
 

@@ -109,8 +109,10 @@ final class MadeUpEvents {
           new Event(named.author(), id, time, type, named.author(), named.id(), 0, text(), null);
       case FOLLOW, UNFOLLOW -> {
         // Each user has few candidates, so that most unfollows meet a follow.
-        long followee = Bytes.mix(actor, below(8)) >>> Integer.SIZE;
-        yield new Event(actor, id, time, type, users[skew(followee, USERS)], 0, 0, null, null);
+        int place = skew(Bytes.mix(actor, below(8)) >>> Integer.SIZE, USERS - 1);
+        // No gateway lets a user follow themself.
+        long followee = users[place] == actor ? users[place + 1] : users[place];
+        yield new Event(actor, id, time, type, followee, 0, 0, null, null);
       }
     };
   }

@@ -41,17 +41,21 @@ class MoveRehearsalTest {
   @Test
   void itsCopiesAnswerNoGatewayAndGiveWayToRealOnes() {
     MoveRehearsal rehearsal = begin(MoveRehearsal.LEAST_EVENTS);
-    world.runUntil(() -> rehearsal.pagesRead() > 0, PATIENCE);
     long user = LongStream.range(0, 99).filter(id -> layout.shardOf(id) == 0).max().orElseThrow();
-    StoreApi.FeedQuery late = new StoreApi.FeedQuery(1 << 20, 2, FeedKind.HOME, user, null, 10);
-    world.runUntil(() -> refusalOfOwnRead(late).contains("not applied yet"), PATIENCE);
-    assertThatThrownBy(() -> world.call(1, 0, StoreApi.FEED, late))
+    StoreApi.FeedQuery gone = new StoreApi.FeedQuery(0, 2, FeedKind.HOME, user, null, 10);
+    world.runUntil(() -> rehearsal.pagesRead() > 0, PATIENCE);
+    while (refusalOfOwnRead(gone).contains("no live copy")) {
+      assertThat(host.disk().list()).isNotEmpty();
+    }
+    assertThat(refusalOfOwnRead(gone)).contains("outside the window");
+    assertThatThrownBy(() -> world.call(1, 0, StoreApi.FEED, gone))
         .hasMessageContaining("no live copy");
 
     loop.execute(() -> rehearsal.follow(false, cutOf(MoveRehearsal.LEAST_EVENTS)));
     world.runFor(Duration.ofSeconds(1));
     assertThat(host.disk().list()).isEmpty();
-    assertThat(refusalOfOwnRead(late)).contains("no live copy");
+    assertThat(rehearsal.pagesRead()).isLessThan(3000);
+    assertThat(refusalOfOwnRead(gone)).contains("no live copy");
 
     loop.execute(() -> rehearsal.follow(true, cutOf(MoveRehearsal.LEAST_EVENTS)));
     world.runFor(Duration.ofMillis(1));

@@ -6,12 +6,12 @@ package feedshift.host;
  * node that has its machine to itself sets no such limit.
  */
 final class Headroom {
-  static final double LEAST_PACE = 0.15;
+  static final double LEAST_PACE = 0.12;
 
   /** The pace rises from nothing to full between these shares of idle processor time. */
-  private static final double LEAST_IDLE = 0.2;
+  private static final double LEAST_IDLE = 0.22;
 
-  private static final double AMPLE_IDLE = 0.5;
+  private static final double AMPLE_IDLE = 0.58;
 
   /** The machine is shared if other processes take this much of it. */
   private static final double LEAST_FOREIGN = 0.25;

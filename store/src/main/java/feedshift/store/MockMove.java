@@ -58,6 +58,7 @@ final class MockMove implements Step.Owner {
   private final Copies copies;
   private final OwnPages pages;
   private @Nullable MadeUpEvents events;
+  private @Nullable Step latest;
   private Cut cut;
   private int pagesUnderWay;
   private boolean awaitsPage;
@@ -105,6 +106,9 @@ final class MockMove implements Step.Owner {
   /** Ends it within a moment. */
   void cancel() {
     isCancelled = true;
+    if (latest != null) {
+      latest.cancel();
+    }
   }
 
   private void step() {
@@ -127,7 +131,8 @@ final class MockMove implements Step.Owner {
     List<Copy> group = List.copyOf(copies.all());
     Spool.Limits limits =
         new Spool.Limits(NO_LIMIT, NO_LIMIT, NO_LIMIT, NO_LIMIT, new SortingRoom(NO_LIMIT, 1, 1));
-    new Step(node, this, group, cut, manner, new Spool(group.size(), limits, null, "")).start();
+    latest = new Step(node, this, group, cut, manner, new Spool(group.size(), limits, null, ""));
+    latest.start();
   }
 
   private Cut after(int moreEvents) {
@@ -165,13 +170,6 @@ final class MockMove implements Step.Owner {
   @Override
   public boolean isPaused(Copy copy) {
     return false;
-  }
-
-  @Override
-  public void fetched(Step step) {
-    if (isCancelled) {
-      step.cancel();
-    }
   }
 
   @Override

@@ -43,6 +43,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
+| [mock-moves](mock-moves.md) | an idle row node moves made-up data, so that the real move meets compiled code |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |

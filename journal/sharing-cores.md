@@ -48,7 +48,7 @@ How much to leave idle, on the slower 32-core machine, with three alternating ru
 | 0.15 and 0.5 | 47.3, 48.2, 47.3 s | 11.1, 13.1, 24.6 ms | 1.27, 1.19, 1.23 |
 | 0.25 and 0.6 | 61.9, 58.6, 52.6 s | 12.6, 14.5, 10.9 ms | 1.13, 1.20, 1.13 |
 
-I took 0.2 and 0.5, between them. [The comparison that followed](box-runs.md), on a busier host, was worse than either.
+I took 0.2 and 0.5, between them, and [later](#the-moves-first-second) 0.22 and 0.58. [The comparison that followed](box-runs.md), on a busier host, was worse than either.
 The cost is time: a quiet 22-core machine could move in 25 s.
 
 ## The disk
@@ -83,9 +83,31 @@ One optimizing compiler thread for a row node, in place of two (9e56603), was to
 waited behind long compilations. In two of six cold rounds, live steps took 2 to 5 cores for over 10 s, against 0.6 once
 compiled. With two threads, two rounds stayed under 1.1.
 
+## The move's first second
+
+With [mock moves](mock-moves.md), the worst second was the first. These are cold runs on fresh seeds, on 15 cores without AVX-512. Spinners
+filled 12 more cores of the same cache, which I take to stop the kernel's search for an idle core. Other work used the last four, and the machine's speed drifted by a fifth.
+
+| each row adds to the one above | move | worst page p99 | first second's p99 | ack ratio | cutover |
+| --- | --- | --- | --- | --- | --- |
+| mock moves | 53.6 s | **232 ms** | 373 ms | 1.21 | 7.7 ms |
+| paced from the start, second round paced, compilers confined, idle shares 0.22 to 0.58 | 55.3 s | 34.6 ms | 52 ms | 1.10 | 10.1 ms |
+| the same | 64.9 s | 31.5 ms | 60 ms | 1.11 | 6.7 ms |
+| all threads of a row node on standby, and all optimizing compilers, at niceness 10 | 77.9 s | 21.1 ms | 52 ms | 1.08 | 10.0 ms |
+| gateway loops at niceness -10; tests in place of the spinners | 63.0 s | 7.7 ms | 9.3 ms | 1.04 | 5.3 ms |
+| the same, with spinners | 53.2 s | 7.0 ms | 9.6 ms | 1.05 | 6.4 ms |
+| back to idle shares 0.2 to 0.5; dropped | 51.3 s | **17.0 ms** | 61 ms | 1.11 | **20.3 ms** |
+
+- **The throttle began late.** Control set its pace only at the end of a 250 ms period, and nodes mind their headroom only under that pace. So every move began flat out.
+  Now the pace comes with the plan, and a step's partitions start one after another.
+- **A gateway's loop fell behind.** In the first 0.4 s, compilers, collectors and row nodes opening their stores wanted five more cores. The loops, which each need 40% of a core, got
+  two thirds of that, while two cores stayed idle.
+- **Headroom now counts time that the host withholds as busy.** This host withheld none, so that is not measured.
+
+Keeping the row nodes' background threads to four cores lost, on warm nodes: 8.8 ms and 44.6 s at the idle priority, and 8.9 ms and 37.3 s at niceness 19, against 7.8 ms and 38.8 s.
+Only their compilers are confined. I did not measure that apart.
+
 ## Still open
 
-- Single seconds in a move's first ten, while the log is scanned, have a page p99 of 20 to 70 ms on the slower machine. I did
-  not find why.
-- The compiler's work is not paced, so the second in which row nodes turn live can still fill the machine.
-- A process that may not raise its threads' priority gets only niceness 10 and the two paces. I did not measure that.
+- In the last run above, the west's acks and pages stalled for up to 90 ms in the first second. I did not find why.
+- A process that may not raise its threads' priority gets only niceness 10, the mock moves and the two paces. I did not measure that.

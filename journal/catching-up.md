@@ -45,4 +45,4 @@ My first version let any copy lead, so one in mid-backfill would have kept the o
 eighth of each other share now. I saw that while reading seed 6100279, the one failure in a sweep of 600: a node with a
 16 KiB heap replayed at little over the traffic's rate, and was not ready in 30 s. No answer was wrong. That replay was
 of one copy from nothing, so sharing did not slow it, and the seed passes now only because its run takes another course.
-The next 2,400 seeds, from 6200000, passed.
+The next 2,400 seeds, from 6200000, passed, and so did `chaos --seed 6101 --minutes 3`, with 14 faults and 67,845 answers.

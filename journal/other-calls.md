@@ -56,3 +56,21 @@ also leaves out what the live copies hold, and that shard replays in three steps
 
 A profile of `verify` in run 3 had over 80% of a row node's samples in comparisons, most of them reading the headers
 of tied posts. It merges the runs that a follow and an unfollow left. I left it, since it grew only 5.6 times in run 5.
+
+## Runs 6 to 8: the two calls that grew too much
+
+Run 5 had a list store's unfollow at 13.8 times, and its page of 200 long texts at 18. These runs had 4 cores, and
+the collector's log. It showed one cause for both: the list node's 340 MB did not fit the old generation, so each 100 MB
+of garbage cost a full collection of 70 to 120 ms.
+
+| run | commit | unfollow, ms | 200 long texts, ms | rebuild, ms |
+| --- | --- | --- | --- | --- |
+| 6 | cd900fe | 197, 658 | 10.5, 96.1 | 510, 4,906 |
+| 7 | 55bf9ee | 91, 624 | 5.1, 83.3 | 523, 5,832 |
+| 8 | the same, with `-XX:NewRatio=7` | 61, 549 | 5.9, 17.4 | 627, 5,182 |
+
+Between runs 6 and 7, a large answer came to be encoded into one array of the right size, where doubling had left 17 MB
+of garbage and a copy 6 more. A fold also stopped searching for each of an unfollow's removals. **That hardly moved
+either figure**, since the page's median still met a full collection. The larger old generation cures the page, and is
+not the default. Run 6 shows that the unfollow's 13.8 was one unlucky sample. In run 8 `/readyz` took 20.8 ms at 10x,
+against 0.1 in run 7, and I did not find out why.

@@ -40,6 +40,10 @@ final class JavaOptions implements Runnable {
       // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
       options.addAll(
           List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMb / 3 + "m"));
+      if (roles.contains(Role.LIST) || roles.contains(Role.ROW)) {
+        // A store's data must fit the old generation, or every collection is a full one.
+        options.add("-XX:NewRatio=7");
+      }
     }
     return options;
   }

@@ -107,7 +107,17 @@ filled 12 more cores of the same cache, which I take to stop the kernel's search
 Keeping the row nodes' background threads to four cores lost, on warm nodes: 8.8 ms and 44.6 s at the idle priority, and 8.9 ms and 37.3 s at niceness 19, against 7.8 ms and 38.8 s.
 Only their compilers are confined. I did not measure that apart.
 
+Four more cold runs, of d7735f0 or (seed 31) the same changes before a rebase. Each had phases of 8, 12 and 3 s, `--keep-list`, four cores declared for each node,
+and no AVX-512. Seeds 33 and 34 had the whole final check, and all other runs here one of 500 feeds. None had a wrong answer, a refused write or a failed read.
+
+| seed | cores | beside it | load | move | worst page p99 | ack ratio | cutover |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 20 | the tests | 78 s | 36.4 s | 6.7 ms | 1.02 | 5.1 ms |
+| 32 | 20 | the tests | 79 s | 37.1 s | 6.6 ms | 1.02 | 5.8 ms |
+| 33 | 20 | the tests | 90 s | 40.5 s | 7.5 ms | 1.06 | 6.6 ms |
+| 34 | 15 | spinners | 113 s | 52.9 s | 7.2 ms | 1.04 | 8.0 ms |
+
 ## Still open
 
-- In the last run above, the west's acks and pages stalled for up to 90 ms in the first second. I did not find why.
+- In the run with idle shares of 0.2 to 0.5, the west's acks and pages stalled for up to 90 ms in the first second. I did not find why.
 - A process that may not raise its threads' priority gets only niceness 10, the mock moves and the two paces. I did not measure that.

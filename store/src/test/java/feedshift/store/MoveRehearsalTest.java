@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveRehearsalTest {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -67,6 +69,18 @@ class MoveRehearsalTest {
     host.disk().folder(MoveRehearsal.FOLDER).open("posts.directory").close();
     begin(MoveRehearsal.LEAST_EVENTS - 1);
     assertThat(host.disk().list()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000, 5_000_000, 12_000_000})
+  void aFullDiskEndsItAndGetsItsRoomBack(long capacity) {
+    world.disk(0).setCapacity(capacity);
+    MoveRehearsal rehearsal = begin(MoveRehearsal.LEAST_EVENTS);
+    world.runUntil(() -> host.disk().list().isEmpty(), PATIENCE);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(rehearsal.pagesRead()).isZero();
+    assertThat(host.disk().list()).isEmpty();
+    assertThat(world.disk(0).usedBytes()).isZero();
   }
 
   private MoveRehearsal begin(long events) {

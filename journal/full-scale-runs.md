@@ -142,6 +142,37 @@ list node and one gateway fewer in each data center. Ack p99 fell to 20 ms befor
 - Three row nodes had allocation stalls of up to 131 ms while they built their runs, on background threads and before they served. The heap has no slack there.
 - Pages cost 11 ms at the median on the row store and 6.6 on the list store. 3.6 ms of that is the injected latency, if a page needs two round trips.
 
+## Run 8: 766e8eb, seed 35
+
+Run 7's shape and method, with [mock moves](mock-moves.md), a cheaper backfill and [cuts fetched ahead](catching-up.md). It was the last run that the budget allowed.
+[The figures](../docs/performance.md#full-scale). Run 7's were 210 s, a worst page p99 of 16.1, 24.1 and 27.9 ms before, in and after the move, and an ack ratio of 1.12.
+
+- The move took 163 s at 20.1 ms, and the whole run held the floor, at 28.3 ms. The baselines were alike, so the machines probably were too. It is still one run against one.
+- Until the first cutover, the page p99 was within about 1 ms of the baseline's. The move's worst window is simply the row store serving.
+- 80 shards had moved at 147 s, and one slow row node again held the last 16, this time for 16 s.
+- **7,954 writes got 429**, which run 7 did not have. Those that were logged came in the warm-up's second second, 4 s after the load had ended and over two minutes before the move. The
+  east's stores stood still for about 2 s. I think that the first live cut made the list nodes fold the load's last large cuts at once, [as a replay's once did](sharing-cores.md#smaller-causes),
+  but I did not show it, and it is not mended.
+- The cutover's 105 ms is one page that was in flight near a cutover. In run 7 it was 38.
+
+A second round followed on the row store, from a generator that was patched to skip the move and to check 10,000 feeds. Its faults are in [the docs](../docs/performance.md#faults-at-full-scale).
+
+- `bench` counted 3,453 probes as stale and exited with 1, since it does not know of partitions. It printed only a few, all of posts saved during the partition. No other
+  rule was broken, in 5.6M checks. 261,059 writes went unanswered for 2 s and were sent again: repeats addressed across the cut link, and those in the east's overload.
+- Each side's visible cut held the backlog 9.1 and 9.3 s after the heal. The first 2.3 s went on reconnecting and the first pulls, and the stores' lag stayed under 50 ms. Probes, which
+  also wait for a gateway, took up to 10.5 s. So the promise holds with no margin.
+- **The catch-up overloaded the east for 10 s.** Control admits the backlog as fast as the stores apply it, and they do that on the cores that serve pages. The east had the slower row machines.
+  In run 6.4 the stores lagged instead, which slowed the catch-up and spared the pages. So fetching ahead may have traded one fault for another.
+
+## Capped memory at `box` size: 766e8eb, seed 36
+
+I wanted the largest scale at which the capped row store holds its floor, and **found none**. On 16 machines with 36 cores, each row node had a heap of 655 MiB and a
+cgroup of 1,100 MiB from its start. That turned out to be 64% of its data, not half.
+
+It moved 102M entries in 45 s and kept up with the events, with none wrong in 2.3M checks and no failed read. But each side's one gateway had 2 cores, probably too few, and the worst
+page p99 was already 110 ms before the move. It was 100 ms in the move, and 1,090 ms after it, where most seconds had 30 to 100. The median page took 16 ms, against 7 on the list store.
+A second try, with three gateways and a true half, never began: one of the added machines did not start, and the budget ran out.
+
 ## What to try next
 
 | miss | cause, as far as it is known | design |
@@ -149,6 +180,6 @@ list node and one gateway fewer in each data center. Ack p99 fell to 20 ms befor
 | page p99 of 20 ms on the row store, against 15 | two round trips of 2 ms, and a gather that waits for the slowest of three nodes' cold reads | keep hot posts' counters beside the feeds, so that most pages need one round trip |
 | the seconds after the eviction | cold reads of feeds and old bodies all at once | a cache of single cells, filled before the cutover |
 | capped memory | fan-out reads a follower row for each post, and these rows are half of the cache | [follows without times and ids](row-cache.md#third-try-old-bodies-apart-in-one-range) in the cache, and batched reads of a cut's cold rows |
-| 200 s | the slowest of 18 row nodes | cut over once two of a shard's three copies are verified |
 | 128 cores | memory, not CPU: the processes use 56 of 256 cores in the move | two row copies until `finish`, and the third on the freed list machines |
-| 13 s to catch up | not profiled | |
+| pages of seconds while catching up | the stores apply five times the usual rate, at the priority of reads | apply a backlog at a lower priority, in larger cuts, which cost 0.7 µs an event instead of 1.2 |
+| 429 just after a load | probably one large fold on the list nodes | fold while no cuts come |

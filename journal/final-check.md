@@ -13,7 +13,7 @@ and no seed was repeated. **No answer was wrong, and no fault was found in the p
 | one identity, one snapshot, never reordered, well formed | `chaos` and the sweep | held | 12cea88 |
 | writes taken, reads served | all three. Outside a node fault and the 3 s after it, no call of the client failed or took over 1 s | held | 12cea88 |
 | one node down is no outage: writes resume within 1.5 s | `chaos` and the client time it, and the sweep requires 3 s | 0.7 s at most. Reads took up to 1.2 s beside a frozen log node | 12cea88 |
-| caught up within 10 s of a minute's partition | client: cut for 59.5 s, with a log node and a row node killed meanwhile | 0.4 s and 0.5 s, with over 110,000 events | 12cea88 |
+| caught up within 10 s of a minute's partition | client: cut for 59.5 s, with a log node and a row node killed meanwhile | 0.4 s and 0.5 s, with over 110,000 events. **At full scale it has no margin:** [run 8](full-scale-runs.md#run-8-766e8eb-seed-35) took 9.3 s, and 10.5 s as readers saw it | 12cea88 |
 | a mock move leaves no trace | client: row nodes killed, frozen and denied writes in mid-mock; a move and a rebalance started in mid-mock; a move after all four mocks. `MoveRehearsalTest` now fills the disk | held: digests and answers were right, and no scratch folder stayed | 12cea88 |
 | a node on standby yields, and stops when it serves | client, from the threads' priorities | niceness 10 in a mock, 0 after cutover | 12cea88 |
 | `import` survives a dead node | client: a log node and a gateway killed during 900,000 events | exit code 0, and each event counted once | 12cea88 |

@@ -44,7 +44,7 @@ A row node then has 284 MiB. The worst gap was no time, but a crash: twice, all 
 | --- | --- | --- | --- | --- |
 | 3 | 2f39c8b | the third move, seconds after a rollback | a closed store's flush timer held its post directory for up to 30 s: 86 MB stayed live, and 11 MB afterwards | closing cancels the timer |
 | 4 | f38a8dc | the first move | one step took 1.9M posts. The spool may have a third of the heap and the posts' sort nearly half, beside the directory; only a log of little but posts reaches both limits | `SortingRoom` adds them up, and ends the range early |
-| 5 | 4b0a8c9 | passed; the table is in docs/call-costs.md | | |
+| 5 | 4b0a8c9 | passed | | |
 
 A lower limit on posts alone would have been simpler, but would split the `full` history's backfill in two.
 By the new estimate that history needs a third of a 12.8 GiB heap, of the 60% allowed. That is arithmetic, not a
@@ -57,7 +57,7 @@ also leaves out what the live copies hold, and that shard replays in three steps
 A profile of `verify` in run 3 had over 80% of a row node's samples in comparisons, most of them reading the headers
 of tied posts. It merges the runs that a follow and an unfollow left. I left it, since it grew only 5.6 times in run 5.
 
-## Runs 6 to 8: the two calls that grew too much
+## Runs 6 to 9: the two calls that grew too much
 
 Run 5 had a list store's unfollow at 13.8 times, and its page of 200 long texts at 18. These runs had 4 cores, and
 the collector's log. It showed one cause for both: the list node's 340 MB did not fit the old generation, so each 100 MB
@@ -68,9 +68,13 @@ of garbage cost a full collection of 70 to 120 ms.
 | 6 | cd900fe | 197, 658 | 10.5, 96.1 | 510, 4,906 |
 | 7 | 55bf9ee | 91, 624 | 5.1, 83.3 | 523, 5,832 |
 | 8 | the same, with `-XX:NewRatio=7` | 61, 549 | 5.9, 17.4 | 627, 5,182 |
+| 9 | 12cea88, where that is the default | 248, 411 | 8.5, 20.3 | 607, 4,976 |
 
 Between runs 6 and 7, a large answer came to be encoded into one array of the right size, where doubling had left 17 MB
 of garbage and a copy 6 more. A fold also stopped searching for each of an unfollow's removals. **That hardly moved
-either figure**, since the page's median still met a full collection. The larger old generation cures the page, and is
-not the default. Run 6 shows that the unfollow's 13.8 was one unlucky sample. In run 8 `/readyz` took 20.8 ms at 10x,
-against 0.1 in run 7, and I did not find out why.
+either figure**, since the page's median still met a full collection. The larger old generation cures the page, so
+766e8eb made it the default for list and row nodes with less than 512 MiB of heap. Run 6 shows that the unfollow's 13.8 was one unlucky sample.
+
+Run 9 is the table in [docs/call-costs.md](../docs/call-costs.md). Nothing grew more than tenfold, and `verify` came nearest, at 9.4.
+A row store's follow of the large author took 1,107 ms at 10x, against 730 in run 7. It is one sample, on a machine whose load
+rose from 9 to 52 during the run. In run 8 `/readyz` took 20.8 ms at 10x, against 0.1 or less in runs 7 and 9, and I did not find out why.

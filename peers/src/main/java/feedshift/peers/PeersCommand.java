@@ -35,7 +35,10 @@ public final class PeersCommand implements Callable<Integer> {
   private static final double LEAST_FRACTION = 0.0005;
   private static final double MOST_FRACTION = 0.05;
   private static final int LIVE_PERCENT = 20;
-  private static final int CLUSTER_MEMORY_GB = 16;
+  private static final int LEAST_CLUSTER_GB = 16;
+
+  /** A list node keeps all of its data in its share of the heaps. */
+  private static final int CLUSTER_GB_AT_FULL_SCALE = 720;
 
   @Option(
       names = "--fraction",
@@ -131,7 +134,9 @@ public final class PeersCommand implements Callable<Integer> {
       }
     }
     if (sides.contains(Side.FEEDSHIFT)) {
-      try (Cluster cluster = new Cluster(scratch, CLUSTER_MEMORY_GB)) {
+      int memoryGb =
+          Math.max(LEAST_CLUSTER_GB, (int) Math.round(fraction * CLUSTER_GB_AT_FULL_SCALE));
+      try (Cluster cluster = new Cluster(scratch, memoryGb)) {
         new FeedshiftRun(data, pages, firstLive, cluster).run();
       }
     }

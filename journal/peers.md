@@ -128,7 +128,19 @@ touches the mapping, which a cached segment no longer reads. It is commit 4e3f41
 
 ## After packing changes and batching lookups
 
-[docs/peers.md](../docs/peers.md) has the whole run, at 1382c12. The one before it (seed 5150, eight cores) gave 4.1 for
+The whole run at 1382c12 (20.6M entries, seed 151595, ten cores at a load of 9 to 30):
+
+| | Feedshift | peer | ratio |
+| --- | --- | --- | --- |
+| backfill | 1,930,000 | 247,000 | 7.8 |
+| fan-out | 592,000 | 85,600 | 6.9 |
+| pages, against Cassandra | 7,210, 7,640, 7,380 | 469, 500, 484 | 15.2 |
+| pages, against Redis | the same | 14,900, 16,100, 15,000 | 0.49 |
+| engines: bulk | 15.1M, 58.7M, 82.2M | 17.5M, 27.9M, 27.9M | 2.1 |
+| engines: fan-out | 1.56M, 2.98M, 3.81M | 550,000, 641,000, 637,000 | 4.7 |
+| engines: pages | 10,900, 12,200, 13,000 | 3,040, 3,190, 2,710 | 4.0 |
+
+The one before it (seed 5150, eight cores) gave 4.1 for
 the backfill (934,000 against 230,000), 7.2 for fan-out, 11.6 and 0.36 for pages (4,460 against 384 and 12,400), and 2.1 for the engine.
 
 **Part of the backfill's gain is a change of method.** The list node's network thread was busy throughout the move, with no
@@ -143,7 +155,42 @@ move, so the comparison now waits until the cluster is quiet. The row nodes' own
 
 So waiting is worth about 9 CPU-seconds, and without it the ratio of 7.8 would be near 5.7. In the first of these runs a
 row node spent 2.8 s replaying and digesting, 3 s compiling, and about 2.5 s rehearsing and on its loop. Only the first
-grows with the data, so the goal may well be met at `box` size, where the comparison has not been run.
+grows with the data, so I expected the goal to be met at `box` size.
 
 Redis rose by a fifth too, so some of the gain in pages is the machine's. Nine tenths of a page's time in Java is the gather, which finds
 each of about 150 keys in two or three runs. Matching Redis still needs fewer lookups.
+
+## At `box` size
+
+102.6M entries, seed 63002, at 12cea88. The parts ran two at a time, each on six cores of its own.
+
+**Feedshift's first attempt failed.** The comparison gave its cluster 16 GiB at any size, and the list node ran out of its 1,517 MiB
+near the end of the load. The cluster now grows with the data, to 36 GiB here (4f09d92).
+
+Cassandra's first run met a busier machine than Feedshift's move did, so I ran both again.
+
+| | first: Feedshift | peer | second: Feedshift | peer |
+| --- | --- | --- | --- | --- |
+| the machine's load while measured | 7 to 15 | 14 to 73 | 6 to 13 | 5 to 30 |
+| backfill, against Cassandra | 4,230,000 | 320,000 | 4,430,000 | 304,000 |
+| its CPU-seconds: log, row, list; Redis, copier, Cassandra | 10.9, 40.7, 6.5 | 14.7, 30.6, 241 | 10.4, 39.3, 5.7 | 14.6, 33.0, 255 |
+| row nodes' CPU-seconds during the mock moves | 82 | | 76 | |
+| backfill with those | 1,760,000 | | 1,870,000 | |
+| fan-out, against Cassandra | 739,000 | 66,700 | 747,000 | 80,200 |
+| fan-out, against Redis | the same | 144,000 | the same | 154,000 |
+| pages, against Cassandra | 4,240, 4,320, 4,270 | 362, 365, 392 | 4,710, 4,790, 4,710 | 444, 389, 374 |
+| pages, against Cassandra with post rows only | the same | 911, 971, 1,030 | the same | 862, 1,020, 932 |
+| pages, against Redis | the same | 12,800, 12,900, 9,110 | the same | 13,100, 13,300, 14,400 |
+| pages with the gateway | 1,990, 2,360, 2,220 | | 2,340, 2,440, 2,460 | |
+
+The engines ran once, with the usual three repeats; [docs/peers.md](../docs/peers.md) has them. RocksDB's losing settings gave 6.20M, 6.28M and 5.84M
+in bulk and 255,000, 252,000 and 247,000 in fan-out with Zstandard, and 1,740, 1,820 and 1,680 pages and 40.7 bytes without.
+
+**The backfill meets its goal only if the mock moves are left out**: 13.2 without them, and 5.5 with them. The meter starts once the cluster is quiet,
+and they had ended two minutes before. Counting them is harsh in one way: they ran beside the load, at a load of 40 to 73, and the count
+has all else that the nodes did meanwhile. In the failed attempt, whose heaps were too small for mock moves, that was 14 CPU-seconds
+over as long a time. Leaving them out is unfair in another, since Cassandra compiles on the meter. They cost more than the move itself: their
+purpose is a short, quiet move, not less work. I have no run of this size without them.
+
+**Pages got dearer with size**: a row node's rate fell by about 40% from the run at a fifth, and Redis's by a tenth. The row engine alone fell by half, and RocksDB by a third.
+A row node's heap grew only from 910 MiB to 2 GiB for five times the data, so less of it can be cached. I did not isolate that.

@@ -56,6 +56,8 @@ Reading found no way to lose an event or give a wrong answer in mock moves, prio
 shared replays, early fetches, the log's wait for control, pipelining or mapped reads. No test was loosened:
 `LostDisksTest` only moved its setup into the tests that need it, and two others follow new signatures.
 
+`chaos` seed 6101 and about 3,000 of the sweeps' seeds had already been run on an earlier commit, while [the catch-up](catching-up.md) was changed. The rest were new.
+
 ## What is not judged
 
 Beyond the limits in [guarantees](../docs/guarantees.md#how-the-checker-works):

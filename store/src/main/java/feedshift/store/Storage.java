@@ -1,8 +1,11 @@
 package feedshift.store;
 
+import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
 import feedshift.views.ShardReader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * Where a node keeps its post directory and its copies: all that differs between the two stores.
  */
 interface Storage extends AutoCloseable {
+  static Storage open(Role role, Host host, Layout layout, Throttle throttle) {
+    return role == Role.LIST
+        ? new ListStorage(host, layout)
+        : new RowStorage(host, layout, throttle);
+  }
+
   /** The node's directory, and the tables that refer to it. */
   ShardReader reader();
 

@@ -64,14 +64,7 @@ public final class StoreRole {
     Arrays.stream(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL))
         .forEach(loop::keepWarm);
     throttle = new Throttle(host);
-    copies =
-        new Copies(
-            loop,
-            layout,
-            () ->
-                role == Role.LIST
-                    ? new ListStorage(host, layout)
-                    : new RowStorage(host, layout, throttle));
+    copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(host, loop, throttle, advancer, this::report);

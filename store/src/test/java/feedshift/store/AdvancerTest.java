@@ -143,14 +143,7 @@ class AdvancerTest {
   private void start(Host host, Layout layout, Role role, int only, Cut cut) {
     Loop loop = host.newLoop("store");
     Throttle throttle = new Throttle(host);
-    copies =
-        new Copies(
-            loop,
-            layout,
-            () ->
-                role == Role.LIST
-                    ? new ListStorage(host, layout)
-                    : new RowStorage(host, layout, throttle));
+    copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
     BitSet all = new BitSet();
     all.set(0, SHARDS);
     copies.keepOnly(all);

@@ -1,7 +1,7 @@
 package feedshift.views;
 
+import feedshift.core.Layout;
 import feedshift.engine.Touches;
-import feedshift.runtime.Bytes;
 
 /** The sums of one counter, by key and post. */
 final class Tally {
@@ -80,8 +80,7 @@ final class Tally {
 
   private int home(long key, long post) {
     // Not the key's own hash, which chose the shard.
-    long hash = Bytes.mix(~key + 31 * Long.rotateLeft(post, 32));
-    return (int) (((hash >>> 32) * records) >>> 32) * FIELDS;
+    return Layout.bucket(~key + 31 * Long.rotateLeft(post, 32), records) * FIELDS;
   }
 
   private void add(long key, long post, long times, int home) {

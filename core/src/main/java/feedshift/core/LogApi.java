@@ -151,4 +151,25 @@ public final class LogApi {
   public record EventsQuery(int partition, Place from, Place to) {}
 
   public record Events(Place reached, byte[] events) {}
+
+  /**
+   * Which of some events are saved with just this content, from one current replica. It saves
+   * nothing. Any two replicas together know every event that was acknowledged before the calls.
+   */
+  public static final Method<KnownQuery, Known> KNOWN =
+      Method.of(36, "known", KnownQuery.class, Known.class);
+
+  /** Events of one partition, as in an {@link Append}. */
+  public record KnownQuery(int partition, byte[] events) {}
+
+  /** For each event, 1 if it is saved and 0 if not. */
+  public record Known(byte[] saved) {}
+
+  /** The checksums of a partition's streams up to a place, from any replica that has it. */
+  public static final Method<ChecksumsQuery, Checksums> CHECKSUMS =
+      Method.of(37, "checksums", ChecksumsQuery.class, Checksums.class);
+
+  public record ChecksumsQuery(int partition, Place place) {}
+
+  public record Checksums(long east, long west) {}
 }

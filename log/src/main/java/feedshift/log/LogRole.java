@@ -55,6 +55,9 @@ public final class LogRole {
     host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).ownWrites().saved());
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
     host.serve(LogApi.EVENTS, (from, query) -> replica(query.partition()).ranges().events(query));
+    host.serve(LogApi.KNOWN, (from, query) -> replica(query.partition()).lookups().known(query));
+    host.serve(
+        LogApi.CHECKSUMS, (from, query) -> replica(query.partition()).lookups().checksums(query));
     host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).ranges().pull(pull));
   }
 

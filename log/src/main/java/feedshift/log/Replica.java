@@ -29,6 +29,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Waiters waiters;
   private final OwnWritesService ownWrites;
   private final RangeService ranges;
+  private final Lookups lookups;
   private final Inbox inbox;
   private final DiskReserve diskReserve;
   private final Witnesses witnesses;
@@ -63,15 +64,9 @@ final class Replica implements ReplicatedLog.Listener {
     waiters = new Waiters(host);
     ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
     witnesses = new Witnesses(partition);
-    ranges =
-        new RangeService(
-            partition,
-            recent,
-            new LogReader(this::log, recent),
-            indexKeeper,
-            waiters,
-            witnesses,
-            caches);
+    LogReader reader = new LogReader(this::log, recent);
+    lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
+    ranges = new RangeService(partition, recent, reader, indexKeeper, waiters, witnesses, caches);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
@@ -92,6 +87,10 @@ final class Replica implements ReplicatedLog.Listener {
 
   OwnWritesService ownWrites() {
     return ownWrites;
+  }
+
+  Lookups lookups() {
+    return lookups;
   }
 
   RangeService ranges() {

@@ -1,0 +1,58 @@
+package feedshift.log;
+
+import feedshift.core.Dc;
+import feedshift.core.EventView;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Place;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers {@link LogApi#KNOWN} and {@link LogApi#CHECKSUMS}, which only read one replica. */
+record Lookups(
+    Partition partition,
+    Loop loop,
+    RecentEntries recent,
+    LogReader reader,
+    IndexKeeper indexKeeper,
+    OwnWritesService ownWrites) {
+  CompletableFuture<LogApi.Known> known(LogApi.KnownQuery query) {
+    SizedEvents events = SizedEvents.checked(query.events(), partition);
+    // Once the entries in doubt are settled, the index has all that this replica acknowledged.
+    return ownWrites.saved().thenApplyAsync(_ -> lookUp(events), loop);
+  }
+
+  CompletableFuture<LogApi.Checksums> checksums(LogApi.ChecksumsQuery query) {
+    Place place = query.place();
+    if (!recent.committed().place().holds(place)) {
+      throw new Refused(Refused.Reason.NOT_READY, "the replica has not committed " + place);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> new LogApi.Checksums(checksum(Dc.EAST, place), checksum(Dc.WEST, place)),
+        partition.host().workers());
+  }
+
+  private LogApi.Known lookUp(SizedEvents events) {
+    if (!indexKeeper.isComplete()) {
+      throw IdentityIndex.rebuilding();
+    }
+    byte[] saved = new byte[events.count()];
+    ByteReader in = new ByteReader(events.bytes());
+    EventView event = new EventView();
+    Sightings sightings = new Sightings();
+    try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
+      for (int i = 0; i < saved.length; i++) {
+        sightings.reset(event.wrapNext(in).contentHash());
+        index.find(event.actor(), event.id(), sightings);
+        saved[i] = (byte) (sightings.isAtHome() || sightings.isMirrored() ? 1 : 0);
+      }
+    }
+    return new LogApi.Known(saved);
+  }
+
+  private long checksum(Dc stream, Place place) {
+    long position = place.position(stream);
+    return position == 0 ? StreamChecksum.OF_NO_EVENTS : reader.checksumAt(stream, position);
+  }
+}

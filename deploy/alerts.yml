@@ -2,6 +2,28 @@
 groups:
   - name: feedshift-promises
     rules:
+      # A node that is down exports nothing, so the rules on its metrics fall silent. These two do not.
+      - alert: FeedshiftDataCenterDown
+        expr: >-
+          max by (dc) (up{job="feedshift"}) == 0
+          or max by (dc) (absent(up{job="feedshift", dc="east"}) or absent(up{job="feedshift", dc="west"}))
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node in {{ $labels.dc }} answers, or none is among the targets."
+          runbook: docs/runbook.md#a-data-center-is-down
+      - alert: FeedshiftRoleDown
+        expr: >-
+          max by (dc, role) (
+          label_replace(up{job="feedshift", roles=~".*gateway.*"}, "role", "gateway", "", "")
+          or label_replace(up{job="feedshift", roles=~".*log.*"}, "role", "log", "", "")
+          or label_replace(up{job="feedshift", roles=~".*control.*"}, "role", "control", "", "")
+          ) == 0 and on (dc) up{job="feedshift"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No {{ $labels.role }} node in {{ $labels.dc }} answers."
+          runbook: docs/runbook.md#a-node-is-down
       - alert: FeedshiftSlowPages
         expr: >-
           histogram_quantile(0.99,
@@ -13,8 +35,8 @@ groups:
           runbook: docs/runbook.md#slow-pages-or-writes
       - alert: FeedshiftReadsFail
         expr: >-
-          sum by (dc) (rate(feedshift_gateway_requests_total{kind=~"page|post|counters", status=~"5.."}[1m]))
-          / sum by (dc) (rate(feedshift_gateway_requests_total{kind=~"page|post|counters"}[1m])) > 0.001
+          sum by (dc) (rate(feedshift_gateway_requests_total{kind!~"write|admin|other", status=~"429|5.."}[1m]))
+          / sum by (dc) (rate(feedshift_gateway_requests_total{kind!~"write|admin|other"}[1m])) > 0.001
         for: 1m
         labels: {severity: page}
         annotations:
@@ -59,7 +81,13 @@ groups:
           summary: "Shards in {{ $labels.dc }} have no live copy in their serving store."
           runbook: docs/runbook.md#a-list-node-is-lost
       - alert: FeedshiftNoLeader
-        expr: max by (dc, group) (feedshift_raft_leading) == 0
+        # Both data centers have the same groups, so one whose replicas are all down is missed too.
+        expr: >-
+          (group by (dc, group) (feedshift_raft_leading)
+          or group by (dc, group) (label_replace(feedshift_raft_leading{dc="east"}, "dc", "west", "", ""))
+          or group by (dc, group) (label_replace(feedshift_raft_leading{dc="west"}, "dc", "east", "", "")))
+          and on (dc) up{job="feedshift"} == 1
+          unless on (dc, group) feedshift_raft_leading == 1
         for: 30s
         labels: {severity: page}
         annotations:
@@ -93,6 +121,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps restarting."
           runbook: docs/runbook.md#a-node-is-down
+      - alert: FeedshiftClusterFileRefused
+        expr: feedshift_node_cluster_file_refused == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} cannot use its cluster file, and may not start again."
+          runbook: docs/runbook.md#a-node-refuses-its-cluster-file
       - alert: FeedshiftRaftGroupShort
         expr: sum by (dc, group) (feedshift_raft_current) < 3
         for: 10m
@@ -143,4 +178,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A certificate ends within 30 days."
+          runbook: docs/runbook.md#a-certificate-or-token-must-change
+      - alert: FeedshiftCertificateAboutToEnd
+        expr: min(feedshift_certificate_expiry_seconds) - time() < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "A certificate ends within two days, or has ended."
           runbook: docs/runbook.md#a-certificate-or-token-must-change

@@ -1,5 +1,6 @@
 package feedshift.cli;
 
+import feedshift.core.PrivateFiles;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterConfig.Tls;
@@ -38,7 +39,7 @@ final class Certificates {
             forMembers ? authority.issueForMembers() : null,
             forGateways ? authority.issueForGateways(httpsHosts(config)) : null);
     ClusterFile.check(secured); // before the key of an earlier cluster is replaced
-    ClusterFile.writePrivately(keyFile(clusterFile), authority.key());
+    PrivateFiles.replace(keyFile(clusterFile), authority.key());
     return secured;
   }
 

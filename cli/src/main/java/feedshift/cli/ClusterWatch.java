@@ -1,5 +1,7 @@
 package feedshift.cli;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.time.Duration;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.host.RealHost;
@@ -17,25 +19,38 @@ import org.slf4j.LoggerFactory;
 final class ClusterWatch {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterWatch.class);
 
+  /** A refused file may become usable as it is, once its certificate's start has come. */
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
   private final Path file;
   private final RealHost host;
   private ClusterConfig followed;
   private byte[] seen = new byte[0];
-  private String lastTrouble = "";
+  private Deadline nextTry = Deadline.after(Duration.ZERO);
+  private volatile String lastTrouble = "";
 
   ClusterWatch(Path file, ClusterConfig followed, RealHost host) {
     this.file = file;
     this.followed = followed;
     this.host = host;
+    GaugeWithCallback.builder()
+        .name("feedshift_node_cluster_file_refused")
+        .help("1 while the node cannot read or follow its cluster file, and keeps an earlier one")
+        .callback(out -> out.call(lastTrouble.isEmpty() ? 0 : 1))
+        .register(host.metrics());
   }
 
   void poll() {
     try {
       // Content, since a copy may keep the size and the time of the file that it replaces.
       byte[] content = Files.readAllBytes(file);
-      if (!Arrays.equals(content, seen)) {
+      boolean isNew = !Arrays.equals(content, seen);
+      if (isNew) {
         seen = content;
         warnUnlessPrivate();
+      }
+      if (isNew || (!lastTrouble.isEmpty() && nextTry.hasPassed())) {
+        nextTry = Deadline.after(RETRY);
         follow(ClusterFile.read(file));
       }
     } catch (ClusterFile.Invalid | NewerFormat | IOException | UncheckedIOException e) {

@@ -1,5 +1,7 @@
 package feedshift.cli;
 
+import java.nio.file.FileAlreadyExistsException;
+import feedshift.core.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,9 +48,18 @@ record LocalFolder(Path dir) {
 
   /** Waits for any other command on this folder. The system lets go if the holder dies. */
   Closeable lock() throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    return lock(clusterFile());
+  }
+
+  /** The same for the folder of any cluster file. The lock file goes to that file's owner. */
+  static Closeable lock(Path clusterFile) throws IOException {
+    Path file = clusterFile.resolveSibling("cluster.lock");
+    try {
+      PrivateFiles.copyOwner(clusterFile, Files.createFile(file, PrivateFiles.FILE));
+    } catch (FileAlreadyExistsException _) {
+      // An earlier command has made it.
+    }
+    FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE);
     channel.lock();
     return channel;
   }

@@ -1,5 +1,6 @@
 package feedshift.cli;
 
+import feedshift.core.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,11 +36,11 @@ final class LocalLink {
     return read(inEffect);
   }
 
-  void want(int roundTripMs, boolean cut) throws IOException {
+  void want(int roundTripMs, boolean cut) {
     write(wanted, new State(roundTripMs, cut, 0));
   }
 
-  void announce(State state) throws IOException {
+  void announce(State state) {
     write(inEffect, state);
   }
 
@@ -61,17 +62,9 @@ final class LocalLink {
     }
   }
 
-  private static void write(Path file, State state) throws IOException {
-    Path draft = Path.of(file + ".tmp");
-    Files.writeString(
-        draft,
-        "round_trip_ms="
-            + state.roundTripMs()
-            + " cut="
-            + state.cut()
-            + " pid="
-            + state.pid()
-            + "\n");
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  private static void write(Path file, State state) {
+    PrivateFiles.replace(
+        file,
+        "round_trip_ms=" + state.roundTripMs() + " cut=" + state.cut() + " pid=" + state.pid() + "\n");
   }
 }

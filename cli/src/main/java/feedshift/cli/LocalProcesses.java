@@ -28,7 +28,7 @@ final class LocalProcesses {
 
   /** A process group of its own and no SIGHUP, so that it outlives the command and its terminal. */
   private static final String DETACH =
-      "set -m; trap '' HUP; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
+      "umask 077; set -m; trap '' HUP; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
   private final LocalFolder folder;
   private final Pattern commandLine;

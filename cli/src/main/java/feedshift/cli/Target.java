@@ -39,7 +39,7 @@ final class Target {
   /** Changes the file, in turn with any other command that does. */
   ClusterConfig edit(UnaryOperator<ClusterConfig> change) throws IOException {
     Path file = file().toRealPath();
-    try (var _ = new LocalFolder(Objects.requireNonNull(file.getParent())).lock()) {
+    try (var _ = LocalFolder.lock(file)) {
       ClusterConfig before = read();
       ClusterConfig after = change.apply(before);
       new Layout(before).update(after); // refuses what running nodes would

@@ -1,5 +1,8 @@
 package feedshift.cli;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.util.Map;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +41,20 @@ class ClusterFileTest {
     assertThat(dir.toFile().list()).containsExactly("cluster.json");
   }
 
+  @Test
+  void aFileThatRootRewritesStaysItsOwners() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can give a file away");
+    Path file = dir.resolve("cluster.json");
+    ClusterFile.write(file, config);
+    Files.setAttribute(file, "unix:uid", 4242);
+    Files.setAttribute(file, "unix:gid", 4343);
+    assertThat(Main.commandLine().execute("tokens", "rotate", "--config", file.toString())).isZero();
+    for (Path written : List.of(file, dir.resolve("cluster.lock"))) {
+      assertThat(Files.readAttributes(written, "unix:uid,gid"))
+          .isEqualTo(Map.of("uid", 4242, "gid", 4343));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -49,6 +66,12 @@ class ClusterFileTest {
           "format" : 1      | "format" : ,             | not valid JSON at line 2
           "shards" : 16     | "shards" : 0             | shards must be from 1
           "shards" : 16     | "shards" : []            | shards has the wrong type
+          "shards" : 16     | "shards" : 4, "shards":16 | shards is given twice
+          "cores" : 2       | "cores" : 2, "cores" : 8 | cores is given twice
+          "cores" : 2       | "cores" : 2.9            | nodes[0].cores must be a whole number
+          "cores" : 2       | "cores" : 4294967298     | nodes[0].cores has the wrong type
+          "secret"          | "secret":"a", "secret"   | secret is given twice
+          "row_latency_micros" : 0 | "row_latency_micros" : "" | row_latency_micros has the wrong type
           "east"            | "north"                  | nodes[0].dc must be one of [east, west]
           "list"            | "list", "row"            | list and row cannot share
           "list"            | "log"                    | east has 0 list nodes

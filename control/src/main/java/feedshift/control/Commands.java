@@ -17,7 +17,7 @@ final class Commands {
       case PAUSE -> pause(shard);
       case RESUME -> liftStop(shard.with(new Wish(wish.goal(), false, wish.throttled())));
       case VERIFY -> verify(shard);
-      case CUTOVER -> wish.goal() == Goal.READY ? shard.aimedAt(Goal.ROW) : liftStop(shard);
+      case CUTOVER -> cutOver(shard);
       case ROLLBACK -> shard.with(new Wish(Goal.LIST, false, true));
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
@@ -38,6 +38,14 @@ final class Commands {
       case FAILED -> wished.in(Phase.CLEARING).heldBy(Shard.LIST).with(Check.NONE);
       default -> wished;
     };
+  }
+
+  /** Lifts a hold or a stop, or calls off a rollback that has not changed the epoch yet. */
+  private static Shard cutOver(Shard shard) {
+    Goal goal = shard.wish().goal();
+    return goal == Goal.READY || (goal == Goal.LIST && shard.isOnRowStore())
+        ? shard.aimedAt(Goal.ROW)
+        : liftStop(shard);
   }
 
   /** A pause may be long, so the copies let go of any cut that they have pinned. */

@@ -115,6 +115,7 @@ public final class ControlRole {
     onLoop(ControlApi.FOLLOW, (from, report, answer) -> leader().follow(from, report, answer));
     onLoop(ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report)));
     onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
+    onLoop(ControlApi.AUDIT, (_, query, answer) -> answer.complete(leader().audit(query)));
     onLoop(PeerApi.NEWEST_CUT, (_, _, answer) -> leader().newestCut(answer));
     onLoop(PeerApi.HOME_CUTS, this::homeCuts);
     onLoop(

@@ -36,6 +36,7 @@ final class Controller {
   private final Brake brake;
   private final BackfillPace throttle = new BackfillPace();
   private final String[] waitsFor;
+  private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
   private long lagMillis;
   private long lastCutAt;
   private long shownCut;
@@ -77,6 +78,7 @@ final class Controller {
   void heard(ControlApi.GatewayReport report) {
     throttle.add(report);
     brake.add(report);
+    outcomes = outcomes.plus(report.outcomes());
   }
 
   void cutCommitted(long now) {
@@ -114,13 +116,15 @@ final class Controller {
             stamp(next[number], next[number].with(fleet.seats(number, next[number])), version));
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
-      audit.add(new AuditEntry(wallMillis, command.action(), command.shards(), command.origin()));
+      Shard[] before = next.clone();
       if (command.action() == ControlApi.Action.REBALANCE) {
         rebalance(next, version);
       }
       for (int number : command.shards()) {
         next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
       }
+      int[] changed = IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
+      audit.add(new AuditEntry(wallMillis, command.action(), changed, command.origin()));
     }
     if (visibleCut >= 0) {
       Shard[] wished = next.clone();
@@ -298,7 +302,8 @@ final class Controller {
         throttle.pageP99Micros(),
         throttle.ackP99Micros(),
         fleet.posts(),
-        ledger.audit());
+        outcomes,
+ ledger.audit().latest());
   }
 
   Health health(Cut visible, long now) {
@@ -312,8 +317,15 @@ final class Controller {
     if (detail.isEmpty() && target.isPassedOver(number)) {
       detail = "no serving copy keeps up, so its reads wait or fail";
     }
+    if (detail.isEmpty()
+        && shard.phase() == Phase.MOVED
+        && shard.wish().goal() == Shard.Goal.FINISHED
+        && shard.wish().paused()) {
+      detail = "finish waits for resume";
+    }
     return new ShardStatus(
         shard.stateAt(visible.number()),
+        shard.wish().shownGoal(),
         visible.epochs()[number],
         shard.wish().paused(),
         progress(number, shard),

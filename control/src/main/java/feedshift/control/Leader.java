@@ -159,6 +159,10 @@ final class Leader {
     return controller.status(held(), now());
   }
 
+  ControlApi.AuditPage audit(ControlApi.AuditQuery query) {
+    return ledger.audit().page(query);
+  }
+
   void command(Command command, CompletableFuture<Status> answer) {
     requireHeld();
     controller.vet(command);

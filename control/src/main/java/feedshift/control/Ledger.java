@@ -14,12 +14,10 @@ final class Ledger {
   /** How many of the newest cuts are at hand. */
   static final int WINDOW = 1024;
 
-  private static final int AUDIT_ENTRIES = 50;
-
   private final Layout layout;
   private final Dc dc;
   private final Shard[] shards;
-  private final ArrayDeque<AuditEntry> audit;
+  private final AuditTrail audit;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
   private final long firstKnown;
@@ -31,7 +29,7 @@ final class Ledger {
     this.layout = layout;
     this.dc = dc;
     shards = from.shards().toArray(Shard[]::new);
-    audit = new ArrayDeque<>(from.audit());
+    audit = new AuditTrail(from.audit());
     from.history().forEach(history::add);
     newest = from.newest();
     firstKnown = newest.number();
@@ -50,10 +48,7 @@ final class Ledger {
       shards[change.number()] = change.shard();
       planVersion = version;
     }
-    audit.addAll(decision.commands());
-    while (audit.size() > AUDIT_ENTRIES) {
-      audit.removeFirst();
-    }
+    audit.add(decision.commands());
     if (decision.makesCut()) {
       long[] positions = newest.positions().clone();
       Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
@@ -65,7 +60,7 @@ final class Ledger {
   }
 
   Checkpoint checkpoint(long index) {
-    return new Checkpoint(index, version, newest, shards(), audit(), history.all());
+    return new Checkpoint(index, version, newest, shards(), audit.all(), history.all());
   }
 
   long version() {
@@ -100,8 +95,8 @@ final class Ledger {
     return List.of(shards);
   }
 
-  List<AuditEntry> audit() {
-    return List.copyOf(audit);
+  AuditTrail audit() {
+    return audit;
   }
 
   HomeHistory history() {

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.core.ControlApi.ShardGoal;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.Role;
 import java.util.List;
@@ -64,6 +65,16 @@ public record Shard(
   public record Wish(Goal goal, boolean paused, boolean throttled) {
     boolean wantsRow() {
       return goal == Goal.ROW || goal == Goal.ROW_THOUGH_SLOW || goal == Goal.FINISHED;
+    }
+
+    ShardGoal shownGoal() {
+      return switch (goal) {
+        case LIST -> ShardGoal.LIST;
+        case READY -> ShardGoal.READY;
+        case STOPPED_BY_MISMATCH, STOPPED_BY_LATENCY -> ShardGoal.STOPPED;
+        case ROW, ROW_THOUGH_SLOW -> ShardGoal.ROW;
+        case FINISHED -> ShardGoal.FINISHED;
+      };
     }
 
     boolean isStopped() {

@@ -244,6 +244,43 @@ class MoveTest {
   }
 
   @Test
+  void cutoverCallsOffARollbackThatWaitsForAStoppedListNode() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.frozen.add(Layouts.LIST);
+    bench.command(Action.ROLLBACK);
+    bench.run(5000);
+    assertThat(bench.allAre(ShardState.ROLLING_BACK)).isTrue();
+
+    bench.command(Action.CUTOVER);
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    assertThat(bench.shard(0).epoch()).isEqualTo(2);
+    assertThat(bench.shard(0).holders()).doesNotContain(Layouts.LIST);
+  }
+
+  @Test
+  void aFinishThatAPauseHoldsUpSaysSo() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.PAUSE);
+    bench.command(Action.FINISH);
+    assertThat(bench.shard(0).detail()).isEqualTo("finish waits for resume");
+  }
+
+  @Test
+  void theAuditTrailNamesOnlyTheShardsThatACommandChanged() {
+    bench.command(Action.FINISH);
+    bench.command(Action.START, false);
+    assertThat(bench.status().audit())
+        .extracting(entry -> entry.shards().length)
+        .containsExactly(0, Layouts.SHARDS);
+  }
+
+  @Test
   void keepsTheLastFiftyCommands() {
     for (int i = 0; i < 60; i++) {
       bench.command(Action.RESUME);

@@ -1,5 +1,11 @@
 package feedshift.core;
 
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.type.LogicalType;
+import tools.jackson.core.StreamReadFeature;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import feedshift.runtime.NewerFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,11 +42,18 @@ public final class ClusterFile {
               EnumFeature.WRITE_ENUMS_USING_TO_STRING,
               EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .withCoercionConfig(
+              LogicalType.Integer,
+              it -> it.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .enable(SerializationFeature.INDENT_OUTPUT)
           .changeDefaultPropertyInclusion(it ->
               it.withValueInclusion(com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL))
           .build();
+
+  private static final Pattern REPEATED_KEY = Pattern.compile("Duplicate [\\w ]+ ['\"](\\w+)['\"]");
 
   private ClusterFile() {}
 
@@ -76,31 +89,12 @@ public final class ClusterFile {
   /** Validates, and replaces the file atomically and durably. */
   public static void write(Path file, ClusterConfig config) {
     check(config);
-    writePrivately(file, JSON.writeValueAsString(config) + "\n");
+    PrivateFiles.replace(file, JSON.writeValueAsString(config) + "\n");
   }
 
   /** Throws {@link Invalid} unless the cluster can work as described. */
   public static void check(ClusterConfig config) {
     ClusterRules.check(config);
-  }
-
-  /** Replaces a file atomically and durably, with one that only its owner can read. */
-  public static void writePrivately(Path file, String text) {
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    try {
-      Path draft = Files.createTempFile(folder, ".cluster", ".tmp"); // mode 0600
-      try {
-        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(draft);
-      }
-      try (FileChannel channel = FileChannel.open(folder)) {
-        channel.force(true);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + file, e);
-    }
   }
 
   /** Tells versions of a file apart, and gives none of its secrets away. */
@@ -116,8 +110,9 @@ public final class ClusterFile {
 
   /** Jackson's own messages name Java classes and may quote secrets. */
   private static String describe(JacksonException e) {
-    if (!(e instanceof DatabindException)) {
-      return "not valid JSON"
+    if (e.getPath().isEmpty() && !(e instanceof DatabindException)) {
+      Matcher repeat = REPEATED_KEY.matcher(e.getOriginalMessage());
+      return (repeat.lookingAt() ? repeat.group(1) + " is given twice," : "not valid JSON")
           + (e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr());
     }
     String field =
@@ -132,6 +127,8 @@ public final class ClusterFile {
       case UnrecognizedPropertyException _ -> "unknown field " + field;
       case InvalidFormatException bad when bad.getTargetType().isEnum() ->
           field + " must be one of " + Arrays.toString(bad.getTargetType().getEnumConstants());
+      case InvalidFormatException bad when bad.getValue() instanceof Double ->
+          field + " must be a whole number";
       default -> field + " has the wrong type";
     };
   }

@@ -129,8 +129,13 @@ public final class ControlApi {
    *     the last element. A whole page would not tell the stores apart, since it gathers from both
    * @param rowCalls the same for the row store
    */
-  public record GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls) {
+  public record GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls, Outcomes outcomes) {
     public static final int BUCKETS = 96;
+
+    /** A report of latencies alone. */
+    public GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls) {
+      this(pages, acks, listCalls, rowCalls, Outcomes.NONE);
+    }
 
     /** Eight buckets for each doubling, from 250 microseconds to a second. */
     public static int bucketOf(long micros) {
@@ -141,6 +146,43 @@ public final class ControlApi {
     public static long bucketMicros(int bucket) {
       return (long) (250 * Math.pow(2, bucket / 8.0));
     }
+  }
+
+  /** Counts of apps' requests. One has failed if it got 429 or a server error. */
+  public record Outcomes(long goodReads, long failedReads, long goodWrites, long failedWrites) {
+    public static final Outcomes NONE = new Outcomes(0, 0, 0, 0);
+
+    public Outcomes plus(Outcomes other) {
+      return new Outcomes(
+          goodReads + other.goodReads,
+          failedReads + other.failedReads,
+          goodWrites + other.goodWrites,
+          failedWrites + other.failedWrites);
+    }
+
+    /** What has been added to an earlier total, or nothing if the count has started again. */
+    public Outcomes since(Outcomes earlier) {
+      Outcomes added =
+          new Outcomes(
+              goodReads - earlier.goodReads,
+              failedReads - earlier.failedReads,
+              goodWrites - earlier.goodWrites,
+              failedWrites - earlier.failedWrites);
+      return (added.goodReads | added.failedReads | added.goodWrites | added.failedWrites) < 0
+          ? NONE
+          : added;
+    }
+  }
+
+  /** Where a shard will come to rest without a further command. */
+  public enum ShardGoal {
+    LIST,
+    /** The operator holds it at ready. */
+    READY,
+    /** Control holds it at ready, since the cutovers have stopped. */
+    STOPPED,
+    ROW,
+    FINISHED
   }
 
   /** Where a shard is in the move. */
@@ -169,6 +211,7 @@ public final class ControlApi {
    */
   public record ShardStatus(
       ShardState state,
+      ShardGoal goal,
       int epoch,
       boolean paused,
       double progress,
@@ -180,8 +223,27 @@ public final class ControlApi {
       String mismatch,
       String detail) {}
 
-  /** An operator's command, as recorded. */
+  /**
+   * An operator's command, as recorded. It is stored, so its fields cannot change.
+   *
+   * @param shards the shards that it changed; in records of release 0.1.0, those that it named
+   * @param origin who sent it, as {@code TOKEN@ADDRESS via GATEWAY}; release 0.1.0 names no token
+   */
   public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {}
+
+  /** Reads the audit trail, from its end. */
+  public static final Method<AuditQuery, AuditPage> AUDIT =
+      Method.of(49, "audit", AuditQuery.class, AuditPage.class);
+
+  /**
+   * A page of the audit trail.
+   *
+   * @param before the time of the oldest entry of the page before, or -1 for the first page
+   */
+  public record AuditQuery(long before, int limit) {}
+
+  /** Commands, newest first. Those of one millisecond share a page, even beyond its limit. */
+  public record AuditPage(List<AuditEntry> entries, boolean hasMore) {}
 
   /**
    * The state of a data center.
@@ -189,6 +251,7 @@ public final class ControlApi {
    * @param version rises with every committed control record
    * @param paceHeldBy what holds the throttle back, or empty
    * @param posts the most posts and deletes that a store node has reported
+   * @param outcomes the sum of what the gateways have reported to this leader
    * @param audit the latest commands, oldest first
    */
   public record Status(
@@ -202,6 +265,7 @@ public final class ControlApi {
       long pageP99Micros,
       long ackP99Micros,
       long posts,
+      Outcomes outcomes,
       List<AuditEntry> audit) {}
 
   /** Records an operator's wish, and answers once it is committed. */

@@ -53,7 +53,7 @@ final class Exchange {
 
   void send(Response response) {
     client.accept(response.with(Session.HEADER, session.encode()));
-    node.metrics().answered(kind, response.status(), node.host().nanoTime() - startNanos);
+    node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
   }
 
   void fail(Problem problem) {

@@ -1,5 +1,7 @@
 package feedshift.gateway;
 
+import feedshift.core.ControlApi.Outcomes;
+import java.util.concurrent.atomic.LongAdder;
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.Role;
 import feedshift.runtime.Refused;
@@ -24,6 +26,25 @@ final class GatewayMetrics {
     OTHER;
 
     private final String label = name().toLowerCase(Locale.ROOT);
+
+    /** The kind that a request's path suggests, for one that was turned away before routing. */
+    static Kind suggestedBy(Request request) {
+      int query = request.uri().indexOf('?');
+ String path = query < 0 ? request.uri() : request.uri().substring(0, query);
+      if (path.equals("/v1/events") || path.equals("/v1/admin/restore")) {
+        return WRITE;
+      }
+      if (!path.startsWith("/v1/")) {
+        return OTHER;
+      }
+      if (path.startsWith("/v1/admin")) {
+        return ADMIN;
+      }
+      if (path.endsWith("/feed") || path.endsWith("/posts")) {
+        return PAGE;
+      }
+      return path.contains("/posts/") && !path.endsWith("/counters") ? POST : COUNTERS;
+    }
   }
 
   final Counter hedges;
@@ -33,6 +54,10 @@ final class GatewayMetrics {
 
   private final Counter requests;
   private final DistributionDataPoint[] secondsByKind;
+  private final LongAdder goodReads = new LongAdder();
+  private final LongAdder failedReads = new LongAdder();
+  private final LongAdder goodWrites = new LongAdder();
+  private final LongAdder failedWrites = new LongAdder();
   private final AtomicIntegerArray pages = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray acks = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray listCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
@@ -61,7 +86,15 @@ final class GatewayMetrics {
             .toArray(DistributionDataPoint[]::new);
   }
 
-  void answered(Kind kind, int status, long nanos) {
+  /** {@code routed} is {@link Kind#OTHER} if the request never reached its endpoint. */
+  void answered(Request request, Kind routed, int status, long nanos) {
+    boolean failed = status == 429 || status >= 500;
+    Kind kind = failed && routed == Kind.OTHER ? Kind.suggestedBy(request) : routed;
+    if (kind == Kind.WRITE) {
+      (failed ? failedWrites : goodWrites).increment();
+    } else if (kind != Kind.ADMIN && kind != Kind.OTHER) {
+      (failed ? failedReads : goodReads).increment();
+    }
     requests.labelValues(kind.label, Integer.toString(status)).inc();
     secondsByKind[kind.ordinal()].observe(nanos / 1e9);
     if (status == 200 && (kind == Kind.PAGE || kind == Kind.WRITE)) {
@@ -86,9 +119,9 @@ final class GatewayMetrics {
     return (long) requests.labelValues(Kind.PAGE.label, "200").get();
   }
 
-  /** The latencies since the last call. */
+  /** The latencies and outcomes since the last call. */
   GatewayReport takeReport() {
-    return new GatewayReport(drain(pages), drain(acks), drain(listCalls), drain(rowCalls));
+    return new GatewayReport(drain(pages), drain(acks), drain(listCalls), drain(rowCalls), new Outcomes(goodReads.sumThenReset(), failedReads.sumThenReset(), goodWrites.sumThenReset(), failedWrites.sumThenReset()));
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

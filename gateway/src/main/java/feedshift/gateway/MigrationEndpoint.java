@@ -148,6 +148,7 @@ final class MigrationEndpoint {
     json.name("serving").string(Role.servingIn(status.epoch()).toString());
     json.name("epoch").number(status.epoch());
     json.name("state").string(status.state().name().toLowerCase(Locale.ROOT));
+    json.name("goal").string(status.goal().name().toLowerCase(Locale.ROOT));
     json.name("progress").decimal(status.progress()).name("entries").number(status.entries());
     json.name("paused").bool(status.paused()).name("detail").string(status.detail());
     writeNames(json.name("holders"), status.holders());

@@ -22,7 +22,7 @@ record WebFile(String path, String contentType, byte[] bytes) {
           part("style.css", "text/css; charset=utf-8"),
           part("icon.svg", "image/svg+xml"),
           script("main.js"),
-          script("api.js"),
+          script("actions.js"), script("api.js"), script("selection.js"),
           script("commands.js"),
           script("datacenter.js"),
           script("dom.js"),

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 
 /** Log, control and stores over one shared memory. Nothing is visible until a test makes a cut. */
 final class FakeCluster {
+  ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
+
   final List<List<Event>> streams = new ArrayList<>();
   final List<Cut> cuts = new ArrayList<>(List.of(Cut.first(LAYOUT)));
   final int[] visibleAt = new int[Fixtures.NODES];
@@ -148,7 +150,7 @@ final class FakeCluster {
         Arrays.stream(visible.epochs())
             .mapToObj(epoch ->
                 new ControlApi.ShardStatus(
-                    ControlApi.ShardState.ROLLING_BACK,
+                    ControlApi.ShardState.ROLLING_BACK, ControlApi.ShardGoal.LIST,
                     epoch,
                     false,
                     0.5,
@@ -161,7 +163,7 @@ final class FakeCluster {
                     ""))
             .toList();
     return new ControlApi.Status(
-        visible.number(), visible, visible.number(), 0, shards, 1, "", 1500, 0, posts, List.of());
+        visible.number(), visible, visible.number(), 0, shards, 1, "", 1500, 0, posts, outcomes, List.of());
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

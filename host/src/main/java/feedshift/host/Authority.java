@@ -80,8 +80,14 @@ public final class Authority {
 
   /** What nodes and tools present to each other. */
   public Tls issueForMembers() {
+    return issueForMembers(ISSUED_LIFE);
+  }
+
+  /** The same, for a given time from now. */
+  public Tls issueForMembers(Duration life) {
     return issue(
         "CN=Feedshift member",
+        life,
         List.of("member.feedshift.invalid"),
         KeyPurposeId.id_kp_serverAuth,
         KeyPurposeId.id_kp_clientAuth);
@@ -89,10 +95,10 @@ public final class Authority {
 
   /** What gateways present to apps, good for the given names and addresses. */
   public Tls issueForGateways(List<String> hosts) {
-    return issue("CN=Feedshift gateway", hosts, KeyPurposeId.id_kp_serverAuth);
+    return issue("CN=Feedshift gateway", ISSUED_LIFE, hosts, KeyPurposeId.id_kp_serverAuth);
   }
 
-  private Tls issue(String subject, List<String> hosts, KeyPurposeId... purposes) {
+  private Tls issue(String subject, Duration life, List<String> hosts, KeyPurposeId... purposes) {
     GeneralName[] names =
         hosts.stream()
             .map(host ->
@@ -103,7 +109,7 @@ public final class Authority {
       PublicKey own = Pem.certificate(certificate).getPublicKey();
       KeyPair pair = newKeys();
       X509v3CertificateBuilder draft =
-          draft(new X500Principal(subject), pair.getPublic(), own, ISSUED_LIFE)
+          draft(new X500Principal(subject), pair.getPublic(), own, life)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -111,8 +117,7 @@ public final class Authority {
       String issued =
           sign(
               draft,
-              KeyFactory.getInstance("EC")
-                  .generatePrivate(new PKCS8EncodedKeySpec(Pem.decode(key))));
+              Pem.privateKey(key, "EC"));
       Pem.certificate(issued).verify(own);
       return new Tls(certificate, issued, encode(pair.getPrivate()));
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {

@@ -1,5 +1,7 @@
 package feedshift.host;
 
+import java.util.Set;
+import feedshift.core.PrivateFiles;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import java.lang.foreign.Arena;
@@ -36,9 +38,7 @@ final class ChannelFile implements DiskFile {
         Io.get(() ->
             FileChannel.open(
                 path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE));
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), PrivateFiles.FILE));
   }
 
   @Override

@@ -36,17 +36,34 @@ final class Encryption {
 
   private volatile Contexts contexts;
 
-  Encryption(ClusterConfig config) {
+  /** An unusable certificate for gateways keeps only a process that serves HTTPS from starting. */
+  Encryption(ClusterConfig config, boolean servesHttps) {
     contexts = contexts(config);
+    if (config.tls() != null) {
+      new CertificateCheck("tls", config.tls()).requireUsable();
+    }
+    if (config.gatewayTls() != null && servesHttps) {
+      new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsable();
+    }
   }
 
-  /** Switches to a file's certificates, unless they are unusable or {@code accept} throws. */
+  /**
+   * Switches to a file's certificates, unless they are unusable or {@code accept} throws. One that
+   * is already in use is not checked again, so that its end blocks no other change.
+   */
   void follow(ClusterConfig next, Runnable accept) {
     ClusterConfig current = contexts.config();
-    boolean same =
-        Objects.equals(next.tls(), current.tls())
-            && Objects.equals(next.gatewayTls(), current.gatewayTls());
-    Contexts fresh = same ? contexts : contexts(next);
+    boolean samePeers = Objects.equals(next.tls(), current.tls());
+    boolean sameGateways = Objects.equals(next.gatewayTls(), current.gatewayTls());
+    Contexts fresh = samePeers && sameGateways ? contexts : contexts(next);
+    if (!samePeers && next.tls() != null) {
+      CertificateCheck check = new CertificateCheck("tls", next.tls());
+      check.requireUsable();
+      check.requireFitForMembers();
+    }
+    if (!sameGateways && next.gatewayTls() != null) {
+      new CertificateCheck("gateway_tls", next.gatewayTls()).requireUsable();
+    }
     accept.run();
     contexts = fresh;
   }

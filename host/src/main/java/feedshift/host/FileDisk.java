@@ -1,5 +1,8 @@
 package feedshift.host;
 
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.FileAttribute;
+import feedshift.core.PrivateFiles;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import java.io.File;
@@ -14,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** A folder on a real file system. */
+/** A folder on a real file system. Only its owner can use the files and folders that it makes. */
 public final class FileDisk implements Disk {
   private final Path path;
 
@@ -29,12 +32,18 @@ public final class FileDisk implements Disk {
   private FileDisk(Path path, Set<ChannelFile> openFiles) {
     this.path = path;
     this.openFiles = openFiles;
-    createDurably(path);
+    createDurably(path, PrivateFiles.FOLDER);
   }
 
   @Override
   public Disk folder(String name) {
-    return new FileDisk(path.resolve(name), openFiles);
+    FileDisk inner = new FileDisk(path.resolve(name), openFiles);
+    // A folder from release 0.1.0 or from a backup may be open to others.
+    Set<PosixFilePermission> wanted = PrivateFiles.FOLDER.value();
+    if (!wanted.containsAll(Io.get(() -> Files.getPosixFilePermissions(inner.path)))) {
+      Io.run(() -> Files.setPosixFilePermissions(inner.path, wanted));
+    }
+    return inner;
   }
 
   @Override
@@ -109,11 +118,11 @@ public final class FileDisk implements Disk {
     Io.run(() -> Files.deleteIfExists(root));
   }
 
-  private static void createDurably(Path folder) {
+  private static void createDurably(Path folder, FileAttribute<?>... mode) {
     Path parent = folder.getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       createDurably(parent);
-      Io.run(() -> Files.createDirectories(folder));
+      Io.run(() -> Files.createDirectories(folder, mode));
       syncFolder(parent);
     }
   }

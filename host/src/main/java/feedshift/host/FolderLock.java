@@ -1,5 +1,7 @@
 package feedshift.host;
 
+import java.util.Set;
+import feedshift.core.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -17,7 +19,7 @@ final class FolderLock implements AutoCloseable {
     channel =
         Io.get(() ->
             FileChannel.open(
-                folder.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+                folder.resolve(FILE), Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PrivateFiles.FILE));
     if (!tryLock(channel)) {
       close();
       String message = folder + " is in use by another running node";

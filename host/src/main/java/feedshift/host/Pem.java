@@ -1,5 +1,13 @@
 package feedshift.host;
 
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.util.List;
 import feedshift.core.ClusterFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -20,11 +28,37 @@ public final class Pem {
 
   /** The first certificate in the text. */
   public static X509Certificate certificate(String text) {
+    return certificates(text).getFirst();
+  }
+
+  /** Every certificate in the text, which must have at least one. */
+  static List<X509Certificate> certificates(String text) {
     try {
-      return (X509Certificate)
-          CertificateFactory.getInstance("X.509").generateCertificate(stream(text));
+      List<X509Certificate> all =
+          CertificateFactory.getInstance("X.509").generateCertificates(stream(text)).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (all.isEmpty()) {
+        throw new CertificateException("no certificate");
+      }
+      return all;
     } catch (CertificateException e) {
       throw new ClusterFile.Invalid("the cluster file has a certificate that cannot be read");
+    }
+  }
+
+  /** The first key in the text, in PKCS #8 or in OpenSSL's older forms. */
+  static PrivateKey privateKey(String text, String algorithm)
+      throws IOException, GeneralSecurityException {
+    try (PEMParser blocks = new PEMParser(new StringReader(text))) {
+      for (Object block = blocks.readObject(); block != null; block = blocks.readObject()) {
+        Object content = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
+        if (content instanceof PrivateKeyInfo key) {
+          return KeyFactory.getInstance(algorithm)
+              .generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded()));
+        }
+      }
+      throw new IOException("no private key");
     }
   }
 
@@ -38,13 +72,5 @@ public final class Pem {
       writer.writeObject(new PemObject(type, content));
     }
     return text.toString();
-  }
-
-  /** The first block's bytes, or none. */
-  static byte[] decode(String text) throws IOException {
-    try (PemReader reader = new PemReader(new StringReader(text))) {
-      PemObject block = reader.readPemObject();
-      return block == null ? new byte[0] : block.getContent();
-    }
   }
 }

@@ -29,7 +29,7 @@ final class Transport implements AutoCloseable {
     this.threads = threads;
     ownPlace = self == TOOL ? 0 : placeOf(self);
     handshake = new Handshake(layout.config().secret());
-    encryption = new Encryption(layout.config());
+    encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
   }
 

@@ -1,5 +1,8 @@
 package feedshift.host;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
 import static feedshift.host.TestCluster.ECHO;
 import static feedshift.host.TestCluster.GATEWAY;
 import static feedshift.host.TestCluster.PATIENCE;
@@ -65,16 +68,14 @@ class EncryptionTest {
   @Test
   void refusesACallerFromAnotherAuthority() {
     cluster.start(ROW);
-    Tls foreign = Authority.create().issueForMembers();
-    cluster.tls = new Tls(authority.certificate(), foreign.certificate(), foreign.key());
+    cluster.tls = foreignMember();
     assertUnreachable();
   }
 
   @Test
   void refusesAServerFromAnotherAuthority() {
     Tls own = cluster.tls;
-    Tls foreign = Authority.create().issueForMembers();
-    cluster.tls = new Tls(authority.certificate(), foreign.certificate(), foreign.key());
+    cluster.tls = foreignMember();
     cluster.start(ROW);
     cluster.tls = own;
     assertUnreachable();
@@ -146,6 +147,50 @@ class EncryptionTest {
         .isInstanceOf(ClusterFile.Invalid.class)
         .hasMessageContaining("tls");
     TestCluster.awaitEcho(cluster.start(GATEWAY).newLoop("test"), ROW);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "wrong key, key does not belong",
+    "ended, ended at",
+    "foreign, was not issued by",
+    "gateway's, is not for use between nodes"
+  })
+  void doesNotAdoptACertificateThatWouldShutItsPeersOut(String mistake, String message) {
+    RealHost server = cluster.start(ROW);
+    ClusterConfig next = cluster.layout().config().withTls(mistaken(mistake), null);
+    assertThatThrownBy(() -> server.follow(next))
+        .isInstanceOf(ClusterFile.Invalid.class)
+        .hasMessageContainingAll("tls", message);
+    TestCluster.awaitEcho(cluster.start(GATEWAY).newLoop("test"), ROW);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wrong key, key does not belong", "ended, ended at", "foreign, was not issued by"})
+  void doesNotAdoptSuchACertificateForGatewaysOrStartWithOne(String mistake, String message) {
+    RealHost server = cluster.start(ROW);
+    ClusterConfig next = cluster.layout().config().withTls(cluster.tls, mistaken(mistake));
+    assertThatThrownBy(() -> server.follow(next)).hasMessageContainingAll("gateway_tls", message);
+    cluster.tls = mistaken(mistake);
+    assertThatThrownBy(() -> cluster.start(GATEWAY)).hasMessageContaining(message);
+  }
+
+  private Tls mistaken(String mistake) {
+    Tls right = authority.issueForMembers();
+    Tls foreign = Authority.create().issueForMembers();
+    return switch (mistake) {
+      case "wrong key" -> new Tls(right.authority(), right.certificate(), foreign.key());
+      case "ended" -> authority.issueForMembers(Duration.ofDays(-1));
+      case "foreign" -> new Tls(right.authority(), foreign.certificate(), foreign.key());
+      default -> authority.issueForGateways(List.of("127.0.0.1"));
+    };
+  }
+
+  /** A member of another cluster that trusts both authorities, so only its peer can object. */
+  private Tls foreignMember() {
+    Tls foreign = Authority.create().issueForMembers();
+    return new Tls(
+        authority.certificate() + foreign.authority(), foreign.certificate(), foreign.key());
   }
 
   @Test

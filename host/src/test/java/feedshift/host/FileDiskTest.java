@@ -1,5 +1,10 @@
 package feedshift.host;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,5 +64,27 @@ class FileDiskTest {
     disk.delete("missing");
     disk.sync();
     assertThat(disk.list()).containsExactly("b");
+  }
+
+  @Test
+  void whatItMakesIsForItsOwnerAlone() {
+    Path root = folder.resolve("node");
+    new FileDisk(root).folder("log").open("segment").close();
+    assertThat(Stream.of(root, root.resolve("log"), root.resolve("log/segment")).map(this::mode))
+        .containsExactly("rwx------", "rwx------", "rw-------");
+  }
+
+  @Test
+  void closesTheFoldersThatAnEarlierReleaseLeftOpenButNotTheOperatorsOwn() throws IOException {
+    Path log = Files.createDirectory(folder.resolve("log"));
+    for (Path open : List.of(folder, log)) {
+      Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    new FileDisk(folder).folder("log");
+    assertThat(Stream.of(folder, log).map(this::mode)).containsExactly("rwxr-xr-x", "rwx------");
+  }
+
+  private String mode(Path path) {
+    return PosixFilePermissions.toString(Io.get(() -> Files.getPosixFilePermissions(path)));
   }
 }

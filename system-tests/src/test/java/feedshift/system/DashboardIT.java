@@ -64,19 +64,19 @@ class DashboardIT {
     awaitCount(".node.healthy", 18);
     assertThat(browser.getCurrentUrl()).isEqualTo(address);
 
+    click("#east .shard:nth-child(3)");
     click("#west .shard:nth-child(3)");
     click("#hold");
     click("[data-action=start]");
     awaitCount(".shard.ready:nth-child(3)", 2);
-    click("[data-action=cutover]");
+    confirm("cutover", "east: 2", "west: 2");
     awaitCount(".shard.moved", 2);
     assertThat(cluster.shards("west", "serving")).startsWith("list", "list", "row", "list");
     assertThat(text("#audit")).contains("cutover", "via east-gateway-1 via west-gateway-");
     click("[data-action=finish]");
     assertThat(text("#confirm")).contains("frees the list copies", "west: 2");
     click("#confirm-no");
-    click("[data-action=rollback]");
-    click("#confirm-yes");
+    confirm("rollback", "east: 2", "west: 2");
     awaitCount(".shard.idle", 2 * Cluster.SHARDS);
     assertThat(text("#audit tr:first-child")).contains("rollback");
     assertThat(text("#audit tr:nth-child(3)")).contains("cutover");
@@ -86,10 +86,10 @@ class DashboardIT {
     eventually(
         () -> assertThat(text("#west .alert")).contains("No news from west", "last known state"));
     eventually(() -> assertThat(text("#east .node.down")).contains("east-row-2"));
-    click("[data-action=verify]");
+    click("[data-action=pause]");
     eventually(() ->
         assertThat(text("#outcome"))
-            .contains("east: verify is recorded", "west: verify was not sent"));
+            .contains("east: pause is recorded", "west: pause was not sent"));
     cluster.heal();
     awaitCount(".stale", 0);
 
@@ -100,12 +100,65 @@ class DashboardIT {
             message -> message.contains("status of 403") || message.contains("status of 503"));
   }
 
+  @Test
+  void finishFreesOnlyTheShardsThatItNamed() {
+    cluster.ask("start", "{\"shards\":[1]}");
+    open();
+    awaitCount(".shard.moved", 2);
+    click("[data-action=finish]");
+    cluster.moveToRowStore();
+    assertThat(text("#confirm")).contains("east: 1\n", "west: 1");
+    click("#confirm-yes");
+    eventually(() -> assertThat(text("#outcome")).contains("east: finish", "west: finish"));
+    eventually(() -> assertThat(cluster.shards("east", "state").get(1)).isEqualTo("finished"));
+    assertThat(cluster.shards("east", "state")).containsOnlyOnce("finished");
+  }
+
+  @Test
+  void pickingAShardInBothPanelsCutsOverThatShardAlone() {
+    holdAllAtReady();
+    click("#east .shard:first-child");
+    click("#west .shard:first-child");
+    confirm("cutover", "east: 0\n", "west: 0");
+    awaitCount(".shard.moved", 2);
+    for (String dc : Cluster.DCS) {
+      assertThat(cluster.shards(dc, "goal")).startsWith("row").containsOnlyOnce("row");
+    }
+  }
+
+  @Test
+  void startAfterAReloadLeavesAHoldAlone() {
+    holdAllAtReady();
+    click("[data-action=start]");
+    eventually(() -> assertThat(text("#outcome")).contains("east: start did nothing", "Cut over"));
+    assertThat(cluster.shards("east", "goal")).containsOnly("ready");
+  }
+
+  private void holdAllAtReady() {
+    cluster.ask("start", "{\"cutover\":false}");
+    open();
+    awaitCount(".shard.ready", 2 * Cluster.SHARDS);
+  }
+
+  private void open() {
+    browser = openBrowser();
+    browser.get(cluster.east().url() + "/dashboard");
+    signIn(cluster.adminToken());
+  }
+
+  private void confirm(String action, String... shown) {
+    click("[data-action=" + action + "]");
+    assertThat(text("#confirm[open]")).contains(shown);
+    click("#confirm-yes");
+  }
+
   private void signIn(String token) {
     browser.findElement(By.id("token")).sendKeys(token + "\n");
   }
 
   private void click(String selector) {
-    awaitCount(selector + ":enabled", 1);
+    awaitCount("[aria-busy=true]", 0);
+ awaitCount(selector, 1);
     browser.findElement(By.cssSelector(selector)).click();
   }
 

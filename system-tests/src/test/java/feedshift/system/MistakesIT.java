@@ -1,5 +1,11 @@
 package feedshift.system;
 
+import tools.jackson.databind.JsonNode;
+import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
+import java.util.List;
+import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +56,62 @@ class MistakesIT {
   @Test
   void aNodeHasHelpToo() {
     Shell.feedshift("node", "--help").succeeded();
+  }
+
+  @Test
+  void whatJavaPrintsCostsANodeNoOptionAndStaysOutOfAnExport(Cluster cluster) throws IOException {
+    // The node is running already, so this one ends once Java has printed its options.
+    Shell.Result node =
+        withToolOptions(
+            "-Xlog:gc -XX:+PrintCommandLineFlags",
+            "node", "--dir", cluster.dir(), "--name", "east-row-1");
+    assertThat(node.out() + node.err())
+        .contains("-XX:+ExitOnOutOfMemoryError", "-XX:ActiveProcessorCount=");
+    Files.writeString(temp.resolve("cluster.json"), "{");
+    Shell.feedshift("node", "--dir", temp, "--name", "a").failed(2, "not valid JSON");
+    Shell.feedshift("node", "--dir", temp, "--nmae", "a").failed(2, "feedshift node --help");
+
+    assertThat(withToolOptions("-Xlog:gc", "export", "--dir", cluster.dir()).succeeded().out())
+        .doesNotContain("[gc]");
+  }
+
+  private static Shell.Result withToolOptions(String options, Object... arguments) {
+    ProcessBuilder command = new ProcessBuilder(Shell.LAUNCHER.toString());
+    Stream.of(arguments).forEach(argument -> command.command().add(argument.toString()));
+    command.environment().put("JAVA_TOOL_OPTIONS", options);
+    return Shell.run(command);
+  }
+
+  @Test
+  void aLocalClustersDataAndLogsAreTheirOwnersAlone(Cluster cluster) {
+    Path dir = cluster.dir();
+    assertThat(
+            Shell.run("find", dir.resolve("data"), dir.resolve("logs"), "-mindepth", 1, "-perm", "/077").out())
+        .isEmpty();
+  }
+
+  /** Sends the events of the table in the API's section on likes, and compares its figures. */
+  @Test
+  void theDocumentedWayToCountLikesIsRight(Cluster cluster) throws IOException {
+    List<MatchResult> steps =
+        Pattern.compile("(?m)^\\| (\\w+) taps.*\\| `?(like|unlike|nothing)`? \\| (\\d) \\|$")
+            .matcher(Files.readString(Shell.ROOT.resolve("docs/api.md")))
+            .results()
+            .toList();
+    assertThat(steps).hasSizeGreaterThan(4);
+    ObjectNode post = Events.checkin(Events.newId());
+    Map<String, Long> users = new HashMap<>();
+    Gateway app = cluster.east();
+    for (MatchResult step : steps) {
+      if (!step.group(2).equals("nothing")) {
+        long user = users.computeIfAbsent(step.group(1), _ -> Events.newId());
+        app = app.withSession(app.save(List.of(Events.about(post, step.group(2), user))).session());
+      }
+      JsonNode counters = app.read(Events.pathOf(post) + "/counters").ok();
+      assertThat(counters.path("likes").asInt() - counters.path("unlikes").asInt())
+          .as(step.group())
+          .isEqualTo(Integer.parseInt(step.group(3)));
+    }
   }
 
   @Test

@@ -1,75 +1,81 @@
-// The buttons, and the shards that they act on.
+// The buttons. A click fixes a plan, shows it, and sends exactly the shards that it showed.
 
+import { ACTIONS } from "./actions.js";
 import { call } from "./api.js";
 import { byId, element, ranges } from "./dom.js";
 
-/** The shards that the operator has picked. Picking none means all. */
-export class Selection extends Set {
-  constructor(onChange) {
-    super();
-    this.onChange = onChange;
-    byId("selection").addEventListener("click", () => {
-      this.clear();
-      onChange();
-    });
-  }
-
-  toggle(shard) {
-    if (!this.delete(shard)) this.add(shard);
-    this.onChange();
-  }
-
-  covers(shard) {
-    return this.size === 0 || this.has(shard);
-  }
-
-  toString() {
-    return this.size === 0 ? "all shards" : `shards ${ranges(this)}`;
-  }
-}
+const numbers = (shards) => shards.map((shard) => shard.shard);
 
 export function wireCommands(dcs, selection) {
-  const buttons = document.querySelectorAll("[data-action]");
-  for (const button of buttons) {
+  byId("selection").addEventListener("click", () => selection.clear());
+  let isBusy = false;
+  for (const button of document.querySelectorAll("[data-action]")) {
     button.addEventListener("click", async () => {
-      const { action } = button.dataset;
-      const targets = dcs.filter((dc) => byId("scope").value.includes(dc.name));
-      const warning = warningFor(action, targets, selection);
-      if (warning && !(await confirmed(`${button.textContent} ${selection}?`, warning))) return;
-      const command = selection.size === 0 ? {} : { shards: [...selection] };
-      if (action === "start") command.cutover = !byId("hold").checked;
       // One command at a time, so that they arrive in the order of the clicks.
-      buttons.forEach((each) => (each.disabled = true));
-      byId("outcome").replaceChildren(...(await Promise.all(targets.map((dc) => send(dc, action, command)))));
-      buttons.forEach((each) => (each.disabled = false));
+      if (isBusy) return;
+      isBusy = true;
+      const name = button.dataset.action;
+      const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
+      const scope = selection.isEmpty ? byId("scope").value.split(" ") : selection.dcs;
+      const plans = dcs.filter((dc) => scope.includes(dc.name)).map((dc) => plan(dc, rules, selection));
+      const question = describe(plans, rules);
+      byId("outcome").replaceChildren();
+      if (!question || (await confirmed(`${button.textContent}?`, question))) {
+        byId("commands").ariaBusy = true;
+        byId("outcome").replaceChildren(...(await Promise.all(plans.map((each) => send(each, name, rules)))));
+        byId("commands").ariaBusy = false;
+      }
+      isBusy = false;
     });
   }
 }
 
-async function send(dc, action, command) {
-  const outcome = (tone, text) => element("span", tone, `${dc.name}: ${text}`);
-  // A command sent into a cut link might arrive long after the operator has changed their mind.
-  if (dc.isStale) return outcome("bad", `${action} was not sent, since it cannot be reached`);
-  try {
-    await call(dc.name, `migration/${action}`, command);
-    return outcome("good", `${action} is recorded`);
-  } catch (failure) {
-    const fate = [0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused";
-    return outcome("bad", `${action} ${fate}: ${failure.message}`);
-  }
+/** The picked shards that the command would change, as the page shows them now. */
+function plan(dc, rules, selection) {
+  const effectOn = (shard) => rules.effects.find((effect) => effect.fits(shard));
+  const known = dc.isStale ? [] : (dc.status?.shards ?? []);
+  const shards = known.filter((shard) => selection.covers(dc.name, shard.shard) && effectOn(shard));
+  return { dc, shards, effectOn, isBlind: known.length === 0 };
 }
 
-function warningFor(action, dcs, selection) {
-  const affected = dcs.map((dc) => {
-    const shards = (dc.status?.shards ?? []).filter((shard) => selection.covers(shard.shard));
-    const hit = shards.filter((shard) => (action === "finish" ? shard.state === "moved" : shard.state !== "idle"));
-    return `${dc.name}: ${ranges(hit.map((shard) => shard.shard)) || "none"}`;
-  });
-  const effect = {
-    finish: "This frees the list copies of these shards. A later rollback must first rebuild them from the log.",
-    rollback: "This returns these shards to the list store and frees their row copies. A later start copies them again.",
-  }[action];
-  return effect && [effect, "", ...affected].join("\n");
+/** What to ask the operator, or "" if no effect needs asking. */
+function describe(plans, rules) {
+  const paragraph = (text, fits) => {
+    const lines = plans
+      .map((each) => [each.dc.name, ranges(numbers(each.shards.filter((shard) => fits(shard, each))))])
+      .filter(([, shards]) => shards !== "")
+      .map(([dc, shards]) => `${dc}: ${shards}`);
+    return lines.length === 0 ? [] : [[text, ...lines].join("\n")];
+  };
+  const asked = rules.effects
+    .filter((effect) => effect.asks)
+    .flatMap((effect) => paragraph(effect.asks, (shard, { effectOn }) => effectOn(shard) === effect));
+  if (asked.length === 0) return "";
+  return [
+    ...asked,
+    ...paragraph("These go on too, and stay on their store.", (shard, { effectOn }) => !effectOn(shard).asks),
+    ...(rules.warnings ?? []).flatMap(({ text, fits }) => paragraph(text, (shard, { dc }) => fits(shard, dc))),
+    ...plans.filter((each) => each.isBlind).map(({ dc }) => `Nothing is sent to ${dc.name}, which cannot be reached.`),
+  ].join("\n\n");
+}
+
+async function send({ dc, shards, isBlind }, name, rules) {
+  const outcome = (tone, text) => element("span", tone, `${dc.name}: ${name} ${text}`);
+  // A command sent into a cut link might arrive long after the operator has changed their mind.
+  if (isBlind || dc.isStale) return outcome("bad", "was not sent, since it cannot be reached");
+  if (shards.length === 0) return outcome("warn", `did nothing: ${rules.otherwise}`);
+  const { action, fields } = rules.sends ?? { action: name };
+  try {
+    const status = await call(dc.name, `migration/${action}`, { ...fields, shards: numbers(shards) });
+    dc.takeStatus(status);
+    const changed = status.audit.findLast((entry) => entry.action === action).shards;
+    return changed.length === 0
+      ? outcome("warn", "did nothing: the shards had changed meanwhile")
+      : outcome("good", `is recorded for shards ${ranges(changed)}`);
+  } catch (failure) {
+    const fate = [0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused";
+    return outcome("bad", `${fate}: ${failure.message}`);
+  }
 }
 
 function confirmed(title, text) {

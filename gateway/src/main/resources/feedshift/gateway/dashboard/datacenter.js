@@ -20,6 +20,8 @@ export class DataCenter {
   }
 
   takeStatus(status) {
+    // A poll that was on its way may be older than the answer to a command.
+    if (status.version < this.status?.version && !this.isStale) return;
     this.status = status;
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
@@ -40,6 +42,12 @@ export class DataCenter {
       return { ...node, busyCores: used < 0 ? null : used / (now - this.#nodesAt) };
     });
     this.#nodesAt = now;
+  }
+
+  /** How many of a shard's copies in one store keep up. */
+  liveCopies(shard, store) {
+    const isRow = (name) => shard.rows.includes(name);
+    return shard.live.filter((name) => isRow(name) === (store === "row")).length;
   }
 
   get silentMs() {

@@ -1,11 +1,12 @@
 // Asks for the token, polls both data centers and redraws the page.
 
 import { call, token } from "./api.js";
-import { Selection, wireCommands } from "./commands.js";
+import { wireCommands } from "./commands.js";
 import { DataCenter } from "./datacenter.js";
 import { byId, element, ranges } from "./dom.js";
 import { Panel } from "./panel.js";
 import { plot } from "./plot.js";
+import { Selection } from "./selection.js";
 
 const STATUS_MS = 1000;
 const NODES_MS = 3000;
@@ -17,6 +18,7 @@ const panels = dcs.map((dc) => new Panel(dc, selection));
 
 function render() {
   byId("selection").textContent = selection;
+  byId("scope").hidden = !selection.isEmpty;
   panels.forEach((panel) => panel.render());
   byId("plots").replaceChildren(
     plot("Page p99, ms", "page_p99_ms", dcs),
@@ -30,7 +32,7 @@ function render() {
 function auditRow({ time, dc, action, shards, origin }) {
   const cell = (text, className = "") => element("td", className, text);
   const when = `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-  return element("tr", "", cell(when), cell(dc, dc), cell(action), cell(ranges(shards)), cell(origin));
+  return element("tr", "", cell(when), cell(dc, dc), cell(action), cell(ranges(shards) || "did nothing"), cell(origin));
 }
 
 /** Each data center has its own loops, so a silent one never holds up the other. */

@@ -76,7 +76,7 @@ export class Panel {
 
   #newTile(number) {
     const tile = element("button", "", `${number}`, element("small", ""));
-    tile.addEventListener("click", () => this.#selection.toggle(number));
+    tile.addEventListener("click", () => this.#selection.toggle(this.#dc.name, number));
     return tile;
   }
 
@@ -84,7 +84,7 @@ export class Panel {
     const state = isReplaying(shard) ? percent(shard.progress) : shard.state;
     tile.className = `shard ${shard.state}${shard.paused ? " paused" : ""}`;
     tile.style.setProperty("--filled", percent(shard.progress));
-    tile.setAttribute("aria-pressed", this.#selection.has(shard.shard));
+    tile.setAttribute("aria-pressed", this.#selection.has(this.#dc.name, shard.shard));
     tile.lastChild.textContent = shard.paused ? "paused" : state;
     tile.title = [
       `Shard ${shard.shard}: ${words(shard.state)}`,

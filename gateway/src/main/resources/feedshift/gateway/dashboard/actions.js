@@ -1,0 +1,97 @@
+// What each command does to a shard, as the operator is told before it is sent.
+//
+// A command is sent only for the shards that one of its effects fits, and the first that fits names
+// the shard. An effect with `asks` needs a confirmation. `otherwise` says why none may fit.
+
+const isIn = (shard, ...states) => states.includes(shard.state);
+const isHeld = (shard) => shard.goal === "ready" || shard.goal === "stopped";
+const needsStart = (shard) => isIn(shard, "idle", "failed") || shard.goal === "list";
+
+export const ACTIONS = {
+  start: {
+    effects: [
+      {
+        fits: (shard) => isIn(shard, "failed"),
+        asks: "This frees the row copies that failed their verification, copies these shards again and cuts them over.",
+      },
+      { fits: needsStart, asks: "This copies these shards to the row store, verifies them and cuts them over." },
+    ],
+    otherwise: "these shards are started already. Cut over lifts a hold",
+  },
+  hold: {
+    sends: { action: "start", fields: { cutover: false } },
+    effects: [
+      {
+        fits: (shard) => isIn(shard, "failed"),
+        asks: "This frees the row copies that failed their verification, copies these shards again and holds them at ready.",
+      },
+      { fits: (shard) => shard.serving === "list" && !isHeld(shard) },
+    ],
+    otherwise: "these shards are held already, or on the row store",
+  },
+  pause: {
+    effects: [{ fits: (shard) => !shard.paused }],
+    otherwise: "these shards are paused already",
+  },
+  resume: {
+    effects: [
+      { fits: (shard) => shard.goal === "stopped", asks: "This lifts the stop, so these shards cut over." },
+      {
+        fits: (shard) => shard.paused && shard.goal === "finished" && isIn(shard, "moved"),
+        asks: "This frees the list copies of these shards, since a finish waits for them.",
+      },
+      {
+        fits: (shard) => shard.paused && shard.serving === "list" && !isHeld(shard) && !needsStart(shard),
+        asks: "These shards go on, and cut over once they are verified.",
+      },
+      { fits: (shard) => shard.paused },
+    ],
+    otherwise: "none of these shards is paused or stopped",
+  },
+  verify: {
+    effects: [{ fits: (shard) => isIn(shard, "ready", "failed", "moved", "finished") }],
+    otherwise: "none of these shards has row copies at rest",
+  },
+  cutover: {
+    effects: [
+      {
+        fits: (shard) => shard.serving === "row" && isIn(shard, "rolling_back") && (shard.goal === "list" || isHeld(shard)),
+        asks: "This calls off the rollback of these shards, which stay on the row store.",
+      },
+      {
+        // A data center on release 0.1.0 gives no goal.
+        fits: (shard) => isIn(shard, "ready") && (isHeld(shard) || !shard.goal),
+        asks: "This hands these shards to the row store.",
+      },
+      { fits: isHeld, asks: "This lifts the hold on these shards, which cut over once they are verified." },
+    ],
+    otherwise: "none of these shards is held or stopped",
+  },
+  finish: {
+    effects: [
+      {
+        fits: (shard) => isIn(shard, "moved") && shard.goal !== "finished",
+        asks: "This frees the list copies of these shards. A later rollback must first rebuild them from the log.",
+      },
+    ],
+    warnings: [
+      { fits: (shard, dc) => dc.liveCopies(shard, "row") < 2, text: "Careful: these have fewer than two live row copies." },
+      { fits: (shard) => shard.paused, text: "These are paused, and keep their list copies until Resume." },
+      { fits: (shard) => shard.mismatch, text: "The copies of these differ, so their list copies stay until they pass a verification." },
+    ],
+    otherwise: "none of these shards is on the row store and still to be finished",
+  },
+  rollback: {
+    effects: [
+      {
+        fits: (shard) => isIn(shard, "finished"),
+        asks: "This rebuilds the list copies of these shards from the log, which needs the list nodes, and then frees their row copies.",
+      },
+      {
+        fits: (shard) => !isIn(shard, "idle") && shard.goal !== "list",
+        asks: "This returns these shards to the list store and frees their row copies. A later start copies them again.",
+      },
+    ],
+    otherwise: "these shards are on the list store, or on their way back",
+  },
+};

@@ -1,10 +1,10 @@
 package feedshift.cli;
 
-import feedshift.core.PrivateFiles;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterConfig.Tls;
 import feedshift.core.ClusterFile;
+import feedshift.core.PrivateFiles;
 import feedshift.host.Authority;
 import feedshift.host.Pem;
 import java.io.IOException;

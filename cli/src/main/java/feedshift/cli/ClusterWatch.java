@@ -1,16 +1,16 @@
 package feedshift.cli;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import java.time.Duration;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.host.RealHost;
 import feedshift.runtime.NewerFormat;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

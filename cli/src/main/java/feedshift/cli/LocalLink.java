@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -65,6 +64,12 @@ final class LocalLink {
   private static void write(Path file, State state) {
     PrivateFiles.replace(
         file,
-        "round_trip_ms=" + state.roundTripMs() + " cut=" + state.cut() + " pid=" + state.pid() + "\n");
+        "round_trip_ms="
+            + state.roundTripMs()
+            + " cut="
+            + state.cut()
+            + " pid="
+            + state.pid()
+            + "\n");
   }
 }

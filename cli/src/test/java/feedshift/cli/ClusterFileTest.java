@@ -1,10 +1,8 @@
 package feedshift.cli;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +48,8 @@ class ClusterFileTest {
     ClusterFile.write(file, config);
     Files.setAttribute(file, "unix:uid", 4242);
     Files.setAttribute(file, "unix:gid", 4343);
-    assertThat(Main.commandLine().execute("tokens", "rotate", "--config", file.toString())).isZero();
+    assertThat(Main.commandLine().execute("tokens", "rotate", "--config", file.toString()))
+        .isZero();
     for (Path written : List.of(file, dir.resolve("cluster.lock"))) {
       assertThat(Files.readAttributes(written, "unix:uid,gid"))
           .isEqualTo(Map.of("uid", 4242, "gid", 4343));

@@ -123,7 +123,8 @@ final class Controller {
       for (int number : command.shards()) {
         next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
       }
-      int[] changed = IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
+      int[] changed =
+          IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
       audit.add(new AuditEntry(wallMillis, command.action(), changed, command.origin()));
     }
     if (visibleCut >= 0) {
@@ -303,7 +304,7 @@ final class Controller {
         throttle.ackP99Micros(),
         fleet.posts(),
         outcomes,
- ledger.audit().latest());
+        ledger.audit().latest());
   }
 
   Health health(Cut visible, long now) {

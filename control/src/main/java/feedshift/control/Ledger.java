@@ -1,11 +1,9 @@
 package feedshift.control;
 
 import feedshift.control.PeerApi.HomeCut;
-import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 

@@ -16,8 +16,8 @@ class AuditTrailTest {
   void pagesGiveTheLastThousandOnceEachThoughTimesRepeatAndFall() {
     List<AuditEntry> commands =
         IntStream.range(0, 1200)
-            .mapToObj(i ->
-                new AuditEntry((i < 700 ? 9000 : 0) + i / 3, Action.PAUSE, new int[0], "" + i))
+            .mapToObj(
+                i -> new AuditEntry((i < 700 ? 9000 : 0) + i / 3, Action.PAUSE, new int[0], "" + i))
             .toList();
     AuditTrail trail = new AuditTrail(List.of());
     trail.add(commands);

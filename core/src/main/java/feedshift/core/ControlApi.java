@@ -129,7 +129,8 @@ public final class ControlApi {
    *     the last element. A whole page would not tell the stores apart, since it gathers from both
    * @param rowCalls the same for the row store
    */
-  public record GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls, Outcomes outcomes) {
+  public record GatewayReport(
+      int[] pages, int[] acks, int[] listCalls, int[] rowCalls, Outcomes outcomes) {
     public static final int BUCKETS = 96;
 
     /** A report of latencies alone. */

@@ -1,8 +1,7 @@
 package feedshift.gateway;
 
-import feedshift.core.ControlApi.Outcomes;
-import java.util.concurrent.atomic.LongAdder;
 import feedshift.core.ControlApi.GatewayReport;
+import feedshift.core.ControlApi.Outcomes;
 import feedshift.core.Role;
 import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -12,6 +11,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A gateway's figures, for Prometheus and for the backfill's throttle. Thread-safe. */
 final class GatewayMetrics {
@@ -30,7 +30,7 @@ final class GatewayMetrics {
     /** The kind that a request's path suggests, for one that was turned away before routing. */
     static Kind suggestedBy(Request request) {
       int query = request.uri().indexOf('?');
- String path = query < 0 ? request.uri() : request.uri().substring(0, query);
+      String path = query < 0 ? request.uri() : request.uri().substring(0, query);
       if (path.equals("/v1/events") || path.equals("/v1/admin/restore")) {
         return WRITE;
       }
@@ -121,7 +121,16 @@ final class GatewayMetrics {
 
   /** The latencies and outcomes since the last call. */
   GatewayReport takeReport() {
-    return new GatewayReport(drain(pages), drain(acks), drain(listCalls), drain(rowCalls), new Outcomes(goodReads.sumThenReset(), failedReads.sumThenReset(), goodWrites.sumThenReset(), failedWrites.sumThenReset()));
+    return new GatewayReport(
+        drain(pages),
+        drain(acks),
+        drain(listCalls),
+        drain(rowCalls),
+        new Outcomes(
+            goodReads.sumThenReset(),
+            failedReads.sumThenReset(),
+            goodWrites.sumThenReset(),
+            failedWrites.sumThenReset()));
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

@@ -150,7 +150,8 @@ final class FakeCluster {
         Arrays.stream(visible.epochs())
             .mapToObj(epoch ->
                 new ControlApi.ShardStatus(
-                    ControlApi.ShardState.ROLLING_BACK, ControlApi.ShardGoal.LIST,
+                    ControlApi.ShardState.ROLLING_BACK,
+                    ControlApi.ShardGoal.LIST,
                     epoch,
                     false,
                     0.5,
@@ -163,7 +164,18 @@ final class FakeCluster {
                     ""))
             .toList();
     return new ControlApi.Status(
-        visible.number(), visible, visible.number(), 0, shards, 1, "", 1500, 0, posts, outcomes, List.of());
+        visible.number(),
+        visible,
+        visible.number(),
+        0,
+        shards,
+        1,
+        "",
+        1500,
+        0,
+        posts,
+        outcomes,
+        List.of());
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

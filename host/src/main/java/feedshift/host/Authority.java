@@ -5,14 +5,12 @@ import feedshift.core.ClusterFile;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -114,10 +112,7 @@ public final class Authority {
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      String issued =
-          sign(
-              draft,
-              Pem.privateKey(key, "EC"));
+      String issued = sign(draft, Pem.privateKey(key, "EC"));
       Pem.certificate(issued).verify(own);
       return new Tls(certificate, issued, encode(pair.getPrivate()));
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {

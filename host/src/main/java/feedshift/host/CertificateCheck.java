@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 
 /**
- * Finds the mistakes in a certificate that a TLS library accepts, and that would then fail every new
- * connection.
+ * Finds the mistakes in a certificate that a TLS library accepts, and that would then fail every
+ * new connection.
  *
  * @param field the certificate's name in the cluster file
  */

@@ -1,6 +1,5 @@
 package feedshift.host;
 
-import java.util.Set;
 import feedshift.core.PrivateFiles;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,9 @@ final class ChannelFile implements DiskFile {
         Io.get(() ->
             FileChannel.open(
                 path,
-                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), PrivateFiles.FILE));
+                Set.of(
+                    StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                PrivateFiles.FILE));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package feedshift.host;
 
-import java.util.Set;
 import feedshift.core.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
 
 /** Keeps a second node out of a data folder. The system releases it when the process ends. */
 final class FolderLock implements AutoCloseable {
@@ -19,7 +19,9 @@ final class FolderLock implements AutoCloseable {
     channel =
         Io.get(() ->
             FileChannel.open(
-                folder.resolve(FILE), Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PrivateFiles.FILE));
+                folder.resolve(FILE),
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+                PrivateFiles.FILE));
     if (!tryLock(channel)) {
       close();
       String message = folder + " is in use by another running node";

@@ -1,8 +1,5 @@
 package feedshift.host;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
 import static feedshift.host.TestCluster.ECHO;
 import static feedshift.host.TestCluster.GATEWAY;
 import static feedshift.host.TestCluster.PATIENCE;
@@ -22,6 +19,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EncryptionTest {
   private final Authority authority = Authority.create();

@@ -158,7 +158,7 @@ class DashboardIT {
 
   private void click(String selector) {
     awaitCount("[aria-busy=true]", 0);
- awaitCount(selector, 1);
+    awaitCount(selector, 1);
     browser.findElement(By.cssSelector(selector)).click();
   }
 

@@ -1,16 +1,16 @@
 package feedshift.system;
 
-import tools.jackson.databind.JsonNode;
-import java.util.regex.Pattern;
-import java.util.regex.MatchResult;
-import java.util.List;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +19,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @ExtendWith(SharedCluster.class)
@@ -64,7 +65,11 @@ class MistakesIT {
     Shell.Result node =
         withToolOptions(
             "-Xlog:gc -XX:+PrintCommandLineFlags",
-            "node", "--dir", cluster.dir(), "--name", "east-row-1");
+            "node",
+            "--dir",
+            cluster.dir(),
+            "--name",
+            "east-row-1");
     assertThat(node.out() + node.err())
         .contains("-XX:+ExitOnOutOfMemoryError", "-XX:ActiveProcessorCount=");
     Files.writeString(temp.resolve("cluster.json"), "{");
@@ -86,7 +91,15 @@ class MistakesIT {
   void aLocalClustersDataAndLogsAreTheirOwnersAlone(Cluster cluster) {
     Path dir = cluster.dir();
     assertThat(
-            Shell.run("find", dir.resolve("data"), dir.resolve("logs"), "-mindepth", 1, "-perm", "/077").out())
+            Shell.run(
+                    "find",
+                    dir.resolve("data"),
+                    dir.resolve("logs"),
+                    "-mindepth",
+                    1,
+                    "-perm",
+                    "/077")
+                .out())
         .isEmpty();
   }
 

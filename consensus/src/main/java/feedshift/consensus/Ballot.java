@@ -3,38 +3,70 @@ package feedshift.consensus;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
+import feedshift.runtime.ForeignData;
 import feedshift.runtime.SmallFile;
 import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's term and vote, stored with the members that it belongs to. */
+/** A replica's term and vote, stored with the identity of the log that they belong to. */
 final class Ballot {
   static final int NO_VOTE = -1;
-  private static final int VERSION = 1;
-  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  private static final int VERSION = 2;
+
+  /** Version 1 ends after the vote, which reads as no owner and no lineage. */
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class).paddedWithZeros(2);
+
   private static final Logger LOG = LoggerFactory.getLogger(Ballot.class);
 
-  record Saved(int[] members, int term, int vote) {}
+  record Saved(int[] members, int term, int vote, String owner, long lineage) {}
 
   private final SmallFile<Saved> file;
-  private Saved saved;
+  private volatile Saved saved;
 
-  Ballot(Disk folder, Group group) {
-    file = new SmallFile<>(folder, "ballot", VERSION, CODEC);
+  /**
+   * Throws {@link ForeignData} if the folder is another group's.
+   *
+   * @param lineage the one that a folder without a ballot starts with, or 0
+   */
+  Ballot(Disk folder, Group group, String cluster, long lineage) {
+    file = fileIn(folder);
     int[] members = Arrays.stream(group.members()).sorted().toArray();
+    String owner = "group %d of the cluster with id \"%s\"".formatted(group.id(), cluster);
     Saved found = null;
     try {
       found = file.read();
     } catch (DamagedData e) {
       LOG.warn("{}: {}; the other members will supply the term", group, e.getMessage());
     }
-    saved = found != null ? found : new Saved(members, 0, NO_VOTE);
-    if (!Arrays.equals(saved.members(), members)) {
-      throw new IllegalStateException(
-          "%s was formed by nodes %s, but the cluster file now gives it nodes %s: restore the file's order of nodes"
-              .formatted(group, Arrays.toString(saved.members()), Arrays.toString(members)));
+    if (found == null) {
+      found = new Saved(members, 0, NO_VOTE, owner, lineage);
     }
+    if (!found.owner().isEmpty() && !found.owner().equals(owner)) {
+      throw new ForeignData(
+          "the Raft folder of %s belongs to %s: give the node its own folder or an empty one"
+              .formatted(owner, found.owner()));
+    }
+    if (!Arrays.equals(found.members(), members)) {
+      throw new ForeignData(
+          "%s was formed by nodes %s, but the cluster file now gives it nodes %s: restore the file's order of nodes, or give the node its own folder or an empty one"
+              .formatted(group, Arrays.toString(found.members()), Arrays.toString(members)));
+    }
+    saved = new Saved(members, found.term(), found.vote(), owner, found.lineage());
+  }
+
+  /** The lineage of the log in a folder, or 0 if its ballot does not say. */
+  static long lineageIn(Disk folder) {
+    try {
+      Saved found = fileIn(folder).read();
+      return found == null ? 0 : found.lineage();
+    } catch (DamagedData unreadable) {
+      return 0;
+    }
+  }
+
+  private static SmallFile<Saved> fileIn(Disk folder) {
+    return new SmallFile<>(folder, "ballot", VERSION, CODEC);
   }
 
   int term() {
@@ -45,8 +77,17 @@ final class Ballot {
     return saved.vote();
   }
 
+  /** See {@link ReplicatedLog#lineage}. Safe on any thread. */
+  long lineage() {
+    return saved.lineage();
+  }
+
   void replaceDurably(int term, int vote) {
-    Saved next = new Saved(saved.members(), term, vote);
+    replaceDurably(term, vote, lineage());
+  }
+
+  void replaceDurably(int term, int vote, long lineage) {
+    Saved next = new Saved(saved.members(), term, vote, saved.owner(), lineage);
     file.replaceDurably(next);
     saved = next;
   }

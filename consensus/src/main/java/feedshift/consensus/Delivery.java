@@ -59,6 +59,10 @@ final class Delivery {
     return log.someEntries(delivered + 1, log.committed(), SLICE_BYTES);
   }
 
+  long newLineage() {
+    return listener.newLineage();
+  }
+
   void peerRejoins() {
     listener.peerRejoins();
   }

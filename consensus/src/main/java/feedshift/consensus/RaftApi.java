@@ -7,8 +7,8 @@ import java.util.List;
 final class RaftApi {
   static final Method<Envelope, Method.None> RAFT =
       Method.of(1, "raft.message", Envelope.class, Method.None.class);
-  static final Method<Survey, Status> SURVEY =
-      Method.of(2, "raft.survey", Survey.class, Status.class);
+  static final Method<Survey, Surveyed> SURVEY =
+      Method.of(2, "raft.survey", Survey.class, Surveyed.class);
   static final Method<Copy, Entries> COPY = Method.of(3, "raft.copy", Copy.class, Entries.class);
   static final Method<Mend, Entries> MEND = Method.of(4, "raft.mend", Mend.class, Entries.class);
 
@@ -54,13 +54,17 @@ final class RaftApi {
     LEADING
   }
 
-  record Survey(int group) {}
+  record Survey(int group, long committed) {}
+
+  /** The fingerprint is of the last entry that both replicas know to be committed. */
+  record Surveyed(Status status, Fingerprint fingerprint) {}
 
   /**
    * One replica's state.
    *
    * @param isBlank it has no ballot, so its disk has not been in Raft yet
    * @param mayFound the node is marked as part of a new cluster
+   * @param lineage see {@link ReplicatedLog#lineage}
    */
   record Status(
       Standing standing,
@@ -68,7 +72,15 @@ final class RaftApi {
       Position last,
       long committed,
       boolean isBlank,
-      boolean mayFound) {}
+      boolean mayFound,
+      long lineage) {
+    static final Status OF_EMPTY_DISK =
+        new Status(Standing.RESTARTED, 0, Position.START, 0, true, false, 0);
+
+    boolean isOfOtherLineageThan(long other) {
+      return lineage != other && lineage != 0 && other != 0;
+    }
+  }
 
   /** Asks for the entries after one that both logs hold. */
   record Copy(int group, Position after) {}

@@ -21,23 +21,36 @@ public final class RaftGroups {
   private static final int MEMBERS = 3;
 
   private final Host host;
+  private final String cluster;
   private final long segmentBytes;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
 
   public RaftGroups(Host host) {
-    this(host, Math.min(SEGMENT_BYTES, host.heapBytes()));
+    this(host, "");
+  }
+
+  /** With the cluster's id, which each replica stores and checks. */
+  public RaftGroups(Host host, String cluster) {
+    this(host, cluster, Math.min(SEGMENT_BYTES, host.heapBytes()));
   }
 
   /** With smaller segments, for tests. */
   public RaftGroups(Host host, long segmentBytes) {
+    this(host, "", segmentBytes);
+  }
+
+  private RaftGroups(Host host, String cluster, long segmentBytes) {
     if (segmentBytes <= Segment.HEADER_BYTES) {
       throw new IllegalArgumentException("a segment of " + segmentBytes + " bytes holds no entry");
     }
     this.host = host;
+    this.cluster = cluster;
     this.segmentBytes = segmentBytes;
     RaftMetrics.register(host, replicas);
     host.serve(RaftApi.RAFT, this::pass);
-    host.serve(RaftApi.SURVEY, (from, survey) -> ask(survey.group(), from, Replica::serveSurvey));
+    host.serve(
+        RaftApi.SURVEY,
+        (from, survey) -> ask(survey.group(), from, replica -> replica.serveSurvey(survey)));
     host.serve(
         RaftApi.COPY, (from, copy) -> ask(copy.group(), from, replica -> replica.serveCopy(copy)));
     host.serve(
@@ -51,6 +64,35 @@ public final class RaftGroups {
    */
   public static void markNewCluster(Disk nodeDisk) {
     marker(nodeDisk).replaceDurably(Method.NONE);
+  }
+
+  /**
+   * Lets this node's groups start from nothing with a given lineage. A replica with an empty folder
+   * then never copies from a member that still has the log of an earlier one.
+   */
+  public static void markRefill(Disk nodeDisk, long lineage) {
+    refillMarker(nodeDisk).replaceDurably(new RefillMarker(lineage));
+  }
+
+  /** The lineage of this node's last refill, or 0. */
+  public long refillLineage() {
+    try {
+      RefillMarker found = refillMarker(host.disk()).read();
+      return found == null ? 0 : found.lineage();
+    } catch (DamagedData unreadable) {
+      return 0;
+    }
+  }
+
+  /** The {@link ReplicatedLog#lineage} of a folder that is not open yet. */
+  public static long lineageIn(Disk folder) {
+    return Ballot.lineageIn(folder);
+  }
+
+  record RefillMarker(long lineage) {}
+
+  private static SmallFile<RefillMarker> refillMarker(Disk nodeDisk) {
+    return new SmallFile<>(nodeDisk, "refilled", 1, Codec.of(RefillMarker.class));
   }
 
   private static SmallFile<Method.None> marker(Disk nodeDisk) {
@@ -78,8 +120,17 @@ public final class RaftGroups {
       throw new IllegalArgumentException(
           group + " needs this node and two others, not " + Arrays.toString(members));
     }
+    long refill = refillLineage();
+    Ballot ballot = new Ballot(folder, group, cluster, refill);
     Replica replica =
-        new Replica(group, folder, segmentBytes, isMarked(), deliveredIndex, listener);
+        new Replica(
+            group,
+            folder,
+            segmentBytes,
+            refill != 0 || isMarked(),
+            ballot,
+            deliveredIndex,
+            listener);
     if (replicas.putIfAbsent(groupId, replica) != null) {
       throw new IllegalStateException(group + " is already open");
     }

@@ -67,9 +67,11 @@ final class Rejoin {
           .call(
               peer,
               RaftApi.SURVEY,
-              new RaftApi.Survey(group.id()),
+              new RaftApi.Survey(group.id(), log.committed()),
               SURVEY_TIMEOUT,
-              status -> surveyed(new Answer(peer, status)),
+              answer ->
+                  surveyed(
+                      new Answer(peer, answer.status(), answer.fingerprint().contradicts(log))),
               _ -> surveyed(null));
     }
   }
@@ -82,18 +84,37 @@ final class Rejoin {
     Status own = owner.status();
     if (answer != null) {
       answers.add(answer);
-      if (answer.leads() && own.standing() != RaftApi.Standing.RESTARTED) {
+      if (answer.leads()
+          && !answer.conflictsWith(own)
+          && own.standing() != RaftApi.Standing.RESTARTED) {
         unanswered = 0;
       }
     }
     if (unanswered == 0) {
       int vote = own.term() == state.ballot().term() ? state.ballot().vote() : Ballot.NO_VOTE;
-      switch (RejoinPlan.of(new Answer(group.self(), own), vote, answers, patient)) {
+      switch (RejoinPlan.of(new Answer(group.self(), own, false), vote, answers, patient)) {
         case RejoinPlan.Wait(String reason) -> owner.mustWait(reason);
-        case Adopt plan when plan.source().node() == group.self() -> finish(plan);
-        case Adopt plan ->
-            onDisk(() -> copy(plan, new Position(log.termAt(log.committed()), log.committed())));
+        case Adopt plan -> adopt(plan);
       }
+    }
+  }
+
+  private void adopt(Adopt plan) {
+    Ballot ballot = state.ballot();
+    if (ballot.lineage() == 0) {
+      long lineage = plan.lineage() != 0 ? plan.lineage() : delivery.newLineage();
+      if (lineage == 0) {
+        owner.mustWait("it waits for control to give the group its identity");
+        return;
+      }
+      if (!onDisk(() -> ballot.replaceDurably(ballot.term(), ballot.vote(), lineage))) {
+        return;
+      }
+    }
+    if (plan.source().node() == group.self()) {
+      finish(plan);
+    } else {
+      onDisk(() -> copy(plan, new Position(log.termAt(log.committed()), log.committed())));
     }
   }
 
@@ -115,6 +136,10 @@ final class Rejoin {
     Status source = copied.source();
     if (plan.source().status().last().isAfter(source.last())) {
       mustWait("the log of node " + plan.source().node() + " has shrunk");
+      return;
+    }
+    if (source.isOfOtherLineageThan(state.ballot().lineage())) {
+      mustWait("the log of node " + plan.source().node() + " has been replaced");
       return;
     }
     List<Entry> entries = copied.entries();
@@ -154,7 +179,7 @@ final class Rejoin {
   private void finish(Adopt plan) {
     if (delivery.delivered() > log.last().index()) {
       owner.mustWait(
-          "entry %d was committed, but no member that answers has it: bring back a newer disk"
+          "entry %d was committed, but no member that answers has it: bring back a newer disk, or remove an identity index or checkpoint that came from elsewhere"
               .formatted(delivery.delivered()));
       return;
     }

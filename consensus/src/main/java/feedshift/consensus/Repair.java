@@ -1,6 +1,7 @@
 package feedshift.consensus;
 
 import feedshift.consensus.SegmentLog.Damage;
+import feedshift.runtime.ForeignData;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,14 +21,16 @@ final class Repair {
 
   private final Group group;
   private final SegmentLog log;
+  private final Ballot ballot;
   private final LongConsumer onUncommittedDamage;
   private final ArrayDeque<Long> suspects = new ArrayDeque<>();
   private boolean busy;
   private int peerPlace;
 
-  Repair(Group group, SegmentLog log, LongConsumer onUncommittedDamage) {
+  Repair(Group group, SegmentLog log, Ballot ballot, LongConsumer onUncommittedDamage) {
     this.group = group;
     this.log = log;
+    this.ballot = ballot;
     this.onUncommittedDamage = onUncommittedDamage;
   }
 
@@ -74,7 +77,13 @@ final class Repair {
             RaftApi.MEND,
             request,
             TIMEOUT,
-            copies -> overwrite(damage, copies.entries()),
+            copies -> {
+              if (copies.source().isOfOtherLineageThan(ballot.lineage())) {
+                retryLater(new ForeignData("the peer's log is of another history"));
+              } else {
+                overwrite(damage, copies.entries());
+              }
+            },
             this::retryLater);
   }
 

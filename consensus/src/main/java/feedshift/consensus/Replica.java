@@ -45,16 +45,16 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
       Disk folder,
       long segmentBytes,
       boolean mayFound,
+      Ballot ballot,
       long deliveredIndex,
       Listener listener) {
     this.group = group;
     this.mayFound = mayFound;
-    Ballot ballot = new Ballot(folder, group);
     log = new SegmentLog(folder, segmentBytes, this::reportDamage);
     state =
         new ReplicaState(
             group, log, ballot, new Delivery(log, listener, deliveredIndex), new Fitness(group));
-    repair = new Repair(group, log, this::dropDamagedTail);
+    repair = new Repair(group, log, ballot, this::dropDamagedTail);
     complainAt = group.millis() + 1000;
   }
 
@@ -92,6 +92,11 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   @Override
   public boolean isCurrent() {
     return current;
+  }
+
+  @Override
+  public long lineage() {
+    return state.ballot().lineage();
   }
 
   @Override
@@ -141,12 +146,19 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
       standing = remembersPromises ? Standing.AWAY : Standing.RESTARTED;
     }
     return new Status(
-        standing, state.term(), log.last(), log.committed(), state.ballot().term() == 0, mayFound);
+        standing,
+        state.term(),
+        log.last(),
+        log.committed(),
+        state.ballot().term() == 0,
+        mayFound,
+        lineage());
   }
 
-  Status serveSurvey() {
+  RaftApi.Surveyed serveSurvey(RaftApi.Survey survey) {
     state.delivery().peerRejoins();
-    return status();
+    return new RaftApi.Surveyed(
+        status(), Fingerprint.of(log, Math.min(survey.committed(), log.committed())));
   }
 
   Entries serveCopy(RaftApi.Copy request) {

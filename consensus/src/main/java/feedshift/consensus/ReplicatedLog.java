@@ -25,6 +25,11 @@ public interface ReplicatedLog {
     /** Another member is rejoining, and may have come back with an old disk. */
     default void peerRejoins() {}
 
+    /** The lineage for a group in which no member has one yet, or 0 to ask again later. */
+    default long newLineage() {
+      return 1;
+    }
+
     /** Called once for each entry after the index given at opening, in order. */
     void committed(long index, byte[] entry);
 
@@ -51,6 +56,12 @@ public interface ReplicatedLog {
 
   /** Whether the replica is current. Safe on any thread. */
   boolean isCurrent();
+
+  /**
+   * Tells this log from any other that has had the same members, such as one from before a refill.
+   * It is 0 while unknown, and never once the replica has been current. Safe on any thread.
+   */
+  long lineage();
 
   /** The node thought to lead, or {@link Refused#NO_LEADER}. Safe on any thread. */
   int leader();

@@ -16,6 +16,27 @@ public interface Codec<T> {
     return RecordCodec.create(type);
   }
 
+  /**
+   * Also reads a record whose older versions lack its last fields, which then read as zero, empty
+   * or null. The record must end its input.
+   */
+  default Codec<T> paddedWithZeros(int fields) {
+    Codec<T> whole = this;
+    return new Codec<>() {
+      @Override
+      public void write(T value, ByteWriter out) {
+        whole.write(value, out);
+      }
+
+      @Override
+      public T read(ByteReader in) {
+        byte[] padded = new byte[in.remaining() + fields];
+        System.arraycopy(in.array(), in.position(), padded, 0, in.remaining());
+        return whole.decode(padded);
+      }
+    };
+  }
+
   default byte[] encode(T value) {
     ByteWriter out = new ByteWriter();
     write(value, out);

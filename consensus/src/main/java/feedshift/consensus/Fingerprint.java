@@ -1,0 +1,41 @@
+package feedshift.consensus;
+
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
+import java.io.UncheckedIOException;
+
+/**
+ * A digest of a log at one committed index. Logs of one history have equal digests there. It tells
+ * a foreign log from a member's own where no ballot does, since it is made from the entries.
+ *
+ * @param value 0 if there is no entry to digest, or it cannot be read
+ */
+record Fingerprint(long index, long value) {
+  /** Each term opens with an empty record, which says little, so the digest looks behind those. */
+  private static final int MOST_RECORDS = 16;
+
+  static Fingerprint of(SegmentLog log, long index) {
+    long value = 0;
+    try {
+      for (long at = index; at > Math.max(0, index - MOST_RECORDS); at--) {
+        Entry entry = log.entries(at, at).getFirst();
+        value = Bytes.mix(value, entry.term());
+        if (!entry.internal()) {
+          value = Bytes.mix(value, Bytes.checksum(entry.bytes(), 0, entry.bytes().length));
+          break;
+        }
+      }
+    } catch (DamagedData | UncheckedIOException unreadable) {
+      value = 0;
+    }
+    return new Fingerprint(index, value);
+  }
+
+  boolean contradicts(SegmentLog log) {
+    if (value == 0 || index > log.committed()) {
+      return false;
+    }
+    long own = of(log, index).value();
+    return own != 0 && own != value;
+  }
+}

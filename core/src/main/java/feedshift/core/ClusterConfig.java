@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param secret proves to a node that a peer belongs to the cluster
  * @param partitions log partitions in each data center; fixed for the cluster's life
  * @param shards shards in each data center; fixed for the cluster's life
+ * @param contentShards how many of the shards hold only content, if the cluster is split; fixed too
  * @param rowCopies replicas of each shard in the row store, at least 3
  * @param cutIntervalMs the least time between two cuts
  * @param listLatencyMicros injected per connect and per read of the list store; 0 in production
@@ -27,6 +28,7 @@ public record ClusterConfig(
     String secret,
     int partitions,
     int shards,
+    @Nullable Integer contentShards,
     int rowCopies,
     int cutIntervalMs,
     int listLatencyMicros,
@@ -43,7 +45,7 @@ public record ClusterConfig(
     id = id == null ? "" : id;
   }
 
-  /** A cluster without an id and without TLS. */
+  /** A cluster that is not split, without an id and without TLS. */
   public ClusterConfig(
       int format,
       String appToken,
@@ -58,12 +60,40 @@ public record ClusterConfig(
       List<Node> nodes) {
     this(
         format,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        Sharding.unsplit(shards),
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes);
+  }
+
+  /** A cluster without an id and without TLS. */
+  public ClusterConfig(
+      int format,
+      String appToken,
+      String adminToken,
+      String secret,
+      int partitions,
+      Sharding sharding,
+      int rowCopies,
+      int cutIntervalMs,
+      int listLatencyMicros,
+      int rowLatencyMicros,
+      List<Node> nodes) {
+    this(
+        format,
         "",
         appToken,
         adminToken,
         secret,
         partitions,
-        shards,
+        sharding.count(),
+        sharding.isSplit() ? sharding.contentShards() : null,
         rowCopies,
         cutIntervalMs,
         listLatencyMicros,
@@ -98,6 +128,7 @@ public record ClusterConfig(
    * @param relayPort where the other data center reaches it, if a relay emulates the link; else 0
    * @param url where a gateway serves HTTP
    * @param pid its process, kept current by {@code feedshift local}; else 0
+   * @param holds the only kind of shard that a store node of a split cluster takes; null for both
    */
   public record Node(
       String name,
@@ -110,7 +141,24 @@ public record ClusterConfig(
       String dataDir,
       int cores,
       int heapMb,
-      long pid) {
+      long pid,
+      Sharding.@Nullable Kind holds) {
+    /** A node that takes every kind of shard, if it is a store node. */
+    public Node(
+        String name,
+        Dc dc,
+        List<Role> roles,
+        String host,
+        int port,
+        int relayPort,
+        @Nullable String url,
+        String dataDir,
+        int cores,
+        int heapMb,
+        long pid) {
+      this(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, null);
+    }
+
     /** A node that has yet to get its address and its folder. */
     public static Node unplaced(String name, Dc dc, List<Role> roles, int cores, int heapMb) {
       return new Node(name, dc, roles, "", 0, 0, null, "", cores, heapMb, 0);
@@ -121,19 +169,32 @@ public record ClusterConfig(
     }
 
     public Node withAddress(String host, int port, int relayPort, @Nullable String url) {
-      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
     }
 
     public Node withDataDir(String dataDir) {
-      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
     }
 
     public Node withHeapMb(int heapMb) {
-      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+    }
+
+    public boolean takes(Sharding.Kind kind) {
+      return holds == null || holds == kind;
+    }
+
+    public Node holding(Sharding.@Nullable Kind holds) {
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
     }
 
     public Node withPid(long pid) {
-      return new Node(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid);
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
     }
   }
 
@@ -141,9 +202,19 @@ public record ClusterConfig(
     return new Tokens(appToken, adminToken);
   }
 
+  public Sharding sharding() {
+    return new Sharding(shards, contentShards == null ? 0 : contentShards);
+  }
+
   /** The numbers that place data, on which all nodes and all stored files must agree. */
   public String shape() {
-    return "partitions " + partitions + ", shards " + shards + ", row_copies " + rowCopies;
+    return "partitions "
+        + partitions
+        + ", shards "
+        + shards
+        + ", row_copies "
+        + rowCopies
+        + (sharding().isSplit() ? ", content_shards " + contentShards : "");
   }
 
   /** The roles that a node should have work in. */
@@ -190,6 +261,7 @@ public record ClusterConfig(
         secret,
         partitions,
         shards,
+        contentShards,
         rowCopies,
         cutIntervalMs,
         listLatencyMicros,

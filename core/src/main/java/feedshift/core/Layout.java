@@ -8,17 +8,20 @@ import java.util.stream.IntStream;
 public final class Layout {
   public static final int RAFT_REPLICAS = 3;
 
+  /** Control keeps a shard's copies in each store in half of a 64-bit set. */
+  public static final int MOST_COPIES = 30;
+
   private static final long SHORT_CUT_MILLIS = 50;
   private static final long MOST_SLACK_MILLIS = 450;
 
   private final int partitions;
-  private final int shards;
+  private final Sharding sharding;
   private volatile ClusterConfig config;
   private volatile int[][][] nodesByDcAndRole;
 
   public Layout(ClusterConfig config) {
     partitions = config.partitions();
-    shards = config.shards();
+    sharding = config.sharding();
     this.config = config;
     nodesByDcAndRole = index(config);
   }
@@ -77,7 +80,11 @@ public final class Layout {
   }
 
   public int shards() {
-    return shards;
+    return sharding.count();
+  }
+
+  public Sharding sharding() {
+    return sharding;
   }
 
   /**
@@ -122,21 +129,52 @@ public final class Layout {
         .toArray();
   }
 
-  public int listNode(Dc dc, int shard) {
-    int[] nodes = nodes(dc, Role.LIST);
-    return nodes[shard % nodes.length];
+  /** The nodes of a store that take shards of one kind, in the file's order. */
+  public int[] storeNodes(Dc dc, Role store, Sharding.Kind kind) {
+    return IntStream.of(nodes(dc, store)).filter(node -> node(node).takes(kind)).toArray();
   }
 
   /**
-   * Where a shard's row replicas start out; from then on control's records say where they are. The
-   * row nodes form whole copies of the data, and element k belongs to copy k, so a page that keeps
-   * to one copy touches few nodes.
+   * How many copies a store has of each shard of one kind. Content has one for each team that its
+   * nodes can form, since every page reads from a whole team.
+   */
+  public int copies(Dc dc, Role store, Sharding.Kind kind) {
+    int least = store == Role.LIST ? 1 : config.rowCopies();
+    return kind == Sharding.Kind.FEEDS
+        ? least
+        : Math.clamp(
+            storeNodes(dc, store, kind).length / sharding.contentShards(), least, MOST_COPIES);
+  }
+
+  /** The node of a shard's first list copy. Only a content shard can have more. */
+  public int listNode(Dc dc, int shard) {
+    return listNodes(dc, shard)[0];
+  }
+
+  /** The nodes of a shard's list copies, team by team. They never change. */
+  public int[] listNodes(Dc dc, int shard) {
+    return place(dc, Role.LIST, shard);
+  }
+
+  /**
+   * Where a shard's row copies start out, team by team. From then on, control's records say where
+   * they are.
    */
   public int[] rowNodes(Dc dc, int shard) {
-    int[] nodes = nodes(dc, Role.ROW);
-    int copies = config.rowCopies();
-    return IntStream.range(0, copies)
-        .map(copy -> nodes[copy + copies * (shard % Math.ceilDiv(nodes.length - copy, copies))])
+    return place(dc, Role.ROW, shard);
+  }
+
+  /**
+   * The nodes form teams, each with one copy of every shard of a kind, so a page that keeps to one
+   * team touches few nodes.
+   */
+  private int[] place(Dc dc, Role store, int shard) {
+    Sharding.Kind kind = sharding.kindOf(shard);
+    int[] nodes = storeNodes(dc, store, kind);
+    int teams = copies(dc, store, kind);
+    int rank = kind == Sharding.Kind.FEEDS ? shard : shard - sharding.feedShards();
+    return IntStream.range(0, teams)
+        .map(team -> nodes[team + teams * (rank % Math.ceilDiv(nodes.length - team, teams))])
         .toArray();
   }
 }

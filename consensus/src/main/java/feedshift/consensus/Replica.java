@@ -62,7 +62,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     Arrays.stream(group.peers()).forEach(group.loop()::keepWarm);
     rejoinAfter(Duration.ZERO);
     log.damagedAtOpening().forEach(repair::suspect);
-    new Scrub(group, log).start();
+    log.startUpkeep(group);
   }
 
   Loop loop() {

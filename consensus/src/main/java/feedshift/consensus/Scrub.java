@@ -1,5 +1,12 @@
 package feedshift.consensus;
 
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Loop;
+import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -8,57 +15,100 @@ import org.slf4j.LoggerFactory;
  * Slowly reads the whole log again and again. Old entries are otherwise read only by a replay, so
  * damage could wait unseen until every replica had some in the same place. A failed read starts the
  * {@link Repair}.
+ *
+ * <p>A pass ends where the log ended when it began, and reads fast enough to get there in a day. It
+ * saves its place, so that a restart does not send it back to the start.
  */
 final class Scrub {
   static final Duration FIRST_DELAY = Duration.ofMinutes(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
   private static final int SLICE_BYTES = 1 << 20;
-  private static final Duration BETWEEN_SLICES = Duration.ofSeconds(1);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+  private static final Duration PASS = Duration.ofDays(1);
   private static final Duration BETWEEN_PASSES = Duration.ofDays(1);
+  private static final long SAVE_EVERY_MILLIS = 60_000;
+
+  /** The entries that a pass has yet to read. */
+  record Pass(long next, long last) {
+    boolean isOver() {
+      return next > last;
+    }
+  }
 
   private final Group group;
   private final SegmentLog log;
+  private final SmallFile<Pass> file;
+  private volatile long savedAt;
 
-  Scrub(Group group, SegmentLog log) {
+  Scrub(Group group, SegmentLog log, Disk folder) {
     this.group = group;
     this.log = log;
+    file = new SmallFile<>(folder, "scrub", 1, Codec.of(Pass.class));
+    savedAt = group.millis();
   }
 
   void start() {
-    after(FIRST_DELAY, 1);
+    after(FIRST_DELAY, this::resume);
   }
 
-  private void after(Duration delay, long from) {
-    group
-        .loop()
-        .schedule(
-            delay,
-            () ->
-                group
-                    .loop()
-                    .offload(
-                        group.host().background(),
-                        () -> readSlice(from),
-                        this::goOnAt,
-                        failure -> {
-                          // Past the entry, so that one which no peer can mend does not hide the
-                          // rest.
-                          LOG.warn(
-                              "{} cannot read entry {}: {}", group, from, failure.getMessage());
-                          goOnAt(from + 1);
-                        }));
+  /** How long to rest after each slice of a log of this size. Reading gets half of the time. */
+  static Duration restFor(long logBytes) {
+    Duration rest = PASS.dividedBy(2 * (logBytes / SLICE_BYTES + 1));
+    return rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST;
   }
 
-  private long readSlice(long from) {
-    return from + log.someEntries(from, log.committed(), SLICE_BYTES).size();
-  }
-
-  private void goOnAt(long next) {
-    if (next > log.committed()) {
-      after(BETWEEN_PASSES, 1);
-    } else {
-      after(BETWEEN_SLICES, next);
+  private Pass resume() {
+    try {
+      Pass saved = file.read();
+      if (saved != null && !saved.isOver()) {
+        return saved;
+      }
+    } catch (DamagedData | UncheckedIOException e) {
+      LOG.warn("{} starts its scrub again: {}", group, e.getMessage());
     }
+    return newPass();
+  }
+
+  private Pass newPass() {
+    return new Pass(1, log.committed());
+  }
+
+  private void after(Duration delay, Supplier<Pass> step) {
+    Loop loop = group.loop();
+    loop.schedule(
+        delay,
+        () -> loop.offload(group.host().background(), step, this::goOn, group.host()::crash));
+  }
+
+  private void goOn(Pass pass) {
+    if (pass.isOver()) {
+      after(BETWEEN_PASSES, this::newPass);
+    } else {
+      after(restFor(log.bytes()), () -> save(readSlice(pass)));
+    }
+  }
+
+  private Pass readSlice(Pass pass) {
+    long last = Math.min(pass.last(), log.committed());
+    try {
+      return new Pass(pass.next() + log.someEntries(pass.next(), last, SLICE_BYTES).size(), last);
+    } catch (DamagedData | UncheckedIOException e) {
+      // It moves on, so that an entry which no peer can mend does not hide the rest.
+      LOG.warn("{} cannot read entry {}: {}", group, pass.next(), e.getMessage());
+      return new Pass(pass.next() + 1, last);
+    }
+  }
+
+  private Pass save(Pass pass) {
+    if (pass.isOver() || group.millis() - savedAt >= SAVE_EVERY_MILLIS) {
+      savedAt = group.millis();
+      try {
+        file.replaceDurably(pass);
+      } catch (UncheckedIOException e) {
+        LOG.warn("{} cannot save its scrub's place: {}", group, e.getMessage());
+      }
+    }
+    return pass;
   }
 }

@@ -1,5 +1,6 @@
 package feedshift.consensus;
 
+import java.util.function.Consumer;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One file of records, opened on first use. One thread writes, and any may read. */
+/** One file of records, open only while it is in use. One thread writes, and any may read. */
 final class Segment {
   static final int HEADER_BYTES = 12;
   static final String SUFFIX = ".log";
@@ -28,13 +29,16 @@ final class Segment {
 
   private final Disk folder;
   private final long firstIndex;
+  private final Consumer<Segment> onOpen;
   private final ReadWriteLock shrinking = new ReentrantReadWriteLock();
   private volatile @Nullable DiskFile file;
   private volatile @Nullable SparseIndex index;
   private volatile long size;
   private volatile boolean headerIsIntact;
+  private volatile boolean wasRead;
 
-  Segment(Disk folder, long firstIndex) {
+  Segment(Disk folder, long firstIndex, Consumer<Segment> onOpen) {
+    this.onOpen = onOpen;
     this.folder = folder;
     this.firstIndex = firstIndex;
   }
@@ -54,6 +58,7 @@ final class Segment {
 
   /** Reads up to {@code length} bytes, and returns how many there were. */
   int read(long offset, byte[] into, int length) {
+    wasRead = true;
     shrinking.readLock().lock();
     try {
       int available = Math.clamp(size() - offset, 0, length);
@@ -160,12 +165,35 @@ final class Segment {
     return new SmallFile<>(folder, name().replace(SUFFIX, ".idx"), VERSION, INDEX_CODEC);
   }
 
-  void delete() {
+  /**
+   * Closes a full segment and forgets its index, unless it has been read since the last call. Only
+   * the writing thread may call it. The next read opens the file again.
+   */
+  boolean releaseIfIdle() {
+    boolean isBusy = wasRead;
+    wasRead = false;
+    if (isBusy || !shrinking.writeLock().tryLock()) {
+      return false;
+    }
+    try {
+      close();
+      return true;
+    } finally {
+      shrinking.writeLock().unlock();
+    }
+  }
+
+  private void close() {
     DiskFile open = file;
+    file = null;
+    index = null;
     if (open != null) {
       open.close();
-      file = null;
     }
+  }
+
+  void delete() {
+    close();
     folder.delete(indexFile().name());
     folder.delete(name());
     folder.sync();
@@ -183,6 +211,7 @@ final class Segment {
       checkHeader(open);
       size = Math.max(HEADER_BYTES, open.size());
       file = open;
+      onOpen.accept(this);
     }
     return open;
   }

@@ -1,5 +1,8 @@
 package feedshift.consensus;
 
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import java.util.ArrayList;
@@ -20,11 +23,14 @@ final class SegmentLog {
   /** The first record that a read could not trust. */
   record Damage(Segment segment, long index, long offset) {}
 
+  private static final Duration RELEASE_PERIOD = Duration.ofSeconds(1);
+
   private final Disk folder;
   private final long segmentBytes;
   private final LongConsumer onDamage;
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final TreeMap<Long, Segment> discarded = new TreeMap<>();
+  private final Queue<Segment> opened = new ConcurrentLinkedQueue<>();
   private final List<Long> damagedAtOpening;
   private Position last = Position.START;
   private long synced;
@@ -42,15 +48,42 @@ final class SegmentLog {
     for (String name : folder.list()) {
       if (name.matches("0\\d{19}\\.log")) {
         long first = Long.parseLong(name.replace(Segment.SUFFIX, ""));
-        segments.put(first, new Segment(folder, first));
+        segments.put(first, segmentAt(first));
       }
     }
     damagedAtOpening = findEnd();
     synced = last.index();
     if (synced > 0) {
       // If the first file is lost, its entries are damaged like any others.
-      segments.putIfAbsent(1L, new Segment(folder, 1));
+      segments.putIfAbsent(1L, segmentAt(1));
     }
+  }
+
+  /** Starts the scrub, and the release of idle segments. */
+  void startUpkeep(Group group) {
+    new Scrub(group, this, folder).start();
+    group.loop().every(RELEASE_PERIOD, this::releaseIdle);
+  }
+
+  private Segment segmentAt(long firstIndex) {
+    return new Segment(folder, firstIndex, opened::add);
+  }
+
+  /** Lets go of the descriptors and indexes of full segments that nobody is reading. */
+  void releaseIdle() {
+    for (int left = opened.size(); left > 0; left--) {
+      Segment segment = opened.remove();
+      // A discarded segment is closed when it is deleted.
+      if (segment.equals(segments.get(segment.firstIndex()))
+          && (segment.equals(newest()) || !segment.releaseIfIdle())) {
+        opened.add(segment);
+      }
+    }
+  }
+
+  /** About how large the log is. Safe on any thread. */
+  long bytes() {
+    return segments.size() * segmentBytes;
   }
 
   private List<Long> findEnd() {
@@ -106,7 +139,7 @@ final class SegmentLog {
       sync();
       newest().saveIndex();
     }
-    Segment next = new Segment(folder, last.index() + 1);
+    Segment next = segmentAt(last.index() + 1);
     segments.put(next.firstIndex(), next);
     next.settle();
   }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param previous the tokens before the last rotation, which work until they are retired
  * @param tls secures traffic between nodes; without it that traffic is plain
  * @param gatewayTls what gateways with an https url present
+ * @param recentIdentities how many of a data center's last identities are known whatever time a
+ *     later event gives
  */
 public record ClusterConfig(
     int format,
@@ -37,8 +39,10 @@ public record ClusterConfig(
     List<String> drained,
     @Nullable Tokens previous,
     @Nullable Tls tls,
-    @Nullable Tls gatewayTls) {
+    @Nullable Tls gatewayTls,
+    @Nullable Long recentIdentities) {
   public static final int FORMAT = 1;
+  private static final long RECENT_IDENTITIES = 1_000_000_000;
 
   public ClusterConfig {
     drained = drained == null ? List.of() : drained; // a file may leave it out
@@ -100,6 +104,7 @@ public record ClusterConfig(
         rowLatencyMicros,
         nodes,
         List.of(),
+        null,
         null,
         null,
         null);
@@ -270,7 +275,16 @@ public record ClusterConfig(
         drained,
         previous,
         tls,
-        gatewayTls);
+        gatewayTls,
+        recentIdentities);
+  }
+
+  public ClusterConfig withLog(@Nullable Long recentIdentities) {
+    return new ClusterConfig(format, id, appToken, adminToken, secret, partitions, shards, rowCopies, cutIntervalMs, listLatencyMicros, rowLatencyMicros, nodes, drained, previous, tls, gatewayTls, recentIdentities);
+  }
+
+  public long recentIdentitiesOrDefault() {
+    return recentIdentities == null ? RECENT_IDENTITIES : recentIdentities;
   }
 
   @Override

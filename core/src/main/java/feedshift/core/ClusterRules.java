@@ -39,6 +39,7 @@ final class ClusterRules {
     inRange("cut_interval_ms", config.cutIntervalMs(), 1, 1000);
     inRange("list_latency_micros", config.listLatencyMicros(), 0, 1_000_000);
     inRange("row_latency_micros", config.rowLatencyMicros(), 0, 1_000_000);
+    inRange("recent_identities", config.recentIdentitiesOrDefault(), 100_000, 100_000_000_000L);
     require(config.nodes() != null, "nodes is missing");
     config.nodes().forEach(new ClusterRules()::checkNode);
     require(
@@ -175,7 +176,7 @@ final class ClusterRules {
         field + " must be printable ASCII without spaces, and not empty");
   }
 
-  private static void inRange(String field, int value, int least, int most) {
+  private static void inRange(String field, long value, long least, long most) {
     require(
         value >= least && value <= most,
         "%s must be from %d to %d, not %d".formatted(field, least, most, value));

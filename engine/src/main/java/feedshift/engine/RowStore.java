@@ -87,6 +87,11 @@ public final class RowStore implements Store {
     return position.clone();
   }
 
+  /** The position that a restart would find. Safe on any thread. */
+  public byte[] savedPosition() {
+    return upkeep.savedPosition();
+  }
+
   @Override
   public RunBuilder newRun(long expectedBytes, Pacer pacer) {
     return expectedBytes > memoryBytes

@@ -82,6 +82,10 @@ final class Upkeep {
     startWork();
   }
 
+  synchronized byte[] savedPosition() {
+    return manifest.saved().position().clone();
+  }
+
   synchronized void useCache(Store.Cache cache) {
     this.cache = cache;
     refitWanted = true;

@@ -1,5 +1,15 @@
 package feedshift.log;
 
+import feedshift.log.Generation.Span;
+import feedshift.log.identity.IdentityTable;
+import feedshift.log.identity.OldIdentities;
+import feedshift.log.identity.Sightings;
+import feedshift.log.identity.Tables;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
 import feedshift.core.LogApi.Place;
@@ -35,58 +45,71 @@ import org.slf4j.LoggerFactory;
  * Every committed identity of a partition, and its pairs of twins. It is derived from the log, so
  * it may lose its newest part in a crash. Use it on the replica's loop, unless a method says
  * otherwise.
+ *
+ * <p>An identity starts in a batch in memory, and goes on to the newest {@link Generation}. Once
+ * enough later events have come, its generation joins the {@link OldIdentities}. So the filters
+ * that every lookup asks stop growing.
  */
 final class IdentityIndex {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityIndex.class);
   static final String FOLDER = "identities";
-  private static final int VERSION = 2;
-  private static final Codec<LogPoint> POSITION = Codec.of(LogPoint.class);
-
-  private static final Table IDENTITIES =
-      new Table(
-          0,
-          "identities",
-          false,
-          (Table.CellMerger)
-              (older, newer, out) -> {
-                copy(older, out);
-                copy(newer, out);
-              });
-  private static final Table TWINS =
-      new Table(1, "twins", true, (Table.CellMerger) (older, newer, out) -> copy(newer, out));
-  private static final long TWINS_ROW = 0;
+  private static final String OLD_FOLDER = "old";
 
   /** A batch ends at either limit, which also bounds how much log a restart reads again. */
   private static final int BATCH_EVENTS = 48 * 1024;
 
   private static final long BATCH_LOG_BYTES = 32 << 20;
-  private static final int CELL_BYTES = 24;
+  private static final int CELL_BYTES = 30;
   private static final int BATCHES_WHEN_BEHIND = 3;
   private static final int MAX_BATCHES = 6;
 
-  /** What was committed up to a point, and is not yet in the store. */
-  private record Batch(IdentityTable identities, TreeMap<Long, Long> twins, LogPoint end) {}
+  /** This keeps a generation's file under 5 GB. */
+  private static final long MAX_GENERATION_EVENTS = 128_000_000;
+
+  /** What was committed up to a point, and is not yet in its generation's store. */
+  private record Batch(
+      IdentityTable identities, TreeMap<Long, Long> twins, long generation, Span span) {}
+
+  /** Between them, these hold everything that has left the batches. */
+  private record Stores(OldIdentities.Contents old, List<Generation> recent) {}
+
+  /** What some old identities hold of some events. */
+  record Found(OldIdentities.Contents in, IdentityTable sightings) {}
 
   private final Partition partition;
+  private final Disk folder;
   private final int batchEvents;
-  private final RowStore store;
+
+  /** The events that must follow an identity before it is old. */
+  private final long recentEvents;
+
+  private final long generationEvents;
+  private final OldIdentities old;
   private final Consumer<DamagedData> onDamage;
   private final Queue<Batch> unsaved = new ConcurrentLinkedQueue<>();
 
-  /** Mirrored offset to home offset, for the pairs that are not yet in the store. */
+  /** Mirrored offset to home offset, for the pairs that are not yet in a store. */
   private final ConcurrentSkipListMap<Long, Long> unsavedTwins = new ConcurrentSkipListMap<>();
 
+  private volatile Stores stores;
   private IdentityTable identities = new IdentityTable(0);
   private TreeMap<Long, Long> twins = new TreeMap<>();
+  private long generation;
+  private LogPoint generationStart;
   private LogPoint batchStart;
   private volatile LogPoint applied;
   private volatile boolean closed;
+  private boolean retiring;
 
   /**
    * Opens the index, or starts an empty one in place of a damaged one. {@code onDamage} may run on
    * any thread.
    */
   static IdentityIndex open(Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
+    if (parent.folder(FOLDER).list().contains("manifest")) {
+      LOG.info("Rebuilding the identity index of partition {} in its new format", partition.number());
+      return empty(partition, parent, onDamage);
+    }
     try {
       return new IdentityIndex(partition, parent, onDamage);
     } catch (DamagedData damage) {
@@ -102,34 +125,72 @@ final class IdentityIndex {
         partition.number(),
         damage.getMessage());
     partition.metrics().indexRebuilds.inc();
+    return empty(partition, parent, onDamage);
+  }
+
+  private static IdentityIndex empty(
+      Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
     parent.delete(FOLDER);
     parent.sync();
     return new IdentityIndex(partition, parent, onDamage);
   }
 
+  /** The heap that one of the index's stores may fill before it writes a file. */
+  static long memory(Partition partition) {
+    return Math.min(partition.heapShare(16), 32 << 20);
+  }
+
   private IdentityIndex(Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
     this.partition = partition;
     this.onDamage = onDamage;
+    folder = parent.folder(FOLDER);
     batchEvents = Math.clamp(partition.host().heapBytes() / 1024, 1, BATCH_EVENTS);
-    long memory = Math.min(partition.heapShare(16), 32 << 20);
-    store =
-        RowStore.open(
-            partition.host(),
-            parent.folder(FOLDER),
-            List.of(IDENTITIES, TWINS),
-            new RowStore.Options(memory, Duration.ofSeconds(30), () -> Pacer.NONE, onDamage));
-    batchStart = pointOf(store.position());
-    applied = batchStart;
+    // The partition holds its share of what each of the data centers has accepted.
+    recentEvents =
+        Math.ceilDiv(
+            partition.layout().config().recentIdentitiesOrDefault() * Dc.values().length,
+            partition.layout().partitions());
+    generationEvents = Math.clamp(recentEvents / 2, 1, MAX_GENERATION_EVENTS);
+    old = new OldIdentities(partition.host(), folder.folder(OLD_FOLDER), memory(partition), onDamage);
+    Span retired = Span.decode(old.contents().catalog().end());
+    generation = old.contents().catalog().generations();
+    generationStart = retired == null ? LogPoint.START : retired.end();
+    batchStart = generationStart;
+    applied = generationStart;
+    stores = new Stores(old.contents(), List.of());
+    try {
+      openGenerations();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    retireIfDue();
   }
 
-  private static LogPoint pointOf(byte[] position) {
-    if (position.length == 0) {
-      return LogPoint.START;
+  /** A crash may cut any generation short. Those after such a gap are made again. */
+  private void openGenerations() {
+    List<String> unused = new ArrayList<>(folder.list());
+    for (long number = generation; unused.contains(Generation.PREFIX + number); number++) {
+      Generation next = Generation.open(partition, folder, number, onDamage);
+      Span span = next.span();
+      if (span == null || !span.start().equals(applied)) {
+        next.store().close();
+        break;
+      }
+      unused.remove(next.name());
+      addGeneration(next);
+      generation = number;
+      generationStart = span.start();
+      applied = span.end();
     }
-    // Version 1 ends before the two checksums, and a zero byte reads as an unknown one.
-    ByteReader in = new ByteReader(Arrays.copyOf(position, position.length + 2));
-    NewerFormat.check("the identity index", in.getByte(), VERSION);
-    return POSITION.read(in);
+    unused.stream().filter(name -> name.startsWith(Generation.PREFIX)).forEach(folder::delete);
+    folder.sync();
+    startBatch();
+  }
+
+  private void addGeneration(Generation next) {
+    stores =
+        new Stores(stores.old(), Stream.concat(stores.recent().stream(), Stream.of(next)).toList());
   }
 
   /** How far the index reaches. Safe on any thread. */
@@ -139,7 +200,9 @@ final class IdentityIndex {
 
   /** Whether sorting or compaction has fallen behind, so that ingest should slow down. */
   boolean isBehind() {
-    return unsaved.size() >= BATCHES_WHEN_BEHIND || store.isBehind();
+    List<Generation> recent = stores.recent();
+    return unsaved.size() >= BATCHES_WHEN_BEHIND
+        || (!recent.isEmpty() && recent.getLast().store().isBehind());
   }
 
   /** Records the next committed entry. */
@@ -147,18 +210,32 @@ final class IdentityIndex {
     entry.forEach(this::add);
     applied = entry.after();
     if (identities.size() < batchEvents
-        && applied.eventBytes() - batchStart.eventBytes() < BATCH_LOG_BYTES) {
+        && applied.eventBytes() - batchStart.eventBytes() < BATCH_LOG_BYTES
+        && eventsSince(generationStart) < generationEvents) {
       return;
     }
-    unsaved.add(new Batch(identities, twins, applied));
-    identities = new IdentityTable(batchEvents);
+    unsaved.add(new Batch(identities, twins, generation, new Span(generationStart, applied)));
+    identities = new IdentityTable(identities.size() < batchEvents ? 0 : batchEvents);
     twins = new TreeMap<>();
-    batchStart = applied;
+    startBatch();
     // A follower cannot slow its leader, so it bounds its memory by doing the work itself.
     if (unsaved.size() > MAX_BATCHES) {
       saveOldest();
     }
     partition.host().workers().execute(this::saveOldestOrKeepIt);
+  }
+
+  private void startBatch() {
+    batchStart = applied;
+    if (eventsSince(generationStart) >= generationEvents) {
+      generation++;
+      generationStart = applied;
+    }
+  }
+
+  private long eventsSince(LogPoint point) {
+    Place now = applied.place();
+    return now.east() - point.place().east() + now.west() - point.place().west();
   }
 
   private void add(EventView event, Dc stream, long offset, long verdict) {
@@ -169,28 +246,49 @@ final class IdentityIndex {
         event.actor(),
         event.id(),
         event.contentHash(),
-        stream == partition.home() ? Sightings.AT_HOME : offset);
+        stream == partition.home() ? Sightings.AT_HOME : offset,
+        Sightings.stampOf(event));
     if (verdict != LogEntry.FIRST) {
       twins.put(verdict, offset);
       unsavedTwins.put(verdict, offset);
     }
   }
 
-  /** Lookups in the index as it is now. */
+  /** Lookups in the index as it is now. Safe on any thread, except for {@link Reader#find}. */
   Reader reader() {
-    // Memory first: a batch leaves it only after the store has it.
+    // Memory first: a batch leaves it only after a store has it.
     List<Batch> batches = List.copyOf(unsaved);
-    return new Reader(batches, newest());
+    while (!closed) {
+      Stores now = stores;
+      Reader reader = new Reader(batches, now.old());
+      now.recent().stream()
+          .map(each -> Tables.newest(each.store()))
+          .filter(Objects::nonNull)
+          .forEach(reader.snapshots::add);
+      if (reader.snapshots.size() == now.recent().size()) {
+        return reader;
+      }
+      // A generation has just been retired.
+      reader.close();
+    }
+    throw rebuilding();
   }
 
-  /** Finds identities, within one turn of the loop. */
+  /** Finds recent identities, within one turn of the loop. */
   final class Reader implements AutoCloseable {
     private final List<Batch> batches;
-    private final Snapshot snapshot;
+    private final OldIdentities.Contents oldContents;
+    private final List<Snapshot> snapshots = new ArrayList<>();
 
-    private Reader(List<Batch> batches, Snapshot snapshot) {
+    private Reader(List<Batch> batches, OldIdentities.Contents oldContents) {
       this.batches = batches;
-      this.snapshot = snapshot;
+      this.oldContents = oldContents;
+    }
+
+    /** Whether these events need {@link #lookUpOld}, given what it has found for them so far. */
+    boolean needsOld(SizedEvents events, boolean checksPosts, @Nullable Found found) {
+      return (found == null || found.in() != oldContents)
+          && oldContents.mayHoldAny(events.bytes(), checksPosts);
     }
 
     /** Throws {@link Refused} if the index turns out to be damaged. */
@@ -200,9 +298,11 @@ final class IdentityIndex {
         batches.get(i).identities().find(actor, id, into);
       }
       try {
-        ByteReader cell = snapshot.get(IDENTITIES, actor, id);
-        if (cell != null) {
-          IdentityTable.readCell(cell, into);
+        for (int i = 0; i < snapshots.size(); i++) {
+          ByteReader cell = snapshots.get(i).get(Tables.IDENTITIES, actor, id);
+          if (cell != null) {
+            IdentityTable.readCell(cell, into);
+          }
         }
       } catch (DamagedData damage) {
         throw report(damage);
@@ -211,7 +311,20 @@ final class IdentityIndex {
 
     @Override
     public void close() {
-      snapshot.close();
+      snapshots.forEach(Snapshot::close);
+    }
+  }
+
+  /** Reads the disk, so call it away from the loop. Throws {@link Refused} if it cannot. */
+  Found lookUpOld(SizedEvents events, boolean checksPosts) {
+    partition.metrics().coldLookups.inc();
+    OldIdentities.Contents contents = stores.old();
+    try {
+      return new Found(contents, old.lookUp(contents, events.bytes(), checksPosts));
+    } catch (DamagedData damage) {
+      throw report(damage);
+    } catch (CancellationException | UncheckedIOException e) {
+      throw new Refused(Refused.Reason.NOT_READY, "cannot read the old identities: " + e);
     }
   }
 
@@ -227,6 +340,7 @@ final class IdentityIndex {
     if (partition.homePosition(applied.place()) < homeEnd) {
       throw rebuilding();
     }
+    // A pair only ever moves on to the place that is asked next.
     unsavedTwins
         .subMap(first, end)
         .forEach((mirrored, home) -> {
@@ -234,25 +348,22 @@ final class IdentityIndex {
             offsets.add(mirrored.longValue());
           }
         });
-    try (Snapshot snapshot = newest()) {
-      for (Cells pairs : snapshot.row(TWINS, TWINS_ROW)) {
-        for (boolean more = pairs.seek(TWINS_ROW, first);
-            more && pairs.column() < end;
-            more = pairs.next()) {
-          if (pairs.value().getVarLong() < homeEnd) {
-            offsets.add(pairs.column());
-          }
-        }
-      }
+    try (Reader recent = reader();
+        Snapshot retired = old.lasting()) {
+      recent.snapshots.forEach(each -> Tables.findTwins(each, first, end, homeEnd, offsets));
+      Tables.findTwins(retired, first, end, homeEnd, offsets);
     } catch (DamagedData damage) {
       throw report(damage);
+    } catch (CancellationException _) {
+      throw rebuilding();
     }
     return offsets;
   }
 
   synchronized void close() {
     closed = true;
-    store.close();
+    stores.recent().forEach(each -> each.store().close());
+    old.close();
   }
 
   static Refused rebuilding() {
@@ -262,17 +373,6 @@ final class IdentityIndex {
   private Refused report(DamagedData damage) {
     onDamage.accept(damage);
     return rebuilding();
-  }
-
-  private Snapshot newest() {
-    while (!closed) {
-      // Null means that a newer version has just replaced this one.
-      Snapshot snapshot = store.read(store.version());
-      if (snapshot != null) {
-        return snapshot;
-      }
-    }
-    throw rebuilding();
   }
 
   private void saveOldestOrKeepIt() {
@@ -288,25 +388,51 @@ final class IdentityIndex {
     if (batch == null || closed) {
       return;
     }
+    if (stores.recent().isEmpty() || stores.recent().getLast().number() != batch.generation()) {
+      addGeneration(Generation.open(partition, folder, batch.generation(), onDamage));
+    }
+    RowStore store = stores.recent().getLast().store();
     try (RunBuilder run = store.newRun((long) batch.identities().size() * CELL_BYTES, Pacer.NONE)) {
-      batch.identities().writeSorted(run.table(IDENTITIES));
-      CellSink pairs = run.table(TWINS);
+      batch.identities().writeSorted(run.table(Tables.IDENTITIES));
+      CellSink pairs = run.table(Tables.TWINS);
       ByteWriter value = new ByteWriter();
       batch
           .twins()
           .forEach((mirrored, home) -> {
             value.clear().putVarLong(home);
-            pairs.add(TWINS_ROW, mirrored, value.array(), 0, value.size());
+            pairs.add(Tables.TWINS_ROW, mirrored, value.array(), 0, value.size());
           });
-      POSITION.write(batch.end(), value.clear().putByte(VERSION));
-      store.append(run.finish(), value.toArray());
+      store.append(run.finish(), batch.span().encode());
     }
     store.forgetBefore(store.version());
     batch.twins().keySet().forEach(unsavedTwins::remove);
     unsaved.remove();
+    retireIfDue();
   }
 
-  private static void copy(ByteReader in, ByteWriter out) {
-    out.put(in.array(), in.position(), in.remaining());
+  private synchronized void retireIfDue() {
+    if (retiring || closed || stores.recent().size() < 2) {
+      return;
+    }
+    Generation oldest = stores.recent().getFirst();
+    if (eventsSince(Objects.requireNonNull(oldest.span()).end()) >= recentEvents) {
+      retiring = true;
+      new Retirement(partition, oldest, old, onDamage, () -> retired(oldest)).start();
+    }
+  }
+
+  private synchronized void retired(Generation oldest) {
+    if (closed) {
+      return;
+    }
+    stores = new Stores(old.contents(), stores.recent().stream().skip(1).toList());
+    oldest.store().close();
+    retiring = false;
+    retireIfDue();
+    try {
+      folder.delete(oldest.name());
+    } catch (UncheckedIOException e) {
+      LOG.warn("{} stays until the next start: {}", oldest.name(), e.toString());
+    }
   }
 }

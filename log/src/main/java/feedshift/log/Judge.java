@@ -1,12 +1,16 @@
 package feedshift.log;
 
+import feedshift.log.identity.IdentityTable;
+import feedshift.log.identity.Sightings;
+import feedshift.log.IdentityIndex.Found;
+import org.jspecify.annotations.Nullable;
 import feedshift.core.EventView;
 import feedshift.core.LogApi.Outcome;
 import feedshift.runtime.ByteReader;
 import java.util.List;
 
 /** Decides the verdicts of one entry's events, and writes the entry. */
-final class Judge implements AutoCloseable {
+final class Judge {
   private final LogMetrics metrics;
   private final IdentityIndex.Reader committed;
   private final List<IdentityTable> inFlight;
@@ -16,11 +20,12 @@ final class Judge implements AutoCloseable {
   private final Sightings sightings = new Sightings();
 
   /**
-   * Between them, the index and {@code inFlight} hold every identity of the log before the entry.
+   * Between them, {@code committed} and {@code inFlight} hold every recent identity of the log
+   * before the entry. Old ones come with the events, where they matter.
    */
   Judge(
       LogMetrics metrics,
-      IdentityIndex index,
+      IdentityIndex.Reader committed,
       List<IdentityTable> inFlight,
       LogEntry.Builder entry,
       int expectedEvents) {
@@ -28,7 +33,7 @@ final class Judge implements AutoCloseable {
     this.inFlight = inFlight;
     this.entry = entry;
     added = new IdentityTable(expectedEvents);
-    committed = index.reader();
+    this.committed = committed;
   }
 
   /** The identities that the entry adds. */
@@ -38,20 +43,20 @@ final class Judge implements AutoCloseable {
 
   /**
    * Judges an append, and returns its outcomes. Mirrored events below {@code visibleMirrored} are
-   * visible. A restore may save a second content of an identity.
+   * visible. A restore may save another content of an identity.
    */
-  byte[] home(SizedEvents events, boolean isRestore, long visibleMirrored) {
+  byte[] home(SizedEvents events, @Nullable Found old, boolean isRestore, long visibleMirrored) {
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
     for (int i = 0; i < outcomes.length; i++) {
-      lookUpNext(in);
+      lookUpNext(in, old);
       outcomes[i] = (byte) judgeHome(isRestore, visibleMirrored).ordinal();
     }
     return outcomes;
   }
 
   private Outcome judgeHome(boolean isRestore, long visibleMirrored) {
-    if (!sightings.isKnown() || (isRestore && sightings.isSecondContent())) {
+    if (!sightings.isKnown() || (isRestore && sightings.canBeRestored())) {
       add(LogEntry.FIRST, Sightings.AT_HOME);
       return Outcome.SAVED;
     }
@@ -71,9 +76,9 @@ final class Judge implements AutoCloseable {
   }
 
   /** Judges mirrored events. Each takes an offset, whatever its verdict. */
-  void mirrored(SizedEvents events) {
+  void mirrored(SizedEvents events, @Nullable Found old) {
     for (ByteReader in = new ByteReader(events.bytes()); in.hasRemaining(); ) {
-      lookUpNext(in);
+      lookUpNext(in, old);
       if (sightings.isAtHome() || sightings.isMirrored()) {
         entry.add(event, LogEntry.REPEAT);
         continue;
@@ -85,23 +90,21 @@ final class Judge implements AutoCloseable {
     }
   }
 
-  private void lookUpNext(ByteReader in) {
+  private void lookUpNext(ByteReader in, @Nullable Found old) {
     event.wrapNext(in);
-    sightings.reset(event.contentHash());
+    sightings.reset(event);
     added.find(event.actor(), event.id(), sightings);
     for (int i = 0; i < inFlight.size(); i++) {
       inFlight.get(i).find(event.actor(), event.id(), sightings);
     }
     committed.find(event.actor(), event.id(), sightings);
+    if (old != null) {
+      old.sightings().find(event.actor(), event.id(), sightings);
+    }
   }
 
   private void add(long verdict, long where) {
-    added.add(event.actor(), event.id(), sightings.contentHash(), where);
+    added.add(event.actor(), event.id(), sightings.contentHash(), where, Sightings.stampOf(event));
     entry.add(event, verdict);
-  }
-
-  @Override
-  public void close() {
-    committed.close();
   }
 }

@@ -1,5 +1,7 @@
 package feedshift.log;
 
+import feedshift.log.identity.IdentityTable;
+import feedshift.log.ColdLookups.Pending;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Loop;
@@ -58,6 +60,7 @@ final class Leadership {
   private final boolean awaitsControl;
 
   private final Mirror mirror;
+  private final ColdLookups coldLookups;
   private final Lane homeLane;
   private final Lane mirrorLane;
   private final IngestThrottle imports;
@@ -96,6 +99,7 @@ final class Leadership {
     imports = new IngestThrottle(partition.host(), loop, this::appendWaiting);
     importPace = new ImportPace(partition.host().nanoTime());
     control = new ControlLink(partition, loop, recent, witnesses);
+    coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror = new Mirror(partition, loop, tail, this::appendWaiting);
     mirror.pull();
     control.report();
@@ -111,27 +115,27 @@ final class Leadership {
       return;
     }
     if (!indexKeeper.isComplete()) {
-      inbox.refuseAll(IdentityIndex.rebuilding());
+      refuseAll(IdentityIndex.rebuilding());
       return;
     }
     String objection = witnesses.objectionTo(tail);
     if (objection != null) {
-      inbox.refuseAll(new Refused(Refused.Reason.NOT_READY, objection));
+      refuseAll(new Refused(Refused.Reason.NOT_READY, objection));
       return;
     }
     if (awaitsControl && !control.hasReported()) {
-      inbox.refuseAll(
+      refuseAll(
           new Refused(
               Refused.Reason.NOT_READY,
               "a replica has started, and control has yet to confirm the log's length"));
       return;
     }
     if (diskReserve.isBreached()) {
-      inbox.refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
+      refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
       return;
     }
     if (IngestThrottle.refuses(control.lagMillis())) {
-      inbox.refuseAll(
+      refuseAll(
           new Refused(
               Refused.Reason.OVERLOADED,
               "the stores are " + control.lagMillis() + " ms behind the log"));
@@ -171,6 +175,7 @@ final class Leadership {
     ended = true;
     control.stop();
     mirror.stop();
+    coldLookups.refuseAll(refusal);
     Refused inDoubt = new Refused(Refused.Reason.IN_DOUBT, "the leader changed", refusal.leader());
     for (InFlight entry : inFlight) {
       Refused why = logged-- > 0 ? inDoubt : refusal;
@@ -178,16 +183,41 @@ final class Leadership {
     }
   }
 
+  private void refuseAll(Refused refusal) {
+    inbox.refuseAll(refusal);
+    coldLookups.refuseAll(refusal);
+  }
+
   private boolean appendHome() {
-    List<Inbox.Request> requests = inbox.take(ENTRY_BYTES, !imports.isPaused());
-    if (requests.isEmpty()) {
+    List<Pending> waiting = takeWaiting();
+    if (waiting.isEmpty()) {
       return false;
     }
-    int bytes = 0;
-    int events = 0;
-    for (Inbox.Request request : requests) {
-      bytes += request.events().bytes().length;
-      events += request.events().count();
+    List<Pending> ready = new ArrayList<>(waiting.size());
+    try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
+      for (Pending each : waiting) {
+        if (index.needsOld(each.request().events(), true, each.found())) {
+          coldLookups.start(each.request());
+        } else {
+          ready.add(each);
+        }
+      }
+      appendHome(ready, index);
+      return true;
+    } catch (Refused damagedIndex) {
+      waiting.forEach(each -> each.request().answer().completeExceptionally(damagedIndex));
+      return false;
+    }
+  }
+
+  /** The appends whose old identities have been read, and then new ones. */
+  private List<Pending> takeWaiting() {
+    List<Pending> waiting = coldLookups.takeDone(ENTRY_BYTES);
+    if (!waiting.isEmpty()) {
+      return waiting;
+    }
+    for (Inbox.Request request : inbox.take(ENTRY_BYTES, !imports.isPaused())) {
+      waiting.add(new Pending(request, null));
       if (request.isBulk()) {
         imports.pause(
             request.events().bytes().length
@@ -195,22 +225,27 @@ final class Leadership {
                     partition.host().nanoTime(), control.lagMillis(), control.remoteLagMillis()));
       }
     }
+    return waiting;
+  }
+
+  private void appendHome(List<Pending> requests, IdentityIndex.Reader index) {
+    int bytes = 0;
+    int events = 0;
+    for (Pending each : requests) {
+      bytes += each.request().events().bytes().length;
+      events += each.request().events().count();
+    }
     LogEntry.Builder entry = new LogEntry.Builder(partition.home(), tail, bytes);
     List<Answer> answers = new ArrayList<>(requests.size());
-    IdentityTable added;
-    try (Judge judge = judge(entry, events)) {
-      for (Inbox.Request request : requests) {
-        byte[] outcomes =
-            judge.home(request.events(), request.isRestore(), control.visibleMirrored());
-        answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
-      }
-      added = judge.added();
-    } catch (Refused damagedIndex) {
-      requests.forEach(request -> request.answer().completeExceptionally(damagedIndex));
-      return false;
+    Judge judge = judge(index, entry, events);
+    for (Pending each : requests) {
+      Inbox.Request request = each.request();
+      byte[] outcomes =
+          judge.home(request.events(), each.found(), request.isRestore(), control.visibleMirrored());
+      answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
     }
     if (!entry.isEmpty()) {
-      append(entry, added, answers);
+      append(entry, judge.added(), answers);
       if (requests.size() >= CROWD && bytes < ENTRY_BYTES / 8) {
         homeLane.throttle.pause(CROWDED_GAP_NANOS);
       }
@@ -220,7 +255,6 @@ final class Leadership {
     } else {
       inFlight.getLast().answers().addAll(answers);
     }
-    return true;
   }
 
   private boolean appendMirrored() {
@@ -230,8 +264,14 @@ final class Leadership {
     }
     LogEntry.Builder entry = new LogEntry.Builder(partition.remote(), tail, slice.bytes().length);
     IdentityTable added;
-    try (Judge judge = judge(entry, slice.count())) {
-      judge.mirrored(slice);
+    try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
+      IdentityIndex.Found old = coldLookups.found(slice);
+      if (index.needsOld(slice, false, old)) {
+        coldLookups.start(slice);
+        return false;
+      }
+      Judge judge = judge(index, entry, slice.count());
+      judge.mirrored(slice, old);
       added = judge.added();
     } catch (Refused damagedIndex) {
       return false;
@@ -241,10 +281,10 @@ final class Leadership {
     return true;
   }
 
-  private Judge judge(LogEntry.Builder entry, int events) {
+  private Judge judge(IdentityIndex.Reader index, LogEntry.Builder entry, int events) {
     List<IdentityTable> tables = new ArrayList<>(inFlight.size());
     inFlight.forEach(each -> tables.add(each.identities()));
-    return new Judge(partition.metrics(), indexKeeper.index(), tables, entry, events);
+    return new Judge(partition.metrics(), index, tables, entry, events);
   }
 
   private void append(LogEntry.Builder builder, IdentityTable added, List<Answer> answers) {

@@ -20,6 +20,7 @@ final class LogMetrics {
   final Counter failedPulls;
   final Counter handOvers;
   final Counter indexRebuilds;
+  final Counter coldLookups;
   private final PrometheusRegistry registry;
   private final CounterDataPoint[] byOutcome;
 
@@ -40,6 +41,7 @@ final class LogMetrics {
     handOvers =
         counter("hand_overs", "Times that a leader gave way because it could not do its job");
     indexRebuilds = counter("index_rebuilds", "Identity indexes that were found damaged");
+    coldLookups = counter("cold_lookups", "Appends that were looked up among the old identities");
     Counter events = counter("events", "Events that were sent to this node as leader", "outcome");
     byOutcome =
         Arrays.stream(Outcome.values())

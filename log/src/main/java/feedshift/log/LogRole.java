@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import feedshift.runtime.Loop;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
@@ -24,6 +25,7 @@ public final class LogRole {
     LogRole role = new LogRole();
     Dc home = layout.node(host.node()).dc();
     LogMetrics metrics = new LogMetrics(host.metrics());
+    Loop upkeep = host.newLoop("log-upkeep");
     RangeService.Caches caches =
         new RangeService.Caches(
             new ChangeCache(Math.min(host.heapBytes() / 32, 16 << 20)),
@@ -32,7 +34,7 @@ public final class LogRole {
       int[] members = layout.logReplicas(home, partition);
       if (Arrays.stream(members).anyMatch(member -> member == host.node())) {
         Replica replica =
-            new Replica(new Partition(host, layout, partition, home, metrics), caches);
+            new Replica(new Partition(host, layout, partition, home, metrics, upkeep), caches);
         replica.join(groups, members);
         role.replicas.put(partition, replica);
       }

@@ -1,13 +1,18 @@
 package feedshift.log;
 
+import feedshift.runtime.Loop;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi.Place;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 
-/** One partition, as this node sees it. */
-record Partition(Host host, Layout layout, int number, Dc home, LogMetrics metrics) {
+/**
+ * One partition, as this node sees it.
+ *
+ * @param upkeep the node's thread for jobs that take minutes, so that no shared thread is held up
+ */
+record Partition(Host host, Layout layout, int number, Dc home, LogMetrics metrics, Loop upkeep) {
   Dc remote() {
     return home.other();
   }

@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import java.util.function.UnaryOperator;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import feedshift.consensus.RaftGroups;
@@ -52,7 +53,11 @@ final class TestCluster {
   private final Map<Integer, LogRole> roles = new HashMap<>();
 
   TestCluster(long seed) {
-    world = new SimWorld(seed);
+    this(new SimWorld(seed), UnaryOperator.identity());
+  }
+
+  TestCluster(SimWorld world, UnaryOperator<ClusterConfig> settings) {
+    this.world = world;
     List<ClusterConfig.Node> nodes = new ArrayList<>();
     for (int n = 0; n < 2 * NODES_PER_DC; n++) {
       Role role = n % NODES_PER_DC == EAST_CONTROL ? Role.CONTROL : Role.LOG;
@@ -72,8 +77,8 @@ final class TestCluster {
     }
     layout =
         new Layout(
-            new ClusterConfig(
-                ClusterConfig.FORMAT, "app", "admin", "secret", 1, 4, 3, 30, 0, 0, nodes));
+            settings.apply(new ClusterConfig(
+                ClusterConfig.FORMAT, "app", "admin", "secret", 1, 4, 3, 30, 0, 0, nodes)));
     for (int east : EAST_LOG) {
       for (int west : WEST_LOG) {
         world.setDelay(east, west, Duration.ofMillis(30), Duration.ofMillis(2));

@@ -1,4 +1,4 @@
-package feedshift.log;
+package feedshift.log.identity;
 
 import feedshift.engine.CellSink;
 import feedshift.runtime.ByteReader;
@@ -8,35 +8,37 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Sightings of identities in memory: parallel arrays under an open-addressing hash table. */
-final class IdentityTable {
+public final class IdentityTable {
   private long[] actors;
   private long[] ids;
   private long[] hashes;
   private long[] wheres;
+  private long[] stamps;
 
   /** A sighting's number plus one, or 0. At most half full. */
   private int[] slots;
 
   private int size;
 
-  IdentityTable(int expected) {
+  public IdentityTable(int expected) {
     int capacity = Integer.highestOneBit(Math.max(expected, 4) * 2 - 1);
     actors = new long[capacity];
     ids = new long[capacity];
     hashes = new long[capacity];
     wheres = new long[capacity];
+    stamps = new long[capacity];
     slots = new int[capacity * 2];
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
   /**
-   * Adds a sighting, beside any others of the identity. The last two are as for {@link
+   * Adds a sighting, beside any others of the identity. The last three are as for {@link
    * Sightings#add}.
    */
-  void add(long actor, long id, long hash, long where) {
+  public void add(long actor, long id, long hash, long where, long stamp) {
     if (size == actors.length) {
       grow();
     }
@@ -44,27 +46,28 @@ final class IdentityTable {
     ids[size] = id;
     hashes[size] = hash;
     wheres[size] = where;
+    stamps[size] = stamp;
     link(size++);
   }
 
-  void find(long actor, long id, Sightings into) {
+  public void find(long actor, long id, Sightings into) {
     for (int slot = firstSlot(actor, id); slots[slot] != 0; slot = nextSlot(slot)) {
       int i = slots[slot] - 1;
       if (ids[i] == id && actors[i] == actor) {
-        into.add(hashes[i], wheres[i]);
+        into.add(hashes[i], wheres[i], stamps[i]);
       }
     }
   }
 
   /** Writes one cell for each identity, in order. It changes nothing, so lookups may go on. */
-  void writeSorted(CellSink out) {
+  public void writeSorted(CellSink out) {
     int[] order = new int[size];
     Arrays.setAll(order, i -> i);
     LongArrays.radixSortIndirect(order, actors, ids, 0, size, false);
     ByteWriter value = new ByteWriter();
     for (int n = 0; n < size; n++) {
       int i = order[n];
-      value.putLong(hashes[i]).putSignedVarLong(wheres[i]);
+      value.putLong(hashes[i]).putSignedVarLong(wheres[i]).putVarLong(stamps[i]);
       if (n + 1 == size || ids[order[n + 1]] != ids[i] || actors[order[n + 1]] != actors[i]) {
         out.add(actors[i], ids[i], value.array(), 0, value.size());
         value.clear();
@@ -73,9 +76,9 @@ final class IdentityTable {
   }
 
   /** Reads a cell that {@link #writeSorted} wrote, or several joined. */
-  static void readCell(ByteReader value, Sightings into) {
+  public static void readCell(ByteReader value, Sightings into) {
     while (value.hasRemaining()) {
-      into.add(value.getLong(), value.getSignedVarLong());
+      into.add(value.getLong(), value.getSignedVarLong(), value.getVarLong());
     }
   }
 
@@ -84,6 +87,7 @@ final class IdentityTable {
     ids = Arrays.copyOf(ids, size * 2);
     hashes = Arrays.copyOf(hashes, size * 2);
     wheres = Arrays.copyOf(wheres, size * 2);
+    stamps = Arrays.copyOf(stamps, size * 2);
     slots = new int[size * 4];
     for (int i = 0; i < size; i++) {
       link(i);

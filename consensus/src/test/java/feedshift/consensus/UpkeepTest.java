@@ -1,0 +1,73 @@
+package feedshift.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.runtime.Codec;
+import feedshift.runtime.SmallFile;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UpkeepTest {
+  @Test
+  void fullSegmentsAreClosedWhenNobodyReadsThem() {
+    TestGroup group = TestGroup.formed(1);
+    group.write(2000, 1000);
+    assertThat(group.segments(1).size()).isGreaterThan(30);
+    for (int round = 0; round < 2; round++) {
+      group.assertAllAgree();
+      group.world.runFor(Duration.ofSeconds(3));
+      assertThat(group.world.disk(1).openFiles()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aScrubGoesOnWhereARestartLeftItAndEndsThoughTheLogGrows() {
+    SimWorld world = new SimWorld(1);
+    SimDisk disk = world.disk(0);
+    SmallFile<Scrub.Pass> saved = new SmallFile<>(disk, "scrub", 1, Codec.of(Scrub.Pass.class));
+    SegmentLog[] log = new SegmentLog[1];
+    Runnable boot =
+        () ->
+            world.boot(
+                0,
+                host -> {
+                  log[0] = new SegmentLog(disk, 8 << 20, _ -> {});
+                  log[0].settle();
+                  Group group = new Group(7, TestGroup.MEMBERS, host, host.newLoop("raft"));
+                  group.loop().execute(() -> log[0].startUpkeep(group));
+                });
+    boot.run();
+    world.runFor(Duration.ofSeconds(1));
+    append(log[0], 80);
+    world.runFor(Scrub.FIRST_DELAY.plusSeconds(10));
+    assertThat(saved.read().next()).isBetween(2L, 11L);
+    world.runFor(Duration.ofSeconds(60));
+    assertThat(saved.read().next()).isBetween(55L, 65L);
+
+    world.kill(0);
+    boot.run();
+    world.runFor(Duration.ofSeconds(1));
+    append(log[0], 40);
+    world.runFor(Scrub.FIRST_DELAY.plusSeconds(30));
+    assertThat(saved.read()).isEqualTo(new Scrub.Pass(81, 80));
+  }
+
+  private static void append(SegmentLog log, int count) {
+    for (int i = 0; i < count; i++) {
+      long index = log.last().index() + 1;
+      log.append(List.of(new Entry(index, 1, index, false, new byte[1 << 20])));
+    }
+    log.sync();
+  }
+
+  @Test
+  void theScrubOfAnyLogRestsForUnderADay() {
+    for (long mebibytes = 1; mebibytes < 1L << 26; mebibytes *= 3) {
+      assertThat(Scrub.restFor(mebibytes << 20).multipliedBy(mebibytes))
+          .isLessThanOrEqualTo(Duration.ofHours(12));
+    }
+  }
+}

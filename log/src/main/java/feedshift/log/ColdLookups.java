@@ -1,0 +1,120 @@
+package feedshift.log;
+
+import feedshift.log.IdentityIndex.Found;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks events up among the old identities, away from the leader's loop. Only the appends that need
+ * it wait for the disk, and others go past them.
+ */
+final class ColdLookups {
+  /** An append, and what the old identities hold of it, once that has been read. */
+  record Pending(Inbox.Request request, @Nullable Found found) {}
+
+  private final Partition partition;
+  private final Loop loop;
+  private final IndexKeeper indexKeeper;
+  private final Runnable onFound;
+  private final long maxBytes;
+  private final List<Inbox.Request> underWay = new ArrayList<>();
+  private final ArrayDeque<Pending> done = new ArrayDeque<>();
+  private long heldBytes;
+  private @Nullable SizedEvents mirroredSlice;
+  private @Nullable Found mirroredFound;
+
+  ColdLookups(Partition partition, Loop loop, IndexKeeper indexKeeper, Runnable onFound) {
+    this.partition = partition;
+    this.loop = loop;
+    this.indexKeeper = indexKeeper;
+    this.onFound = onFound;
+    maxBytes = Math.clamp(partition.heapShare(16), 1 << 20, 16 << 20);
+  }
+
+  /** Starts the lookup for an append, which {@link #takeDone} gives back later, or refuses it. */
+  void start(Inbox.Request request) {
+    // Imports get half the room, so that they cannot crowd out ordinary posts.
+    if (heldBytes > (request.isBulk() ? maxBytes / 2 : maxBytes)) {
+      request
+          .answer()
+          .completeExceptionally(
+              new Refused(Refused.Reason.OVERLOADED, "too many writes wait for old identities"));
+      return;
+    }
+    heldBytes += request.weight();
+    underWay.add(request);
+    IdentityIndex index = indexKeeper.index();
+    Executor threads =
+        request.isBulk() ? partition.host().background() : partition.host().workers();
+    loop.offload(
+        threads,
+        () -> index.lookUpOld(request.events(), true),
+        found -> {
+          if (underWay.remove(request)) {
+            done.add(new Pending(request, found));
+            onFound.run();
+          }
+        },
+        failure -> {
+          if (underWay.remove(request)) {
+            heldBytes -= request.weight();
+            request.answer().completeExceptionally(failure);
+          }
+        });
+  }
+
+  /** Takes the oldest append that has been looked up, if any, and those after it that fit. */
+  List<Pending> takeDone(long size) {
+    List<Pending> taken = new ArrayList<>();
+    for (long room = size;
+        !done.isEmpty() && (taken.isEmpty() || done.element().request().weight() <= room); ) {
+      taken.add(done.remove());
+      room -= taken.getLast().request().weight();
+      heldBytes -= taken.getLast().request().weight();
+    }
+    return taken;
+  }
+
+  void refuseAll(Refused refusal) {
+    done.forEach(pending -> underWay.add(pending.request()));
+    done.clear();
+    underWay.forEach(request -> request.answer().completeExceptionally(refusal));
+    underWay.clear();
+    heldBytes = 0;
+  }
+
+  /** What was last found for the mirror's next slice. */
+  @Nullable Found found(SizedEvents slice) {
+    return isMirroredSlice(slice) ? mirroredFound : null;
+  }
+
+  /** Starts the lookup for the mirror's next slice, unless it is under way. */
+  void start(SizedEvents slice) {
+    if (isMirroredSlice(slice) && mirroredFound == null) {
+      return;
+    }
+    mirroredSlice = slice;
+    mirroredFound = null;
+    IdentityIndex index = indexKeeper.index();
+    loop.offload(
+        partition.host().workers(),
+        // The other data center has judged its posts, so only a repeat matters here.
+        () -> index.lookUpOld(slice, false),
+        found -> {
+          mirroredFound = found;
+          onFound.run();
+        },
+        // The leader's next tick tries again.
+        _ -> mirroredSlice = null);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // two slices may hold equal events
+  private boolean isMirroredSlice(SizedEvents slice) {
+    return slice == mirroredSlice;
+  }
+}

@@ -1,0 +1,278 @@
+package feedshift.log.identity;
+
+import feedshift.core.EventView;
+import feedshift.engine.CellSink;
+import feedshift.engine.RowStore;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.runtime.SmallFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The identities of retired generations. An exact repeat has its original's time, so they are filed
+ * by time, and a fresh event is later than all of them. Posts and twins are also kept by their own
+ * keys, in a store that lasts. Safe on any thread, but only one may retire generations.
+ *
+ * <p>Once it is closed, calls throw {@link CancellationException}.
+ */
+public final class OldIdentities {
+  private static final String LASTING = "lasting";
+  private static final String SCRATCH = "sorting";
+
+  /**
+   * What has been retired.
+   *
+   * @param generations how many, which is also the number of the next
+   * @param end the owner's mark for where the last of them ends
+   */
+  public record Catalog(long generations, byte[] end, List<TimeFile> files) {}
+
+  /** A catalog, ready for lookups. */
+  public static final class Contents {
+    private final Catalog catalog;
+    private final Coverage coverage;
+
+    private Contents(Catalog catalog) {
+      this.catalog = catalog;
+      coverage = new Coverage(catalog.files());
+    }
+
+    public Catalog catalog() {
+      return catalog;
+    }
+
+    /** Whether {@link #lookUp} could find anything. It reads no disk. */
+    public boolean mayHoldAny(byte[] events, boolean checksPosts) {
+      if (catalog.generations() == 0) {
+        return false;
+      }
+      EventView event = new EventView();
+      for (ByteReader in = new ByteReader(events); in.hasRemaining(); ) {
+        event.wrapNext(in);
+        if ((checksPosts && event.type().isPost()) || coverage.covers(event.time())) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private record Wanted(long time, long key, long actor, long id) {}
+
+  private final Host host;
+  private final Disk folder;
+  private final long memory;
+  private final Consumer<DamagedData> onDamage;
+  private final SmallFile<Catalog> catalogFile;
+  private final RowStore lasting;
+  private volatile Contents contents;
+  private volatile boolean closed;
+
+  /** Throws {@link DamagedData} if the folder has to be rebuilt. */
+  public OldIdentities(Host host, Disk folder, long memory, Consumer<DamagedData> onDamage) {
+    this.host = host;
+    this.folder = folder;
+    this.memory = memory;
+    this.onDamage = onDamage;
+    catalogFile = new SmallFile<>(folder, "catalog", 1, Codec.of(Catalog.class));
+    Catalog catalog =
+        Objects.requireNonNullElse(catalogFile.read(), new Catalog(0, new byte[0], List.of()));
+    contents = new Contents(catalog);
+    lasting = Tables.open(host, folder.folder(LASTING), memory, onDamage);
+    if (generationsIn(lasting.position()) < catalog.generations()) {
+      lasting.close();
+      throw new DamagedData("the identities of old posts are missing");
+    }
+  }
+
+  private static long generationsIn(byte[] position) {
+    return position.length == 0 ? 0 : new ByteReader(position).getVarLong();
+  }
+
+  public Contents contents() {
+    return contents;
+  }
+
+  /** The posts and twins of every retired generation. */
+  public Snapshot lasting() {
+    Snapshot snapshot = Tables.newest(lasting);
+    if (snapshot == null) {
+      throw new CancellationException();
+    }
+    return snapshot;
+  }
+
+  /**
+   * Reads the sightings that share both identity and time with one of the events. If it checks
+   * posts, it adds the old posts that share a post's identity.
+   */
+  public IdentityTable lookUp(Contents in, byte[] events, boolean checksPosts) {
+    IdentityTable found = new IdentityTable(0);
+    List<Wanted> wanted = new ArrayList<>();
+    EventView event = new EventView();
+    try (Snapshot posts = lasting()) {
+      for (ByteReader next = new ByteReader(events); next.hasRemaining(); ) {
+        long actor = event.wrapNext(next).actor();
+        long id = event.id();
+        if (in.coverage.covers(event.time())) {
+          wanted.add(new Wanted(event.time(), TimeSort.keyOf(actor, id), actor, id));
+        }
+        ByteReader cell =
+            checksPosts && event.type().isPost() ? posts.get(Tables.IDENTITIES, actor, id) : null;
+        while (cell != null && cell.hasRemaining()) {
+          found.add(actor, id, cell.getLong(), cell.getSignedVarLong(), cell.getVarLong());
+        }
+      }
+    }
+    wanted.sort(Comparator.comparingLong(Wanted::time).thenComparingLong(Wanted::key));
+    for (TimeFile file : wanted.isEmpty() ? List.<TimeFile>of() : in.catalog.files()) {
+      List<Wanted> covered = wanted.stream().filter(each -> file.covers(each.time())).toList();
+      if (!covered.isEmpty()) {
+        try (DiskFile open = open(file.name())) {
+          lookUp(file.new Reader(open::read), covered, found);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static void lookUp(TimeFile.Reader file, List<Wanted> wanted, IdentityTable found) {
+    for (Wanted each : wanted) {
+      ByteReader cell = file.get(each.time(), each.key());
+      while (cell != null && cell.hasRemaining()) {
+        found.add(
+            each.actor(),
+            each.id(),
+            cell.getLong(),
+            cell.getSignedVarLong(),
+            each.time() << 1 | cell.getVarLong());
+      }
+    }
+  }
+
+  /**
+   * Copies the next generation, and returns the catalog that includes it. Nothing counts until
+   * {@link #commit} has passed, so after a crash or a failure it is simply done again.
+   */
+  public Catalog prepare(Snapshot generation, byte[] end, Pacer pacer) {
+    Catalog before = contents.catalog();
+    List<TimeFile> files = new ArrayList<>(before.files());
+    try (TimeSort byTime = new TimeSort(host, emptyScratch(), memory, pacer, onDamage);
+        RunBuilder run = lasting.newRun(Long.MAX_VALUE, pacer)) {
+      CellSink posts = run.table(Tables.IDENTITIES);
+      generation.scan(
+          Tables.IDENTITIES,
+          (actor, id, value, offset, length) -> {
+            byTime.add(actor, id, value, offset, length);
+            if (hasPost(new ByteReader(value, offset, length))) {
+              posts.add(actor, id, value, offset, length);
+            }
+          },
+          pacer);
+      generation.scan(Tables.TWINS, run.table(Tables.TWINS), pacer);
+      files.addAll(write(before.generations(), byTime));
+      lasting.append(run.finish(), mark(before.generations() + 1, end));
+      lasting.forgetBefore(lasting.version());
+    } finally {
+      deleteScratch();
+    }
+    return new Catalog(before.generations() + 1, end, files);
+  }
+
+  private static boolean hasPost(ByteReader cell) {
+    while (cell.hasRemaining()) {
+      cell.skip(Long.BYTES);
+      cell.getSignedVarLong();
+      if (Sightings.isPost(cell.getVarLong())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte[] mark(long generations, byte[] end) {
+    return new ByteWriter().putVarLong(generations).putSized(end).toArray();
+  }
+
+  /** Events that are dated ahead get a small file of their own, since fresh events may need it. */
+  private List<TimeFile> write(long generation, TimeSort sorted) {
+    long now = host.wallMillis();
+    String pastName = generation + "-past.times";
+    String aheadName = generation + "-ahead.times";
+    try (DiskFile pastFile = open(pastName);
+        DiskFile aheadFile = open(aheadName)) {
+      TimeFile.Writer past = new TimeFile.Writer(pastName, pastFile);
+      TimeFile.Writer ahead = new TimeFile.Writer(aheadName, aheadFile);
+      sorted.writeTo((time, key, value, offset, length) ->
+          (time <= now ? past : ahead).add(time, key, value, offset, length));
+      return Stream.of(finish(past, pastName), finish(ahead, aheadName))
+          .flatMap(List::stream)
+          .toList();
+    }
+  }
+
+  private synchronized List<TimeFile> finish(TimeFile.Writer writer, String name) {
+    checkOpen();
+    TimeFile file = writer.finish();
+    if (file == null) {
+      folder.delete(name);
+    }
+    folder.sync();
+    return file == null ? List.of() : List.of(file);
+  }
+
+  /** Durably adopts a prepared catalog. False if its posts and twins are not yet durable. */
+  public synchronized boolean commit(Catalog prepared) {
+    checkOpen();
+    if (!Arrays.equals(
+        lasting.savedPosition(), mark(prepared.generations(), prepared.end()))) {
+      return false;
+    }
+    catalogFile.replaceDurably(prepared);
+    contents = new Contents(prepared);
+    return true;
+  }
+
+  public synchronized void close() {
+    closed = true;
+    lasting.close();
+  }
+
+  private DiskFile open(String name) {
+    checkOpen();
+    return folder.open(name);
+  }
+
+  private synchronized Disk emptyScratch() {
+    checkOpen();
+    deleteScratch();
+    return folder.folder(SCRATCH);
+  }
+
+  private synchronized void deleteScratch() {
+    if (!closed) {
+      folder.delete(SCRATCH);
+    }
+  }
+
+  public void checkOpen() {
+    if (closed) {
+      throw new CancellationException();
+    }
+  }
+}

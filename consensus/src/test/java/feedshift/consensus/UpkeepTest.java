@@ -1,5 +1,12 @@
 package feedshift.consensus;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.runtime.Codec;
@@ -13,14 +20,32 @@ import org.junit.jupiter.api.Test;
 class UpkeepTest {
   @Test
   void fullSegmentsAreClosedWhenNobodyReadsThem() {
-    TestGroup group = TestGroup.formed(1);
-    group.write(2000, 1000);
-    assertThat(group.segments(1).size()).isGreaterThan(30);
+    Set<DiskFile> files = new HashSet<>();
+    SimDisk disk = new SimDisk();
+    InvocationHandler noteOpens =
+        (_, method, arguments) -> {
+          Object result = method.invoke(disk, arguments);
+          if (result instanceof DiskFile file) {
+            files.add(file);
+          }
+          return result;
+        };
+    Disk watched =
+        (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, noteOpens);
+    SegmentLog log = new SegmentLog(watched, 1 << 20, _ -> {});
+    log.settle();
+    append(log, 10);
     for (int round = 0; round < 2; round++) {
-      group.assertAllAgree();
-      group.world.runFor(Duration.ofSeconds(3));
-      assertThat(group.world.disk(1).openFiles()).isEqualTo(1);
+      assertThat(log.entries(1, 10)).hasSize(10);
+      log.releaseIdle();
+      assertThat(files).filteredOn(UpkeepTest::isOpen).hasSize(10);
+      log.releaseIdle();
+      assertThat(files).filteredOn(UpkeepTest::isOpen).hasSize(1);
     }
+  }
+
+  private static boolean isOpen(DiskFile file) {
+    return catchThrowable(file::size) == null;
   }
 
   @Test

@@ -15,8 +15,8 @@ public final class LogApi {
       Method.of(20, "append", Append.class, Appended.class);
 
   /**
-   * As {@link #APPEND}, but it also saves a second content of an identity, as the two data centers
-   * may have done before a backup. A third is a conflict.
+   * As {@link #APPEND}, but it also saves further contents of an identity, as the cluster may have
+   * done before a backup. A third post is a conflict, and so is a third content with the same time.
    */
   public static final Method<Append, Appended> RESTORE =
       Method.of(26, "restore", Append.class, Appended.class);

@@ -292,7 +292,10 @@ final class IdentityIndex {
     }
 
     /** Throws {@link Refused} if the index turns out to be damaged. */
-    void find(long actor, long id, Sightings into) {
+    void find(long actor, long id, @Nullable Found old, Sightings into) {
+      if (old != null) {
+        old.sightings().find(actor, id, into);
+      }
       identities.find(actor, id, into);
       for (int i = 0; i < batches.size(); i++) {
         batches.get(i).identities().find(actor, id, into);

@@ -97,10 +97,7 @@ final class Judge {
     for (int i = 0; i < inFlight.size(); i++) {
       inFlight.get(i).find(event.actor(), event.id(), sightings);
     }
-    committed.find(event.actor(), event.id(), sightings);
-    if (old != null) {
-      old.sightings().find(event.actor(), event.id(), sightings);
-    }
+    committed.find(event.actor(), event.id(), old, sightings);
   }
 
   private void add(long verdict, long where) {

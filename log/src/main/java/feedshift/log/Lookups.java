@@ -1,5 +1,8 @@
 package feedshift.log;
 
+import feedshift.log.IdentityIndex.Found;
+import feedshift.log.identity.Sightings;
+import org.jspecify.annotations.Nullable;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
 import feedshift.core.LogApi;
@@ -20,7 +23,7 @@ record Lookups(
   CompletableFuture<LogApi.Known> known(LogApi.KnownQuery query) {
     SizedEvents events = SizedEvents.checked(query.events(), partition);
     // Once the entries in doubt are settled, the index has all that this replica acknowledged.
-    return ownWrites.saved().thenApplyAsync(_ -> lookUp(events), loop);
+    return ownWrites.saved().thenComposeAsync(_ -> lookUp(events, null), loop);
   }
 
   CompletableFuture<LogApi.Checksums> checksums(LogApi.ChecksumsQuery query) {
@@ -33,7 +36,7 @@ record Lookups(
         partition.host().workers());
   }
 
-  private LogApi.Known lookUp(SizedEvents events) {
+  private CompletableFuture<LogApi.Known> lookUp(SizedEvents events, @Nullable Found old) {
     if (!indexKeeper.isComplete()) {
       throw IdentityIndex.rebuilding();
     }
@@ -42,13 +45,19 @@ record Lookups(
     EventView event = new EventView();
     Sightings sightings = new Sightings();
     try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
+      if (index.needsOld(events, false, old)) {
+        IdentityIndex current = indexKeeper.index();
+        return CompletableFuture.supplyAsync(
+                () -> current.lookUpOld(events, false), partition.host().workers())
+            .thenComposeAsync(found -> lookUp(events, found), loop);
+      }
       for (int i = 0; i < saved.length; i++) {
-        sightings.reset(event.wrapNext(in).contentHash());
-        index.find(event.actor(), event.id(), sightings);
+        sightings.reset(event.wrapNext(in));
+        index.find(event.actor(), event.id(), old, sightings);
         saved[i] = (byte) (sightings.isAtHome() || sightings.isMirrored() ? 1 : 0);
       }
     }
-    return new LogApi.Known(saved);
+    return CompletableFuture.completedFuture(new LogApi.Known(saved));
   }
 
   private long checksum(Dc stream, Place place) {

@@ -6,8 +6,8 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
 import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

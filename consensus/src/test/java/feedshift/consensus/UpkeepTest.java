@@ -1,20 +1,20 @@
 package feedshift.consensus;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import feedshift.runtime.Disk;
-import feedshift.runtime.DiskFile;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import feedshift.runtime.Codec;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
 import feedshift.runtime.SmallFile;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UpkeepTest {
@@ -31,7 +31,9 @@ class UpkeepTest {
           return result;
         };
     Disk watched =
-        (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, noteOpens);
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, noteOpens);
     SegmentLog log = new SegmentLog(watched, 1 << 20, _ -> {});
     log.settle();
     append(log, 10);

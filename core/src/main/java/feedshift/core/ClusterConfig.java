@@ -280,7 +280,25 @@ public record ClusterConfig(
   }
 
   public ClusterConfig withLog(@Nullable Long recentIdentities) {
-    return new ClusterConfig(format, id, appToken, adminToken, secret, partitions, shards, rowCopies, cutIntervalMs, listLatencyMicros, rowLatencyMicros, nodes, drained, previous, tls, gatewayTls, recentIdentities);
+    return new ClusterConfig(
+        format,
+        id,
+        appToken,
+        adminToken,
+        secret,
+        partitions,
+        shards,
+        contentShards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        drained,
+        previous,
+        tls,
+        gatewayTls,
+        recentIdentities);
   }
 
   public long recentIdentitiesOrDefault() {

@@ -29,9 +29,14 @@ record Generation(long number, RowStore store) {
       if (bytes.length == 0) {
         return null;
       }
-      ByteReader in = new ByteReader(bytes);
-      NewerFormat.check("the identity index", in.getByte(), VERSION);
-      return SPAN.read(in);
+      checkVersion(bytes);
+      return SPAN.read(new ByteReader(bytes, 1, bytes.length - 1));
+    }
+  }
+
+  static void checkVersion(byte[] position) {
+    if (position.length > 0) {
+      NewerFormat.check("the identity index", position[0], VERSION);
     }
   }
 

@@ -1,43 +1,37 @@
 package feedshift.log;
 
+import feedshift.core.Dc;
+import feedshift.core.EventView;
+import feedshift.core.LogApi.Place;
+import feedshift.engine.CellSink;
+import feedshift.engine.RowStore;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
 import feedshift.log.Generation.Span;
 import feedshift.log.identity.IdentityTable;
 import feedshift.log.identity.OldIdentities;
 import feedshift.log.identity.Sightings;
 import feedshift.log.identity.Tables;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import feedshift.core.Dc;
-import feedshift.core.EventView;
-import feedshift.core.LogApi.Place;
-import feedshift.engine.CellSink;
-import feedshift.engine.Cells;
-import feedshift.engine.RowStore;
-import feedshift.engine.RunBuilder;
-import feedshift.engine.Snapshot;
-import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
-import feedshift.runtime.NewerFormat;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,15 +100,27 @@ final class IdentityIndex {
    * any thread.
    */
   static IdentityIndex open(Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
-    if (parent.folder(FOLDER).list().contains("manifest")) {
-      LOG.info("Rebuilding the identity index of partition {} in its new format", partition.number());
-      return empty(partition, parent, onDamage);
-    }
     try {
+      if (isOfRelease1(partition, parent.folder(FOLDER))) {
+        LOG.info(
+            "Rebuilding the identity index of partition {} in its new format", partition.number());
+        return empty(partition, parent, onDamage);
+      }
       return new IdentityIndex(partition, parent, onDamage);
     } catch (DamagedData damage) {
       return replace(partition, parent, damage, onDamage);
     }
+  }
+
+  /** The first release kept a single store, whose cells lack the events' times. */
+  private static boolean isOfRelease1(Partition partition, Disk folder) {
+    if (!folder.list().contains("manifest")) {
+      return false;
+    }
+    try (RowStore store = Tables.open(partition.host(), folder, 0, _ -> {})) {
+      Generation.checkVersion(store.position());
+    }
+    return true;
   }
 
   /** Deletes a damaged index that is not open, and starts an empty one. */
@@ -151,7 +157,8 @@ final class IdentityIndex {
             partition.layout().config().recentIdentitiesOrDefault() * Dc.values().length,
             partition.layout().partitions());
     generationEvents = Math.clamp(recentEvents / 2, 1, MAX_GENERATION_EVENTS);
-    old = new OldIdentities(partition.host(), folder.folder(OLD_FOLDER), memory(partition), onDamage);
+    old =
+        new OldIdentities(partition.host(), folder.folder(OLD_FOLDER), memory(partition), onDamage);
     Span retired = Span.decode(old.contents().catalog().end());
     generation = old.contents().catalog().generations();
     generationStart = retired == null ? LogPoint.START : retired.end();

@@ -1,13 +1,13 @@
 package feedshift.log;
 
-import feedshift.log.identity.IdentityTable;
-import feedshift.log.identity.Sightings;
-import feedshift.log.IdentityIndex.Found;
-import org.jspecify.annotations.Nullable;
 import feedshift.core.EventView;
 import feedshift.core.LogApi.Outcome;
+import feedshift.log.IdentityIndex.Found;
+import feedshift.log.identity.IdentityTable;
+import feedshift.log.identity.Sightings;
 import feedshift.runtime.ByteReader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the verdicts of one entry's events, and writes the entry. */
 final class Judge {

@@ -1,9 +1,9 @@
 package feedshift.log;
 
-import feedshift.log.identity.IdentityTable;
-import feedshift.log.ColdLookups.Pending;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
+import feedshift.log.ColdLookups.Pending;
+import feedshift.log.identity.IdentityTable;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.util.ArrayDeque;
@@ -241,7 +241,8 @@ final class Leadership {
     for (Pending each : requests) {
       Inbox.Request request = each.request();
       byte[] outcomes =
-          judge.home(request.events(), each.found(), request.isRestore(), control.visibleMirrored());
+          judge.home(
+              request.events(), each.found(), request.isRestore(), control.visibleMirrored());
       answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
     }
     if (!entry.isEmpty()) {

@@ -1,11 +1,11 @@
 package feedshift.log;
 
-import feedshift.runtime.Loop;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.util.Arrays;
 import java.util.Map;

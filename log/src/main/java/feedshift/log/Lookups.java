@@ -1,16 +1,16 @@
 package feedshift.log;
 
-import feedshift.log.IdentityIndex.Found;
-import feedshift.log.identity.Sightings;
-import org.jspecify.annotations.Nullable;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
+import feedshift.log.IdentityIndex.Found;
+import feedshift.log.identity.Sightings;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link LogApi#KNOWN} and {@link LogApi#CHECKSUMS}, which only read one replica. */
 record Lookups(

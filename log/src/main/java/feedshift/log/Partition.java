@@ -1,11 +1,11 @@
 package feedshift.log;
 
-import feedshift.runtime.Loop;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi.Place;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
 
 /**
  * One partition, as this node sees it.

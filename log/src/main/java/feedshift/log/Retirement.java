@@ -74,7 +74,8 @@ final class Retirement {
     } catch (DamagedData damage) {
       onDamage.accept(damage);
     } catch (UncheckedIOException e) {
-      LOG.warn("Cannot file the old identities of partition {}: {}", partition.number(), e.toString());
+      LOG.warn(
+          "Cannot file the old identities of partition {}: {}", partition.number(), e.toString());
       partition.upkeep().schedule(RETRY, () -> attempt(step));
     }
   }

@@ -62,7 +62,8 @@ class OldIdentitiesTest {
     for (int left = count; left > 0; left -= 100) {
       List<Event> batch =
           IntStream.range(sent.size(), sent.size() + 100)
-              .mapToObj(id -> id % 10 == 0 ? post(id, START + id / 3, 7) : like(id, START + id / 3, 1))
+              .mapToObj(
+                  id -> id % 10 == 0 ? post(id, START + id / 3, 7) : like(id, START + id / 3, 1))
               .toList();
       assertFalse(outcomes(cluster.append(dc, batch)).contains(CONFLICT));
       sent.addAll(batch);
@@ -120,7 +121,8 @@ class OldIdentitiesTest {
       cluster.world.runFor(Duration.ofSeconds(1));
       for (int node : EAST_LOG) {
         List<String> names = cluster.world.disk(node).folder("log-0").folder("identities").list();
-        assertTrue(names.stream().filter(name -> name.startsWith("recent-")).count() <= 3, "" + names);
+        assertTrue(
+            names.stream().filter(name -> name.startsWith("recent-")).count() <= 3, "" + names);
       }
     }
     assertAllAreDuplicates(EAST);
@@ -212,6 +214,8 @@ class OldIdentitiesTest {
       cluster.boot(node);
       cluster.awaitReady();
     }
-    assertTrue(Arrays.stream(EAST_LOG).allMatch(node -> files(cluster.world.disk(node), "past.times").size() > 5));
+    assertTrue(
+        Arrays.stream(EAST_LOG)
+            .allMatch(node -> files(cluster.world.disk(node), "past.times").size() > 5));
   }
 }

@@ -1,6 +1,5 @@
 package feedshift.log;
 
-import java.util.function.UnaryOperator;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import feedshift.consensus.RaftGroups;
@@ -31,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One partition in each of two simulated data centers, with a control node that only listens. */
@@ -77,8 +77,9 @@ final class TestCluster {
     }
     layout =
         new Layout(
-            settings.apply(new ClusterConfig(
-                ClusterConfig.FORMAT, "app", "admin", "secret", 1, 4, 3, 30, 0, 0, nodes)));
+            settings.apply(
+                new ClusterConfig(
+                    ClusterConfig.FORMAT, "app", "admin", "secret", 1, 4, 3, 30, 0, 0, nodes)));
     for (int east : EAST_LOG) {
       for (int west : WEST_LOG) {
         world.setDelay(east, west, Duration.ofMillis(30), Duration.ofMillis(2));

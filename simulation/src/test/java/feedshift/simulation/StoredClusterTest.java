@@ -41,7 +41,8 @@ class StoredClusterTest {
     assertAnswers(stored, cluster, "row");
 
     assertThat(StoredCluster.logCounter(cluster, "derived_events")).as("events replayed").isZero();
-    assertThat(diary.text())
+    // An identity index from before version 3 is made again from the log.
+    assertThat(diary.text().replaceAll("Rebuilding the identity index .* in its new format", ""))
         .doesNotContain("replayed from the log", "Rebuilding", "Replaying", "Labelling", "damaged");
   }
 

@@ -239,8 +239,7 @@ public final class OldIdentities {
   /** Durably adopts a prepared catalog. False if its posts and twins are not yet durable. */
   public synchronized boolean commit(Catalog prepared) {
     checkOpen();
-    if (!Arrays.equals(
-        lasting.savedPosition(), mark(prepared.generations(), prepared.end()))) {
+    if (!Arrays.equals(lasting.savedPosition(), mark(prepared.generations(), prepared.end()))) {
       return false;
     }
     catalogFile.replaceDurably(prepared);

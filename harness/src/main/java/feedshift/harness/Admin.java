@@ -4,8 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -14,6 +16,11 @@ import tools.jackson.databind.JsonNode;
 /** The admin API of both data centers. */
 final class Admin {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** A lost gateway must not hold up a poll for long. */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int TRIES = 2;
   private static final Duration STALL = Duration.ofMinutes(2);
   private static final long CAUGHT_UP_LAG_MS = 1000;
 
@@ -27,7 +34,12 @@ final class Admin {
 
   /** Each data center's view of the migration. */
   List<JsonNode> statuses() {
-    return getBoth("/v1/admin/migration");
+    return getBoth("/v1/admin/migration", POLL_TIMEOUT);
+  }
+
+  /** The same, without a data center that gives no answer now. */
+  List<JsonNode> statusesIfAny() {
+    return tryBoth("/v1/admin/migration");
   }
 
   /** The shards of both data centers. */
@@ -37,8 +49,30 @@ final class Admin {
 
   /** The nodes of both data centers, by name. */
   Map<String, JsonNode> nodes() {
+    return byName(getBoth("/v1/admin/nodes", TIMEOUT));
+  }
+
+  /** The same, without a data center that gives no answer now. */
+  Map<String, JsonNode> nodesIfAny() {
+    return byName(tryBoth("/v1/admin/nodes"));
+  }
+
+  /** A node's metrics that have no labels, or none if it cannot be reached. */
+  Map<String, Double> metrics(ClusterFile.Node node) {
+    Map<String, Double> metrics = new HashMap<>();
+    tryGet(Share.DC_NAMES.indexOf(node.dc()), "/v1/admin/nodes/" + node.name() + "/metrics")
+        .stream()
+        .flatMap(answer -> new String(answer.body(), StandardCharsets.UTF_8).lines())
+        .map(line -> line.split(" ", -1))
+        .filter(
+            words -> words.length == 2 && words[0].matches("\\w+") && words[1].matches("-?\\d.*"))
+        .forEach(words -> metrics.put(words[0], Double.valueOf(words[1])));
+    return metrics;
+  }
+
+  private static Map<String, JsonNode> byName(List<JsonNode> sides) {
     Map<String, JsonNode> nodes = new TreeMap<>();
-    for (JsonNode side : getBoth("/v1/admin/nodes")) {
+    for (JsonNode side : sides) {
       side.path("nodes").forEach(node -> nodes.put(node.path("name").asString(), node));
     }
     return nodes;
@@ -51,14 +85,19 @@ final class Admin {
             .toList());
   }
 
-  /** Posts to {@code /v1/admin/nodes/NAME/VERB} for each node whose roles match. */
+  /** Posts to {@code /v1/admin/nodes/NAME/VERB}. */
+  void onNode(String verb, ClusterFile.Node node) {
+    post(Share.DC_NAMES.indexOf(node.dc()), "/v1/admin/nodes/" + node.name() + "/" + verb, "{}");
+  }
+
+  /** The same for each node whose roles match, unless it is down. */
   void onNodes(String verb, Predicate<List<String>> roles) {
+    Map<String, JsonNode> states = nodesIfAny();
     List<Runnable> calls = new ArrayList<>();
-    for (int dc : List.of(0, 1)) {
-      for (ClusterFile.Node node : rig.cluster().nodesIn(dc)) {
-        if (roles.test(node.roles())) {
-          calls.add(() -> post(dc, "/v1/admin/nodes/" + node.name() + "/" + verb, "{}"));
-        }
+    for (ClusterFile.Node node : rig.cluster().nodes()) {
+      JsonNode state = states.get(node.name());
+      if (roles.test(node.roles()) && (state == null || Usage.isUp(state))) {
+        calls.add(() -> onNode(verb, node));
       }
     }
     Threads.runAll(calls);
@@ -95,8 +134,27 @@ final class Admin {
     }
   }
 
-  private List<JsonNode> getBoth(String path) {
-    Request request = Request.get(path, rig.cluster().adminToken(), TIMEOUT);
+  private List<JsonNode> tryBoth(String path) {
+    return IntStream.range(0, 2)
+        .boxed()
+        .flatMap(dc -> tryGet(dc, path).stream())
+        .map(Answer::json)
+        .toList();
+  }
+
+  private Optional<Answer> tryGet(int dc, String path) {
+    Request request = Request.get(path, rig.cluster().adminToken(), POLL_TIMEOUT);
+    for (int i = 0; i < TRIES; i++) {
+      Answer answer = clients.get(dc).call(request);
+      if (answer.isOk()) {
+        return Optional.of(answer);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<JsonNode> getBoth(String path, Duration timeout) {
+    Request request = Request.get(path, rig.cluster().adminToken(), timeout);
     return List.of(call(0, request).json(), call(1, request).json());
   }
 

@@ -47,6 +47,18 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Integer memoryGb;
 
   @Option(
+      names = "--row-heap-mb",
+      paramLabel = "MIB",
+      description = "Growth: each local row node's heap. Default: half of --row-memory-mb.")
+  private @Nullable Integer rowHeapMb;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Start local nodes with this bin/feedshift, to measure another release.")
+  private @Nullable Path launcher;
+
+  @Option(
       names = "--round",
       paramLabel = "N",
       description = "Run measured round N, counted from 1, on a cluster that is already loaded.")
@@ -79,6 +91,11 @@ public final class BenchCommand implements Callable<Integer> {
       if (round != null && round < 1) {
         throw new RunFailed("--round counts from 1");
       }
+      if (rowHeapMb != null
+          && (config != null || rowHeapMb < 1 || rowHeapMb >= plan.rowMemoryMb())) {
+        throw new RunFailed(
+            "--row-heap-mb needs --shape growth on a local cluster, and must be below --row-memory-mb");
+      }
       Path clusterFile = dir != null ? dir.resolve("cluster.json") : config;
       return print(
           clusterFile != null ? run(clusterFile, plan, progress) : runOnNewCluster(plan, progress));
@@ -93,7 +110,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new RunFailed(
           "--load-only, --round and --part need a running cluster: give --dir or --config");
     }
-    try (LocalCluster cluster = new LocalCluster(null, progress)) {
+    try (LocalCluster cluster = new LocalCluster(null, launcher(), progress)) {
       progress.say("Starting a local cluster in " + cluster.dir());
       long neededGb = Math.round(plan.scale().fraction() * HEAP_GB_AT_FULL_SCALE);
       long gb =
@@ -118,8 +135,24 @@ public final class BenchCommand implements Callable<Integer> {
       if (round != null) {
         run.expectRound(round);
       }
-      return run.execute();
+      Path partitions = planOptions.partitions();
+      if (partitions != null) {
+        run.readPartitionsFrom(partitions);
+      }
+      if (plan.shape() != Shape.GROWTH || config != null || !team.leads()) {
+        return run.execute();
+      }
+      try (LocalRowNodes rows = new LocalRowNodes(rig, launcher(), clusterFile)) {
+        rows.hold(
+            plan.rowMemoryMb(), Objects.requireNonNullElse(rowHeapMb, plan.rowMemoryMb() / 2));
+        run.use(rows);
+        return run.execute();
+      }
     }
+  }
+
+  private String launcher() {
+    return launcher == null ? LocalCluster.ownLauncher() : launcher.toAbsolutePath().toString();
   }
 
   private int print(Report report) {
@@ -129,6 +162,6 @@ public final class BenchCommand implements Callable<Integer> {
     if (out != null) {
       report.writeTo(out);
     }
-    return report.figure("wrong") == 0 ? 0 : 1;
+    return report.exitCode();
   }
 }

@@ -44,6 +44,10 @@ public record ClusterFile(String appToken, String adminToken, List<ClusterFile.N
     return nodes.stream().filter(node -> node.dc().equals(Share.DC_NAMES.get(dc))).toList();
   }
 
+  List<Node> withRole(String role) {
+    return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+  }
+
   List<URI> gateways(int dc) {
     return nodesIn(dc).stream().map(Node::url).filter(Objects::nonNull).map(URI::create).toList();
   }

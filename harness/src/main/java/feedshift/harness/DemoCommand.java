@@ -34,11 +34,29 @@ public final class DemoCommand implements Callable<Integer> {
       progress.say(
           "Watch it live at " + dashboard + " (the admin token is in " + local.clusterFile() + ")");
       Plan plan =
-          new Plan(1, SCALE, RATES, PHASE_S, PHASE_S, PHASE_S, true, false, true, keep, false);
+          new Plan(
+              1,
+              SCALE,
+              Shape.STANDARD,
+              RATES,
+              PHASE_S,
+              PHASE_S,
+              PHASE_S,
+              true,
+              false,
+              true,
+              keep,
+              false,
+              false,
+              0,
+              0);
       Report report;
       try (Rig rig = new Rig(cluster, progress)) {
         report =
             new Run(rig, Team.alone(), plan, local.dir().resolve("bench-state.json")).execute();
+      }
+      if (report.exitCode() == 2) {
+        return 2;
       }
       System.out.print(summary(report));
       if (keep) {
@@ -47,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
             "%nThe cluster is still up: %s%nStop it with: bin/feedshift local down --dir %s%n",
             dashboard, local.dir());
       }
-      return report.figure("wrong") == 0 ? 0 : 1;
+      return report.exitCode();
     } catch (RunFailed e) {
       progress.say("The demo failed: " + e.getMessage());
       return 2;

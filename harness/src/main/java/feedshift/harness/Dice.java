@@ -14,6 +14,11 @@ record Dice(long key) {
     return x ^ (x >>> 31);
   }
 
+  /** One of a run's details, from {@code least} to {@code most} inclusive. */
+  long between(long index, long least, long most) {
+    return least + below(roll(index), most - least + 1);
+  }
+
   /** Uses a roll's high bits, which leaves the low ones for another choice. */
   static long below(long roll, long bound) {
     return Math.unsignedMultiplyHigh(roll, bound);

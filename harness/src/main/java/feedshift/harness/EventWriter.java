@@ -45,12 +45,21 @@ final class EventWriter {
     return lines;
   }
 
+  /** Writes an event of the main stream. */
   void write(int dc, long position) {
+    write(workload.kindAt(position), workload.numberAt(dc, position));
+  }
+
+  void writeSide(int side, int dc, long position) {
+    Mix mix = workload.sideStreams().get(side).mix();
+    Kind kind = mix.kindAt(position);
+    write(kind, workload.sideNumber(side, kind, 2 * mix.rankAt(position) + dc));
+  }
+
+  private void write(Kind kind, long number) {
     if (size + LONGEST_LINE > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * bytes.length);
     }
-    Kind kind = workload.kindAt(position);
-    long number = workload.numberAt(dc, position);
     Counter type = workload.counter(kind, number);
     int subject = workload.subject(kind, number);
     put(ID, workload.eventId(kind, number));

@@ -65,6 +65,11 @@ final class Findings {
     return counts.getOrDefault(count, 0L);
   }
 
+  /** The ordinary users' calls that failed. A write counts once for each try. */
+  synchronized long failedCalls() {
+    return get(Count.REFUSED_WRITES) + get(Count.UNANSWERED_WRITES) + get(Count.FAILED_READS);
+  }
+
   synchronized long wrong() {
     return wrongByRule.values().stream().mapToLong(n -> n).sum();
   }

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -34,6 +35,8 @@ final class GatewayPool {
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final long SHUN_NANOS = 1_000_000_000;
 
+  private static final Request HEALTH_CHECK = Request.get("/readyz", "none", Duration.ofSeconds(1));
+
   private record Waiting(Request request, Consumer<Answer> callback, long deadline) {}
 
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
@@ -44,6 +47,8 @@ final class GatewayPool {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private byte[] scratch = new byte[0];
   private int connections;
+  private boolean down;
+  private boolean checking;
   private long shunnedUntil = System.nanoTime();
 
   GatewayPool(EventLoop loop, URI url, int maxConnections) {
@@ -53,9 +58,27 @@ final class GatewayPool {
     address = new InetSocketAddress(url.getHost(), url.getPort());
   }
 
-  /** False for a moment after the gateway failed to answer. */
+  /** False from when the gateway fails to answer until it passes a health check. */
   boolean seemsUp() {
-    return System.nanoTime() - shunnedUntil >= 0;
+    if (down && !checking && System.nanoTime() - shunnedUntil >= 0) {
+      checking = true;
+      send(
+          HEALTH_CHECK,
+          answer -> {
+            checking = false;
+            if (answer.isOk()) {
+              down = false;
+            } else {
+              shun();
+            }
+          });
+    }
+    return !down;
+  }
+
+  private void shun() {
+    down = true;
+    shunnedUntil = System.nanoTime() + SHUN_NANOS;
   }
 
   /** Calls back exactly once, on the loop. The answer's body is good only during that call. */
@@ -112,7 +135,7 @@ final class GatewayPool {
             connection.send(request, callback);
           } else {
             connections--;
-            shunnedUntil = System.nanoTime() + SHUN_NANOS;
+            shun();
             callback.accept(Answer.none(Answer.BROKEN, String.valueOf(connected.cause())));
             loop.execute(this::sendWaiting);
           }
@@ -177,7 +200,7 @@ final class GatewayPool {
         var _ = channel.close();
       }
       if (waiting != null) {
-        shunnedUntil = System.nanoTime() + SHUN_NANOS;
+        shun();
         takeCallback().accept(Answer.none(status, why));
       }
     }

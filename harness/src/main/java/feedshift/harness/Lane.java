@@ -8,18 +8,34 @@ import java.util.concurrent.TimeUnit;
  * Times are nanoseconds since the round began.
  *
  * @param first the position in the stream where the round begins
- * @param away reaches the other data center
  */
 record Lane(
     Rig rig,
     Workload workload,
-    Rates rates,
+    Plan plan,
+    Swell swell,
     Share share,
     long first,
     long origin,
-    EventLoop loop,
-    Client home,
-    Client away) {
+    EventLoop loop) {
+  private static final int WARM_CONNECTIONS = 32;
+
+  Rates rates() {
+    return plan.rates();
+  }
+
+  /** Writes, reads and probes each have connections of their own, so none waits behind another. */
+  Client newClient(int dc) {
+    return new Client(loop, rig.cluster(), dc);
+  }
+
+  /** A client of this lane's data center, which opens some connections at once. */
+  Client newWarmClient() {
+    Client client = newClient(dc());
+    loop.execute(() -> client.warm(WARM_CONNECTIONS));
+    return client;
+  }
+
   long now() {
     return System.nanoTime() - origin;
   }
@@ -30,7 +46,8 @@ record Lane(
 
   /** The place in the stream that the senders have reached. */
   long position() {
-    return first + (long) (now() / 1e9 * rates.eventsPerSecond());
+    double seconds = now() / 1e9;
+    return first + (long) ((seconds + swell.aheadAt(seconds)) * rates().eventsPerSecond());
   }
 
   /** Files a time under the second in which its request was due. */
@@ -40,12 +57,5 @@ record Lane(
 
   void after(long millis, Runnable task) {
     var _ = loop.schedule(task, millis, TimeUnit.MILLISECONDS);
-  }
-
-  Page.Place placeOf(int post) {
-    return new Page.Place(
-        workload.time(Kind.POST, post),
-        workload.eventId(Kind.POST, post),
-        workload.userId(workload.actor(Kind.POST, post)));
   }
 }

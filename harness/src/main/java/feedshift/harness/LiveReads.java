@@ -20,10 +20,20 @@ final class LiveReads {
   private static final int MAX_BOOKMARKS = 64;
   private static final int MAX_WAITING_WRITERS = 16;
 
+  /** In the app shape, two or three pages in a hundred follow a write of each of these kinds. */
+  private static final List<Kind> ALSO_REFRESHED =
+      List.of(Kind.FOLLOW, Kind.UNFOLLOW, Kind.EDIT, Kind.DELETE);
+
   /** Where a reader stopped. */
   private record Bookmark(int user, String cursor, Page.Place place) {}
 
+  /** A write that its actor has just had acknowledged. */
+  private record OwnWrite(Kind kind, long number) {}
+
   private final Lane lane;
+  private final Client client;
+  private final OwnWrites ownWrites;
+  private final boolean isApp;
   private final Workload workload;
   private final SplittableRandom random;
   private final EpochWatch epochs;
@@ -36,10 +46,16 @@ final class LiveReads {
   private final Page page = new Page();
   private final ArrayDeque<Bookmark> bookmarks = new ArrayDeque<>();
   private final AtomicInteger unanswered = new AtomicInteger();
-  private int waitingWriters;
+  private final int[] waitingWriters = new int[Kind.values().length];
+  private final int refreshPercent;
   private long nextDue;
 
-  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, Plan plan) {
+  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
+    Plan plan = lane.plan();
+    this.ownWrites = ownWrites;
+    client = lane.newWarmClient();
+    isApp = plan.shape() == Shape.APP;
+    refreshPercent = isApp ? (int) new Dice(plan.seed()).between(0, 8, 12) : 0;
     this.lane = lane;
     this.workload = lane.workload();
     this.random = random;
@@ -63,12 +79,18 @@ final class LiveReads {
     if (random.nextDouble() * rampNanos > due) {
       return;
     }
+    if (isApp && random.nextDouble(lane.swell().peak()) > lane.swell().at(due / 1e9)) {
+      return;
+    }
     lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
     int percent = random.nextInt(100);
     if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {
       readCounters(due);
-    } else if (percent < 5 && waitingWriters < MAX_WAITING_WRITERS) {
-      waitingWriters++;
+      return;
+    }
+    Kind awaited = awaitedWrite(percent);
+    if (awaited != null && waitingWriters[awaited.ordinal()] < MAX_WAITING_WRITERS) {
+      waitingWriters[awaited.ordinal()]++;
     } else if (percent >= 90 && !bookmarks.isEmpty()) {
       readPage(due, bookmarks.removeFirst(), null);
     } else {
@@ -77,15 +99,33 @@ final class LiveReads {
   }
 
   /** A read that is meant to follow its reader's own write goes out when one is acknowledged. */
-  void onPostSaved(int post) {
-    if (waitingWriters > 0) {
-      waitingWriters--;
-      readPage(lane.now(), top(workload.actor(Kind.POST, post)), lane.placeOf(post));
+  void onSaved(Kind kind, long number) {
+    if (waitingWriters[kind.ordinal()] > 0) {
+      waitingWriters[kind.ordinal()]--;
+      readPage(lane.now(), top(workload.actor(kind, number)), new OwnWrite(kind, number));
     }
   }
 
-  private void readPage(long due, Bookmark from, Page.@Nullable Place ownPost) {
+  private @Nullable Kind awaitedWrite(int percent) {
+    if (percent < 5) {
+      return Kind.POST;
+    }
+    return percent < 5 + refreshPercent
+        ? ALSO_REFRESHED.get(random.nextInt(ALSO_REFRESHED.size()))
+        : null;
+  }
+
+  private void readPage(long due, Bookmark from, @Nullable OwnWrite own) {
     List<String> query = new ArrayList<>();
+    List<Measurements.Metric> metrics = new ArrayList<>(List.of(Measurements.Metric.PAGE));
+    int limit = isApp && random.nextInt(10) == 0 ? Page.MAX_LIMIT : Page.DEFAULT_LIMIT;
+    if (limit == Page.MAX_LIMIT) {
+      query.add("limit=" + limit);
+      metrics.add(Measurements.Metric.LONG_PAGE);
+    }
+    if (own != null) {
+      metrics.add(Measurements.Metric.REFRESH);
+    }
     if (!from.cursor().isEmpty()) {
       query.add("cursor=" + URLEncoder.encode(from.cursor(), StandardCharsets.UTF_8));
     }
@@ -99,7 +139,7 @@ final class LiveReads {
     Request request =
         Request.get(path, unbatched ? cluster.adminToken() : cluster.appToken(), TIMEOUT);
     read(
-        Measurements.Metric.PAGE,
+        metrics,
         request,
         due,
         (answer, began, finished) -> {
@@ -111,17 +151,19 @@ final class LiveReads {
           if (aroundCutover > 0) {
             lane.record(Measurements.Metric.AROUND_CUTOVER, finished, aroundCutover);
           }
-          checkPage(answer, from, ownPost);
+          checkPage(answer, from, limit, own);
           floors.checkHomePage(page, workload.userId(from.user()), began, finished);
         });
   }
 
-  private void checkPage(Answer answer, Bookmark from, Page.@Nullable Place ownPost) {
-    boolean inFull = random.nextInt(FULL_CHECK_ONE_IN) == 0;
+  private void checkPage(Answer answer, Bookmark from, int limit, @Nullable OwnWrite own) {
+    boolean inFull =
+        random.nextInt(FULL_CHECK_ONE_IN) == 0 || (own != null && own.kind() == Kind.EDIT);
     page.read(answer, inFull);
-    PageRules.checkShape(page, Page.DEFAULT_LIMIT, from.place());
-    if (ownPost != null) {
-      PageRules.checkOwnPost(page, ownPost);
+    PageRules.checkShape(page, limit, from.place());
+    if (own != null) {
+      ownWrites.check(
+          page, own.kind(), own.number(), lane.position() + (long) lane.rates().eventsPerSecond());
     }
     if (inFull) {
       page.entries().forEach(entry -> PageRules.checkAsPosted(entry, workload));
@@ -146,7 +188,7 @@ final class LiveReads {
                   Subject.Of.POSTS, workload.popularPost(random.nextLong(), lane.position()));
         };
     read(
-        Measurements.Metric.COUNTER_READ,
+        List.of(Measurements.Metric.COUNTER_READ),
         Request.get(subject.path(workload) + "/counters", lane.rig().cluster().appToken(), TIMEOUT),
         due,
         (answer, began, finished) -> {
@@ -168,14 +210,15 @@ final class LiveReads {
   }
 
   /** A broken connection gets one more try, on the same clock. Any other failure is final. */
-  private void read(Measurements.Metric metric, Request request, long due, Checks checks) {
+  private void read(List<Measurements.Metric> metrics, Request request, long due, Checks checks) {
     Findings findings = lane.rig().findings();
     long began = lane.now();
     unanswered.incrementAndGet();
     Consumer<Answer> finish =
         answer -> {
           long finished = lane.now();
-          lane.record(metric, due, answer.isOk() ? finished - due : Measurements.FAILED_NANOS);
+          long took = answer.isOk() ? finished - due : Measurements.FAILED_NANOS;
+          metrics.forEach(metric -> lane.record(metric, due, took));
           if (!answer.isOk()) {
             findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
           }
@@ -184,17 +227,16 @@ final class LiveReads {
           }
           unanswered.decrementAndGet();
         };
-    lane.home()
-        .send(
-            request,
-            answer -> {
-              if (answer.status() == Answer.BROKEN) {
-                findings.mishap(Findings.Count.RETRIED_READS, lane.dc(), request, answer);
-                lane.home().send(request, finish);
-              } else {
-                finish.accept(answer);
-              }
-            });
+    client.send(
+        request,
+        answer -> {
+          if (answer.status() == Answer.BROKEN) {
+            findings.mishap(Findings.Count.RETRIED_READS, lane.dc(), request, answer);
+            client.send(request, finish);
+          } else {
+            finish.accept(answer);
+          }
+        });
   }
 
   private static Bookmark top(int user) {
@@ -210,6 +252,7 @@ final class LiveReads {
   }
 
   private void drawNextDue() {
-    nextDue += (long) (random.nextExponential() * 1e9 * lane.share().count() / readsPerSecond());
+    double peakRate = readsPerSecond() * lane.swell().peak();
+    nextDue += (long) (random.nextExponential() * 1e9 * lane.share().count() / peakRate);
   }
 }

@@ -2,35 +2,54 @@ package feedshift.harness;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A lane's app servers. A data center's senders take turns, so batch b belongs to sender b % 64,
- * and holds the events that came up since batch b - 1.
+ * and holds the events that came up since batch b - 1. In the app shape the turns are more
+ * frequent, and a repeat is a request of its own.
  */
 final class LiveWrites {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final long BATCH_NANOS = 1_000_000_000L / Rates.BATCHES_PER_SECOND;
+
   private static final long RESEND_AWAY_NANOS = 50_000_000;
-  private static final int MAX_UNANSWERED = 50_000;
-  private static final int NO_POST = -1;
+  private static final int MAX_UNANSWERED = 500_000;
+
+  /** Without a bound, the retries of a long outage would swamp the generator and the cluster. */
+  private static final int MAX_RETRYING = 128;
+
+  private record Write(Client client, Request request, int events, Runnable onSaved) {}
 
   private final Lane lane;
-  private final IntConsumer onPostSaved;
+  private final ObjLongConsumer<Kind> onSaved;
+  private final boolean isApp;
+  private final int batchesPerSecond;
+  private final Client home;
+  private final Client away;
+  private final ArrayDeque<Write> awaitingRetry = new ArrayDeque<>();
   private final EventWriter batch;
   private final EventWriter resentAway;
   private final SplittableRandom random;
   private final AtomicInteger unanswered = new AtomicInteger();
+  private int retrying;
   private long next;
   private long resentAwayAt;
 
-  /** Tells {@code onPostSaved} of one permanent post, if any, in each acknowledged batch. */
-  LiveWrites(Lane lane, SplittableRandom random, IntConsumer onPostSaved) {
+  /**
+   * Tells {@code onSaved} of one permanent post, if any, in each acknowledged batch. In the app
+   * shape it also tells of each follow, unfollow, edit and delete.
+   */
+  LiveWrites(Lane lane, SplittableRandom random, ObjLongConsumer<Kind> onSaved) {
     this.lane = lane;
     this.random = random;
-    this.onPostSaved = onPostSaved;
+    this.onSaved = onSaved;
+    isApp = lane.plan().shape() == Shape.APP;
+    batchesPerSecond = Rates.batchesPerSecond(lane.plan().shape());
+    home = lane.newWarmClient();
+    away = lane.newClient(1 - lane.dc());
     batch = new EventWriter(lane.workload());
     resentAway = new EventWriter(lane.workload());
     next = lane.share().rank();
@@ -38,7 +57,7 @@ final class LiveWrites {
   }
 
   long nextDue() {
-    return (next + 1) * BATCH_NANOS;
+    return (next + 1) * 1_000_000_000L / batchesPerSecond;
   }
 
   /** Each of this lane's events before this position has been sent, and none after it. */
@@ -54,7 +73,6 @@ final class LiveWrites {
     if (unanswered.get() > MAX_UNANSWERED) {
       throw new RunFailed("the cluster has stopped acknowledging writes");
     }
-    Workload workload = lane.workload();
     long due = nextDue();
     long from = startOf(next);
     long to = startOf(next + 1);
@@ -63,14 +81,10 @@ final class LiveWrites {
     if (from == to) {
       return;
     }
-    int post = NO_POST;
+
     LongArrayList again = new LongArrayList();
     for (long position = from; position < to; position++) {
       batch.write(lane.dc(), position);
-      long number = workload.numberAt(lane.dc(), position);
-      if (workload.kindAt(position) == Kind.POST && Workload.isPermanent(number)) {
-        post = (int) number;
-      }
       int draw = random.nextInt(400);
       if (draw == 0) {
         resentAway.write(lane.dc(), position);
@@ -78,72 +92,105 @@ final class LiveWrites {
         again.add(position);
       }
     }
-    int savedPost = post;
+
     lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
-    send(lane.home(), batch, () -> acknowledged(due, (int) (to - from), savedPost));
-    // The repeats ride in this lane's next batch.
+    send(home, batch, () -> acknowledged(due, from, to));
+    // Unless they are sent now, the repeats ride in this lane's next batch.
     again.forEach((long position) -> batch.write(lane.dc(), position));
-    if (resentAway.events() > 0 && due - resentAwayAt > RESEND_AWAY_NANOS) {
+    if (isApp && batch.events() > 0) {
+      send(home, batch, () -> {});
+    }
+    if (resentAway.events() > 0 && (isApp || due - resentAwayAt > RESEND_AWAY_NANOS)) {
       resentAwayAt = due;
-      send(lane.away(), resentAway, () -> {});
+      send(away, resentAway, () -> {});
     }
   }
 
-  private void acknowledged(long due, int events, int post) {
+  private void acknowledged(long due, long from, long to) {
     long now = lane.now();
     lane.record(Measurements.Metric.ACK, due, now - due);
     lane.rig()
         .measurements()
-        .record(Measurements.Metric.EVENT, lane.dc(), Measurements.second(now), 0, events);
-    if (post != NO_POST) {
-      onPostSaved.accept(post);
+        .record(
+            Measurements.Metric.EVENT, lane.dc(), Measurements.second(now), 0, (int) (to - from));
+    boolean toldOfPost = false;
+    for (long position = to - 1; position >= from; position--) {
+      Kind kind = lane.workload().kindAt(position);
+      long number = lane.workload().numberAt(lane.dc(), position);
+      boolean tells =
+          switch (kind) {
+            case POST -> !toldOfPost && Workload.isPermanent(number);
+            case LIKE, UNLIKE -> false;
+            case EDIT, DELETE, FOLLOW, UNFOLLOW -> isApp;
+          };
+      if (tells) {
+        toldOfPost |= kind == Kind.POST;
+        onSaved.accept(kind, number);
+      }
     }
   }
 
-  private void send(Client client, EventWriter writer, Runnable onSaved) {
+  private void send(Client client, EventWriter writer, Runnable whenSaved) {
     int events = writer.events();
+    String token = lane.rig().cluster().appToken();
+    Request request =
+        isApp && events == 1
+            ? Request.event(writer.take(), token, TIMEOUT)
+            : Request.events(writer.take(), token, TIMEOUT);
     unanswered.incrementAndGet();
-    attempt(
-        client,
-        Request.events(writer.take(), lane.rig().cluster().appToken(), TIMEOUT),
-        events,
-        0,
-        onSaved);
+    attempt(new Write(client, request, events, whenSaved), 0);
   }
 
-  private void attempt(Client client, Request request, int events, int attempt, Runnable onSaved) {
+  private void attempt(Write write, int attempt) {
+    write.client().send(write.request(), answer -> onAnswer(write, attempt, answer));
+  }
+
+  private void onAnswer(Write write, int attempt, Answer answer) {
     Findings findings = lane.rig().findings();
-    client.send(
-        request,
-        answer -> {
-          if (answer.isUnknown()) {
-            findings.mishap(
-                answer.isRefusal()
-                    ? Findings.Count.REFUSED_WRITES
-                    : Findings.Count.UNANSWERED_WRITES,
-                lane.dc(),
-                request,
-                answer);
-            lane.after(
-                Client.retryWaitMs(attempt),
-                () -> attempt(client, request, events, attempt + 1, onSaved));
-            return;
-          }
-          if (findings.check(lane.dc(), request, () -> answer.checkSaved(events))) {
-            onSaved.run();
-          }
-          unanswered.decrementAndGet();
-        });
+    if (answer.isUnknown()) {
+      findings.mishap(
+          answer.isRefusal() ? Findings.Count.REFUSED_WRITES : Findings.Count.UNANSWERED_WRITES,
+          lane.dc(),
+          write.request(),
+          answer);
+      lane.record(Measurements.Metric.FAILED_WRITE, lane.now(), 0);
+      if (attempt == 0 && retrying == MAX_RETRYING) {
+        awaitingRetry.add(write);
+        return;
+      }
+      retrying += attempt == 0 ? 1 : 0;
+      lane.after(Client.retryWaitMs(attempt), () -> retryInTurn(write, attempt + 1));
+      return;
+    }
+    if (findings.check(lane.dc(), write.request(), () -> answer.checkSaved(write.events()))) {
+      write.onSaved().run();
+    }
+    unanswered.decrementAndGet();
+    if (attempt > 0) {
+      Write waiting = awaitingRetry.poll();
+      if (waiting == null) {
+        retrying--;
+      } else {
+        attempt(waiting, 1);
+      }
+    }
+  }
+
+  /** A write that keeps failing gives its turn away, so that it cannot hold up the others. */
+  private void retryInTurn(Write write, int attempt) {
+    awaitingRetry.add(write);
+    attempt(awaitingRetry.remove(), attempt);
   }
 
   private long startOf(long batchNumber) {
-    return lane.first()
-        + (long) (batchNumber * lane.rates().eventsPerSecond() / Rates.BATCHES_PER_SECOND);
+    double ahead = lane.swell().aheadAt((double) batchNumber / batchesPerSecond);
+    double rate = lane.rates().eventsPerSecond();
+    return lane.first() + (long) (batchNumber * rate / batchesPerSecond + ahead * rate);
   }
 
   /** Looks at most a second ahead, since at some rates a lane never has an event. */
   private void skipEmptyBatches() {
-    long horizon = next + Rates.BATCHES_PER_SECOND;
+    long horizon = next + batchesPerSecond;
     while (startOf(next) == startOf(next + 1) && next < horizon) {
       next += lane.share().count();
     }

@@ -13,14 +13,20 @@ final class Loader {
   private static final int CONNECTIONS_PER_CORE = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  private interface Source {
+    void write(EventWriter writer, int dc, long position);
+  }
+
   private final Rig rig;
+  private final Source source;
   private final Workload workload;
   private final long from;
   private final long to;
   private final AtomicLong sent = new AtomicLong();
   private final long started = System.nanoTime();
 
-  private Loader(Rig rig, Workload workload, long from, long to) {
+  private Loader(Rig rig, Workload workload, Source source, long from, long to) {
+    this.source = source;
     this.rig = rig;
     this.workload = workload;
     this.from = from;
@@ -31,8 +37,18 @@ final class Loader {
    * Returns when this machine's shares of the positions from {@code from} to {@code to} are saved.
    */
   static void send(Rig rig, Workload workload, List<Share> shares, long from, long to) {
-    Loader loader = new Loader(rig, workload, from, to);
-    long total = shares.stream().mapToLong(loader::eventsOf).sum();
+    new Loader(rig, workload, EventWriter::write, from, to).send(shares);
+  }
+
+  /** The same for a side stream. */
+  static void sendSide(
+      Rig rig, Workload workload, int side, List<Share> shares, long from, long to) {
+    Source source = (writer, dc, position) -> writer.writeSide(side, dc, position);
+    new Loader(rig, workload, source, from, to).send(shares);
+  }
+
+  private void send(List<Share> shares) {
+    long total = shares.stream().mapToLong(this::eventsOf).sum();
     List<Runnable> senders = new ArrayList<>();
     for (Share share : shares) {
       int wanted =
@@ -42,7 +58,7 @@ final class Loader {
           Math.min(wanted, Math.max(1, CONNECTIONS_PER_CORE * Rig.CORES / shares.size()));
       AtomicLong nextBatch = new AtomicLong(share.rank());
       for (int i = 0; i < connections; i++) {
-        senders.add(() -> loader.sendBatches(share, nextBatch, total));
+        senders.add(() -> sendBatches(share, nextBatch, total));
       }
     }
     Threads.runAll(senders);
@@ -62,7 +78,7 @@ final class Loader {
     long start;
     while ((start = from + nextBatch.getAndAdd(share.count()) * BATCH_EVENTS) < to) {
       for (long position = start; position < Math.min(to, start + BATCH_EVENTS); position++) {
-        writer.write(share.dc(), position);
+        source.write(writer, share.dc(), position);
       }
       int events = writer.events();
       Request request = Request.events(writer.take(), rig.cluster().appToken(), TIMEOUT);

@@ -21,15 +21,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A null folder means a temporary one. */
   public LocalCluster(@Nullable Path folder) {
-    this(folder, new Progress(System.err));
+    this(folder, ownLauncher(), new Progress(System.err));
   }
 
   LocalCluster(@Nullable Path folder, Progress progress) {
-    String path = System.getProperty(LAUNCHER_PROPERTY);
-    if (path == null) {
-      throw new RunFailed("run this through bin/feedshift, which sets " + LAUNCHER_PROPERTY);
-    }
-    launcher = path;
+    this(folder, ownLauncher(), progress);
+  }
+
+  LocalCluster(@Nullable Path folder, String launcher, Progress progress) {
+    this.launcher = launcher;
     try {
       dir =
           folder == null
@@ -39,6 +39,14 @@ public final class LocalCluster implements AutoCloseable {
       throw new RunFailed("cannot make the cluster's folder", e);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> interrupt(progress)));
+  }
+
+  static String ownLauncher() {
+    String path = System.getProperty(LAUNCHER_PROPERTY);
+    if (path == null) {
+      throw new RunFailed("run this through bin/feedshift, which sets " + LAUNCHER_PROPERTY);
+    }
+    return path;
   }
 
   public Path dir() {

@@ -26,8 +26,14 @@ final class Measurements {
 
   enum Metric {
     PAGE,
+    /** The pages that asked for 200 entries. */
+    LONG_PAGE,
+    /** The pages that followed their reader's own write. */
+    REFRESH,
     COUNTER_READ,
     ACK,
+    /** One sample for each try of a write that was refused or not answered. */
+    FAILED_WRITE,
     /** One sample for each event, in the second of its acknowledgement. */
     EVENT,
     SCHEDULE_LAG,

@@ -1,20 +1,20 @@
 package feedshift.harness;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** A cycle of event kinds, with each kind's share spread evenly through it. */
+/** A cycle of event kinds, each with a fixed share of it. */
 final class Mix {
-  static final Mix HISTORY = new Mix(45, 300, 0, 2, 1, 400, 0);
-  static final Mix LIVE = new Mix(50, 880, 40, 6, 4, 15, 5);
+  static final Mix HISTORY = spread(45, 300, 0, 2, 1, 400, 0);
+  static final Mix LIVE = spread(50, 880, 40, 6, 4, 15, 5);
 
   private final int[][] slotsOfKind;
   private final Kind[] kindAt;
   private final int[] rankAt;
 
-  /** Takes the shares in the order of {@link Kind}. */
-  private Mix(int... shares) {
+  private Mix(boolean spread, int... shares) {
     record Place(Kind kind, int rank, double at) {}
     List<Place> places = new ArrayList<>();
     slotsOfKind = new int[shares.length][];
@@ -25,7 +25,9 @@ final class Mix {
         places.add(new Place(kind, rank, (rank + 0.5) / share));
       }
     }
-    places.sort(Comparator.comparingDouble(Place::at));
+    if (spread) {
+      places.sort(Comparator.comparingDouble(Place::at));
+    }
     kindAt = new Kind[places.size()];
     rankAt = new int[places.size()];
     for (int slot = 0; slot < places.size(); slot++) {
@@ -34,6 +36,16 @@ final class Mix {
       rankAt[slot] = place.rank();
       slotsOfKind[place.kind().ordinal()][place.rank()] = slot;
     }
+  }
+
+  /** Takes the shares in the order of {@link Kind}, and spreads each evenly through the cycle. */
+  static Mix spread(int... shares) {
+    return new Mix(true, shares);
+  }
+
+  /** The same, with all of one kind before any of the next. */
+  static Mix inBlocks(int... shares) {
+    return new Mix(false, shares);
   }
 
   int length() {
@@ -52,6 +64,11 @@ final class Mix {
   long rankAt(long position) {
     int slot = (int) (position % kindAt.length);
     return position / kindAt.length * share(kindAt[slot]) + rankAt[slot];
+  }
+
+  long countBefore(Kind kind, long position) {
+    int found = Arrays.binarySearch(slotsOfKind[kind.ordinal()], (int) (position % kindAt.length));
+    return position / kindAt.length * share(kind) + (found < 0 ? ~found : found);
   }
 
   long positionOf(Kind kind, long rank) {

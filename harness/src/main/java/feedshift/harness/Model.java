@@ -56,7 +56,7 @@ final class Model {
       lastEdits.mergeInt(
           workload.subject(Kind.EDIT, edit),
           (int) edit,
-          (a, b) -> isLater(Kind.EDIT, a, Kind.EDIT, b) ? a : b);
+          (a, b) -> workload.isLater(Kind.EDIT, a, Kind.EDIT, b) ? a : b);
     }
   }
 
@@ -76,7 +76,7 @@ final class Model {
   String text(int post) {
     Kind kind = lastEdits.containsKey(post) ? Kind.EDIT : Kind.POST;
     int number = lastEdits.getOrDefault(post, post);
-    return Words.text(workload.textRoll(kind, number), workload.textLength(kind, number));
+    return workload.text(kind, number);
   }
 
   private void tally(Kind kind, long number) {
@@ -137,7 +137,7 @@ final class Model {
         last.merge(
             new Pair(workload.actor(kind, number), workload.subject(kind, number)),
             new Decision(kind, number),
-            (a, b) -> isLater(a.kind(), a.number(), b.kind(), b.number()) ? a : b);
+            (a, b) -> workload.isLater(a.kind(), a.number(), b.kind(), b.number()) ? a : b);
       }
     }
     var followees = new Int2ObjectOpenHashMap<IntArrayList>();
@@ -165,13 +165,6 @@ final class Model {
     long[] ids = found.intStream().mapToLong(post -> -workload.eventId(Kind.POST, post)).toArray();
     LongArrays.quickSort(times, ids);
     return Arrays.stream(ids).limit(limit).mapToInt(id -> workload.postWithId(-id)).toArray();
-  }
-
-  private boolean isLater(Kind kind, long number, Kind otherKind, long other) {
-    int byTime = Long.compare(workload.time(kind, number), workload.time(otherKind, other));
-    return byTime != 0
-        ? byTime > 0
-        : workload.eventId(kind, number) > workload.eventId(otherKind, other);
   }
 
   private long[] select(Kind kind, LongPredicate wanted) {

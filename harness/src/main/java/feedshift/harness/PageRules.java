@@ -24,11 +24,15 @@ final class PageRules {
     }
   }
 
-  /** Checks that a post is on a first page, unless a full page of newer ones hides it. */
-  static void checkOwnPost(Page page, Page.Place post) {
+  /** Whether a post is on a first page, or else a full page of newer ones hides it. */
+  static boolean showsOrHides(Page page, Page.Place post) {
     List<Page.Entry> entries = page.entries();
     boolean hidden = page.next() != null && entries.getLast().place().isAbove(post);
-    if (!hidden && entries.stream().noneMatch(entry -> entry.place().equals(post))) {
+    return hidden || entries.stream().anyMatch(entry -> entry.place().equals(post));
+  }
+
+  static void checkOwnPost(Page page, Page.Place post) {
+    if (!showsOrHides(page, post)) {
       throw new WrongAnswer("own write", "the reader's acknowledged post " + post + " is missing");
     }
   }

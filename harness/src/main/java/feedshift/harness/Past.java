@@ -68,7 +68,7 @@ public final class Past {
         workload.time(Kind.POST, post),
         type.eventType(),
         type == Counter.REVIEWS ? workload.rating(post) : 0,
-        Words.text(workload.textRoll(Kind.POST, post), workload.textLength(Kind.POST, post)),
+        workload.text(Kind.POST, post),
         type == Counter.PHOTOS ? EventWriter.PHOTO_URL + id : null);
   }
 

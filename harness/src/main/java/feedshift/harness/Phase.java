@@ -7,4 +7,5 @@ record Phase(String name, int from, int to, ObjectNode usage) {
   static final String WARM_UP = "warm_up";
   static final String BASELINE = "baseline";
   static final String MOVE = "move";
+  static final String AFTER = "after";
 }

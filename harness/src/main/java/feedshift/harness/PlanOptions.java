@@ -1,7 +1,9 @@
 package feedshift.harness;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,6 +40,12 @@ final class PlanOptions {
       paramLabel = "F",
       description = "Any fraction of the full counts and rates, in place of --scale.")
   private @Nullable Double fraction;
+
+  @Option(
+      names = "--shape",
+      paramLabel = "standard|app|stars|growth",
+      description = "The kind of traffic. Default: standard.")
+  private String shape = "standard";
 
   @Option(
       names = "--seed",
@@ -90,6 +98,30 @@ final class PlanOptions {
   @Option(names = "--load-only", description = "Load the history and stop.")
   private boolean loadOnly;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "FILE",
+      description =
+          "Where you note each cut and heal of the link, so that freshness is judged rightly.")
+  private @Nullable Path partitions;
+
+  @Option(
+      names = "--row-memory-mb",
+      paramLabel = "MIB",
+      description =
+          "Growth: each row node's memory, page cache included. Default: 1024, or 512 below box scale.")
+  private @Nullable Integer rowMemoryMb;
+
+  @Option(
+      names = "--grow-to",
+      paramLabel = "N",
+      description = "Growth: end at N times that much data on a row node. Default: 10.")
+  private @Nullable Integer growTo;
+
+  @Nullable Path partitions() {
+    return partitions;
+  }
+
   Plan plan() {
     Size size = size();
     double share = fraction == null ? size.fraction : fraction;
@@ -97,9 +129,20 @@ final class PlanOptions {
     require(rateFactor > 0 && rateFactor <= 1e4, "--rate-factor must be above 0 and at most 10000");
     require(pageFactor > 0 && pageFactor <= 1e4, "--page-factor must be above 0 and at most 10000");
     Scale counts = Scale.ofFraction(share);
+    require(
+        List.of("standard", "app", "stars", "growth").contains(shape),
+        "--shape takes standard, app, stars or growth");
+    boolean grows = shape.equals("growth");
+    require(
+        grows || (rowMemoryMb == null && growTo == null),
+        "--row-memory-mb and --grow-to need --shape growth");
+    require(rowMemoryMb == null || rowMemoryMb >= 1, "--row-memory-mb must be at least 1");
+    require(growTo == null || growTo >= 1, "--grow-to must be at least 1");
+    int usualMemoryMb = share < Size.BOX.fraction ? 512 : 1024;
     return new Plan(
         seed,
         counts,
+        Shape.valueOf(shape.toUpperCase(Locale.ROOT)),
         Rates.of(counts, size.rateFactor * rateFactor, size.pageFactor * pageFactor),
         seconds(warmUpS, size.warmUpS, "--warm-up-s"),
         seconds(baselineS, size.phaseS, "--baseline-s"),
@@ -108,7 +151,10 @@ final class PlanOptions {
         unbatched,
         rollback,
         keepList,
-        loadOnly);
+        loadOnly,
+        partitions != null,
+        grows ? Objects.requireNonNullElse(rowMemoryMb, usualMemoryMb) : 0,
+        grows ? Objects.requireNonNullElse(growTo, 10) : 0);
   }
 
   private Size size() {

@@ -2,27 +2,79 @@ package feedshift.harness;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks both data centers, as a stranger, for some newly saved posts until they show them. */
 final class Probes {
-  private static final long PROMISE_NANOS = 3_000_000_000L;
+  static final long PROMISE_NANOS = 3_000_000_000L;
+
   private static final long GIVE_UP_NANOS = 30_000_000_000L;
+  private static final long LONGEST_PARTITION_NANOS = Duration.ofMinutes(10).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int LEAST_WAIT_MS = 20;
+  private static final int LONGEST_WAIT_MS = 320;
+
+  /** Without a bound, the probes that pile up in a partition would outweigh the readers. */
+  private static final int MOST_OPEN = 16;
+
+  /**
+   * How a probe ended. Times are nanoseconds since the round began.
+   *
+   * @param home the data center that saved the post
+   * @param missedAt when the last question that got 404 was asked
+   */
+  record Outcome(
+      String path, int home, int asked, long savedAt, long missedAt, long endedAt, boolean found) {
+    boolean isStaleAt(long deadline) {
+      return missedAt > deadline;
+    }
+
+    void measure(Rig rig) {
+      rig.measurements()
+          .record(
+              asked == home
+                  ? Measurements.Metric.VISIBLE_AT_HOME
+                  : Measurements.Metric.VISIBLE_AWAY,
+              home,
+              Measurements.second(savedAt),
+              found ? endedAt - savedAt : Measurements.FAILED_NANOS);
+    }
+
+    void judge(Rig rig, long deadline) {
+      rig.findings()
+          .check(
+              asked,
+              path,
+              () -> {
+                if (isStaleAt(deadline)) {
+                  throw new WrongAnswer(
+                      "stale",
+                      "still unknown %d ms after it was saved"
+                          .formatted((missedAt - savedAt) / 1_000_000));
+                }
+              });
+    }
+  }
 
   private final Lane lane;
+  private final @Nullable Consumer<Outcome> judgeLater;
   private final long gapNanos;
-  private final AtomicInteger open = new AtomicInteger();
+  private final Client[] clients;
+  private final AtomicInteger[] open = {new AtomicInteger(), new AtomicInteger()};
   private long nextAt;
 
-  Probes(Lane lane) {
+  /** If the link may be cut, {@code judgeLater} takes the other data center's outcomes. */
+  Probes(Lane lane, @Nullable Consumer<Outcome> judgeLater) {
     this.lane = lane;
+    this.judgeLater = judgeLater;
+    clients = new Client[] {lane.newClient(0), lane.newClient(1)};
     double perSecond = Math.clamp(lane.rates().pagesPerSecond() / 100, 2, 50);
     gapNanos = (long) (1e9 * lane.share().count() / perSecond);
   }
 
   boolean isSettled() {
-    return open.get() == 0;
+    return open[0].get() + open[1].get() == 0;
   }
 
   void onPostSaved(int post) {
@@ -31,8 +83,11 @@ final class Probes {
       nextAt = now + gapNanos;
       String path = new Subject(Subject.Of.POSTS, post).path(lane.workload());
       Request request = Request.get(path, lane.rig().cluster().appToken(), TIMEOUT);
-      new Probe(request, now, lane.dc()).askSoon();
-      new Probe(request, now, 1 - lane.dc()).askSoon();
+      for (int dc = 0; dc < 2; dc++) {
+        if (open[dc].get() < MOST_OPEN) {
+          new Probe(request, now, dc).askSoon();
+        }
+      }
     }
   }
 
@@ -40,52 +95,50 @@ final class Probes {
     private final Request request;
     private final long savedAt;
     private final int dc;
-    private long missedAtAge;
+    private final @Nullable Consumer<Outcome> later;
+    private long missedAt;
 
     Probe(Request request, long savedAt, int dc) {
       this.request = request;
       this.savedAt = savedAt;
       this.dc = dc;
-      open.incrementAndGet();
+      later = dc == lane.dc() ? null : judgeLater;
+      open[dc].incrementAndGet();
     }
 
     void askSoon() {
-      lane.after(LEAST_WAIT_MS + age() / 10_000_000, this::ask);
+      lane.after(Math.min(LONGEST_WAIT_MS, LEAST_WAIT_MS + age() / 10_000_000), this::ask);
     }
 
     private void ask() {
-      long askedAtAge = age();
-      (dc == lane.dc() ? lane.home() : lane.away())
-          .send(
-              request,
-              answer -> {
-                boolean missed = answer.status() == 404;
-                missedAtAge = missed ? askedAtAge : missedAtAge;
-                if ((missed || answer.isUnknown()) && age() < GIVE_UP_NANOS) {
-                  askSoon();
-                } else {
-                  end(answer);
-                }
-              });
+      long askedAt = lane.now();
+      clients[dc].send(
+          request,
+          answer -> {
+            boolean missed = answer.status() == 404;
+            missedAt = missed ? askedAt : missedAt;
+            boolean unseen = missed || answer.isUnknown();
+            if (unseen && age() < (later == null ? GIVE_UP_NANOS : LONGEST_PARTITION_NANOS)) {
+              askSoon();
+              return;
+            }
+            if (!unseen && !answer.isOk()) {
+              lane.rig().findings().check(dc, request, answer::ok);
+            }
+            end(answer.isOk());
+          });
     }
 
-    private void end(Answer answer) {
-      lane.record(
-          dc == lane.dc() ? Measurements.Metric.VISIBLE_AT_HOME : Measurements.Metric.VISIBLE_AWAY,
-          savedAt,
-          answer.isOk() ? age() : Measurements.FAILED_NANOS);
-      lane.rig().findings().check(dc, request, () -> judge(answer));
-      open.decrementAndGet();
-    }
-
-    private void judge(Answer last) {
-      if (missedAtAge > PROMISE_NANOS) {
-        throw new WrongAnswer(
-            "stale", "still unknown " + missedAtAge / 1_000_000 + " ms after it was saved");
+    private void end(boolean found) {
+      Outcome outcome =
+          new Outcome(request.path(), lane.dc(), dc, savedAt, missedAt, lane.now(), found);
+      if (later == null) {
+        outcome.measure(lane.rig());
+        outcome.judge(lane.rig(), savedAt + PROMISE_NANOS);
+      } else {
+        later.accept(outcome);
       }
-      if (!last.isUnknown()) {
-        last.ok();
-      }
+      open[dc].decrementAndGet();
     }
 
     private long age() {

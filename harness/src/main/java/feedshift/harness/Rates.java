@@ -2,8 +2,13 @@ package feedshift.harness;
 
 /** Live traffic in one data center. */
 record Rates(double eventsPerSecond, double pagesPerSecond, double counterReadsPerSecond) {
-  static final int SENDERS = 64;
-  static final int BATCHES_PER_SECOND = SENDERS * 100;
+  private static final int SENDERS = 64;
+  private static final int APP_WRITES_PER_SECOND = 7500;
+
+  /** The most write requests that a data center's senders make. */
+  static int batchesPerSecond(Shape shape) {
+    return shape == Shape.APP ? APP_WRITES_PER_SECOND : SENDERS * 100;
+  }
 
   static Rates of(Scale scale, double eventFactor, double readFactor) {
     double share = scale.fraction() / 2;
@@ -11,7 +16,9 @@ record Rates(double eventsPerSecond, double pagesPerSecond, double counterReadsP
         300_000 * share * eventFactor, 20_000 * share * readFactor, 10_000 * share * readFactor);
   }
 
-  double requestsPerSecond() {
-    return Math.min(eventsPerSecond, BATCHES_PER_SECOND) + pagesPerSecond + counterReadsPerSecond;
+  double requestsPerSecond(Shape shape) {
+    return Math.min(eventsPerSecond, batchesPerSecond(shape))
+        + pagesPerSecond
+        + counterReadsPerSecond;
   }
 }

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a run's histograms and counts into its figures. */
@@ -18,18 +20,27 @@ final class Report {
 
   private final Measurements measurements;
   private final List<Phase> phases;
+  private final long startMs;
   private final ObjectNode json = Json.MAPPER.createObjectNode();
 
-  Report(Rig rig, Plan plan, RunState state, int loadMachines, Script.@Nullable Outcome outcome) {
+  Report(
+      Rig rig,
+      Plan plan,
+      RunState state,
+      int loadMachines,
+      long startMs,
+      Script.@Nullable Outcome outcome) {
+    this.startMs = startMs;
     measurements = rig.measurements();
     phases = outcome == null ? List.of() : outcome.phases();
-    if (outcome != null) {
+    if (outcome != null && phases.size() > 1) {
       addFigures(outcome);
     }
     json.put("wrong", rig.findings().wrong());
     for (Findings.Count count : Findings.Count.values()) {
       json.put(count.name().toLowerCase(Locale.ROOT), rig.findings().get(count));
     }
+    json.put("failed_calls", rig.findings().failedCalls());
     json.put("machines", rig.cluster().machines());
     json.put("cores", rig.cluster().cores());
     json.put("load_machines", loadMachines);
@@ -39,7 +50,20 @@ final class Report {
     json.put("round", state.rounds().size());
     json.putPOJO("wrong_by_rule", rig.findings().summary().wrong());
     json.putPOJO("plan", plan);
+    if (outcome != null) {
+      json.put("start_unix_ms", startMs).setAll(outcome.more());
+    }
     phases.forEach(this::addPhase);
+    json.at("/growth/points").forEach(this::addLatencies);
+  }
+
+  /** Notes why the run could not end. Its figures then cover only what went before. */
+  void fail(String reason) {
+    json.put("failed", reason);
+  }
+
+  int exitCode() {
+    return json.has("failed") ? 2 : figure("wrong") == 0 ? 0 : 1;
   }
 
   static double round(double value) {
@@ -62,7 +86,7 @@ final class Report {
           folder.resolve("result.json"),
           Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
       if (!phases.isEmpty()) {
-        Timeline timeline = new Timeline(measurements, phases);
+        Timeline timeline = new Timeline(measurements, phases, startMs);
         Files.writeString(folder.resolve("seconds.csv"), timeline.csv());
         Files.writeString(folder.resolve("latency.svg"), timeline.svg());
       }
@@ -72,7 +96,7 @@ final class Report {
   }
 
   private void addFigures(Script.Outcome outcome) {
-    int from = phase(Phase.BASELINE).from();
+    int from = phases.get(1).from();
     int to = phases.getLast().to();
     json.put("entries", outcome.entries());
     addTraffic(json, from, to);
@@ -80,10 +104,9 @@ final class Report {
     json.put("ack_p99_ms", ackP99(Phase.MOVE));
     json.put("ack_p99_baseline_ms", ackBefore);
     json.put("ack_p99_ratio", ackBefore == 0 ? 0 : round(ackP99(Phase.MOVE) / ackBefore));
-    json.put("move_s", round(outcome.moveS()));
-    boolean rolledBack = !Double.isNaN(outcome.rollbackS());
-    json.put("rollback_s", rolledBack ? Double.valueOf(round(outcome.rollbackS())) : null);
-    json.put("second_move_s", rolledBack ? Double.valueOf(round(outcome.secondMoveS())) : null);
+    json.put("move_s", secondsOrNull(outcome.moveS()));
+    json.put("rollback_s", secondsOrNull(outcome.rollbackS()));
+    json.put("second_move_s", secondsOrNull(outcome.secondMoveS()));
     json.put(
         "cutover_delay_max_ms",
         phases.stream().skip(1).mapToDouble(this::cutoverDelay).max().orElse(0));
@@ -96,12 +119,29 @@ final class Report {
                 .put("page_p99_ms", shardP99(worst)));
   }
 
+  private static @Nullable Double secondsOrNull(double seconds) {
+    return Double.isNaN(seconds) ? null : round(seconds);
+  }
+
+  private void addLatencies(JsonNode point) {
+    JsonNode phase = json.path("phases").path(point.path("phase").asString());
+    for (String figure :
+        List.of("page_p99_worst_ms", "page_p99_ms", "events_per_s", "visible_max_ms")) {
+      ((ObjectNode) point).set(figure, phase.path(figure));
+    }
+  }
+
   private void addPhase(Phase phase) {
     ObjectNode figures = json.withObjectProperty("phases").putObject(phase.name());
     figures.put("measured", !phase.name().equals(Phase.WARM_UP));
     figures.put("from_s", phase.from()).put("seconds", phase.to() - phase.from());
     addTraffic(figures, phase.from(), phase.to());
     figures.put("ack_p99_ms", ackP99(phase.name()));
+    figures.put(
+        "failed_calls",
+        during(phase, Metric.PAGE).failed()
+            + during(phase, Metric.COUNTER_READ).failed()
+            + during(phase, Metric.FAILED_WRITE).count());
     figures.put("cutover_delay_max_ms", cutoverDelay(phase));
     figures.set("roles", phase.usage());
   }
@@ -121,6 +161,12 @@ final class Report {
     to.put("page_p50_ms", pages.ms(50))
         .put("page_p99_ms", pages.ms(99))
         .put("page_p999_ms", pages.ms(99.9));
+    Spread longPages = all.apply(Metric.LONG_PAGE);
+    if (longPages.count() > 0) {
+      to.put("page_of_200_p99_ms", longPages.ms(99));
+    }
+    Spread refreshes = all.apply(Metric.REFRESH);
+    to.put("refresh_p50_ms", refreshes.ms(50)).put("refresh_p99_ms", refreshes.ms(99));
     to.put("counter_p99_ms", counters.ms(99));
     to.put("ack_p50_ms", all.apply(Metric.ACK).ms(50));
     to.put("visible_max_ms", Math.max(away.ms(100), all.apply(Metric.VISIBLE_AT_HOME).ms(100)));
@@ -151,14 +197,14 @@ final class Report {
   }
 
   private double ackP99(String name) {
-    return during(phase(name), Metric.ACK).ms(99);
+    return phase(name).map(phase -> during(phase, Metric.ACK).ms(99)).orElse(0.0);
   }
 
   private Spread during(Phase phase, Metric metric) {
     return measurements.spread(metric, Measurements.BOTH, phase.from(), phase.to());
   }
 
-  private Phase phase(String name) {
-    return phases.stream().filter(phase -> phase.name().equals(name)).findFirst().orElseThrow();
+  private Optional<Phase> phase(String name) {
+    return phases.stream().filter(phase -> phase.name().equals(name)).findFirst();
   }
 }

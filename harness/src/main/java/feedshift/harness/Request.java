@@ -12,6 +12,11 @@ record Request(String path, String token, String contentType, byte[] body, Durat
     return new Request("/v1/events", token, "application/x-ndjson", lines, timeout);
   }
 
+  /** One event as a JSON object, as an app sends it. */
+  static Request event(byte[] json, String token, Duration timeout) {
+    return new Request("/v1/events", token, "application/json", json, timeout);
+  }
+
   String head(String host) {
     boolean get = contentType.isEmpty();
     String content =

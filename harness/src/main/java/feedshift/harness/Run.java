@@ -2,9 +2,11 @@ package feedshift.harness;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One load machine's whole run: the history, a round of live traffic, and the final check. */
@@ -16,7 +18,13 @@ final class Run {
   /** The state file allows for this much traffic beyond the moment when it is written. */
   private static final long CHECKPOINT_AHEAD_S = 10;
 
-  private record Results(Findings.Summary findings, List<Measurements.Packed> histograms) {}
+  private record Results(
+      Findings.Summary findings,
+      List<Measurements.Packed> histograms,
+      List<Probes.Outcome> unjudged) {}
+
+  /** How far the main stream and each side stream got. */
+  private record Reaches(Traffic.Reach main, List<Traffic.Reach> sides) {}
 
   private final Rig rig;
   private final Team team;
@@ -24,7 +32,12 @@ final class Run {
   private final Path stateFile;
   private final Admin admin;
   private RunState state;
-  private Script.@Nullable Outcome outcome;
+  private RowNodes rowNodes = RowNodes.ELSEWHERE;
+  private @Nullable Path partitionsFile;
+  private long startMs;
+  private @Nullable Script script;
+  private @Nullable Traffic traffic;
+  private int loadMachinesMerged = 1;
 
   /** Only the leader's plan and state file count. */
   Run(Rig rig, Team team, Plan wish, Path stateFile) {
@@ -52,8 +65,51 @@ final class Run {
     }
   }
 
-  /** Only the leader's report covers all load machines. */
+  void use(RowNodes nodes) {
+    rowNodes = nodes;
+  }
+
+  void readPartitionsFrom(Path file) {
+    partitionsFile = file;
+  }
+
+  /**
+   * Only the leader's report covers all load machines. A run that fails once its traffic has begun
+   * still reports what the leader measured.
+   */
   Report execute() {
+    List<Probes.Outcome> unjudged = new ArrayList<>();
+    String failure = null;
+    try {
+      takeSteps();
+      mergeResults(unjudged);
+    } catch (RunFailed e) {
+      if (script == null) {
+        throw e;
+      }
+      failure = String.valueOf(e.getMessage());
+    }
+    Script.Outcome outcome = script == null ? null : script.outcome();
+    if (outcome != null && traffic != null && partitionsFile != null) {
+      unjudged.addAll(traffic.unjudged());
+      try {
+        double catchUpS = Partitions.read(partitionsFile, startMs).judge(unjudged, rig);
+        outcome.more().put("catch_up_s", Report.round(catchUpS));
+      } catch (RunFailed e) {
+        failure = String.valueOf(e.getMessage());
+      }
+    }
+    Report report =
+        new Report(
+            rig, plan, state, team.leads() ? loadMachinesMerged : team.size(), startMs, outcome);
+    if (failure != null) {
+      rig.progress().say("The run failed: " + failure);
+      report.fail(failure);
+    }
+    return report;
+  }
+
+  private void takeSteps() {
     if (!state.hasHistory()) {
       loadHistory();
     }
@@ -61,8 +117,13 @@ final class Run {
       rig.progress().say("Sending the whole of the interrupted round again");
       Round round = state.rounds().getLast();
       state = state.withoutLastRound();
-      long first = state.workload().length();
-      completeRound(round, first, new Traffic.Reach(first, first + round.events()));
+      Workload before = state.workload();
+      Workload whole = state.with(round).workload();
+      List<Traffic.Reach> sides =
+          sidesOf(whole)
+              .mapToObj(side -> new Traffic.Reach(before.sideLength(side), whole.sideLength(side)))
+              .toList();
+      completeRound(round, new Reaches(new Traffic.Reach(before.length(), whole.length()), sides));
     }
     if (!plan.loadOnly()) {
       team.meetAnd(() ->
@@ -70,13 +131,20 @@ final class Run {
       playRound();
       checkAll();
     }
+  }
+
+  private void mergeResults(List<Probes.Outcome> unjudged) {
     Results mine =
-        new Results(rig.findings().summary(), team.leads() ? List.of() : rig.measurements().pack());
+        new Results(
+            rig.findings().summary(),
+            team.leads() ? List.of() : rig.measurements().pack(),
+            traffic == null ? List.of() : traffic.unjudged());
     for (Results other : team.collect(Results.class, mine).stream().skip(1).toList()) {
       rig.findings().merge(other.findings());
       rig.measurements().merge(other.histograms());
+      unjudged.addAll(other.unjudged());
+      loadMachinesMerged++;
     }
-    return new Report(rig, plan, state, team.size(), outcome);
   }
 
   private void loadHistory() {
@@ -85,17 +153,20 @@ final class Run {
     rig.progress()
         .say(
             "Loading the history: %,d events of %,d users"
-                .formatted(2 * workload.length(), plan.scale().users()));
+                .formatted(workload.events(), workload.users()));
     long started = System.nanoTime();
     Loader.send(rig, workload, team.shares(), 0, workload.length());
-    team.meetAnd(() -> admin.awaitVisible(2 * workload.length()));
+    sidesOf(workload)
+        .forEach(side ->
+            Loader.sendSide(rig, workload, side, team.shares(), 0, workload.sideLength(side)));
+    team.meetAnd(() -> admin.awaitVisible(workload.events()));
     save(state.withLoad((System.nanoTime() - started) / 1e9));
     rig.progress().say("  both data centers show it all, after %.1f s".formatted(state.loadS()));
   }
 
   /** Live events carry the time of day, so a forgotten round could not be modelled or repeated. */
   private void refuseUnknownRounds() {
-    Workload workload = state.workload();
+    Workload workload = new Workload(state.seed(), state.scale(), List.of());
     String path = new Subject(Subject.Of.POSTS, (int) workload.inHistory(Kind.POST)).path(workload);
     Answer answer =
         rig.newClient(0)
@@ -110,50 +181,86 @@ final class Run {
 
   private void playRound() {
     double rate = plan.rates().eventsPerSecond();
+    Workload before = state.workload();
+    List<Long> mostSideEvents =
+        before.sideStreams().stream().map(side -> side.pace().mostEventsIn(OPEN_ROUND_S)).toList();
     Round open =
         team.decide(
             Round.class,
             () ->
                 new Round(System.currentTimeMillis() + LEAD_IN.toMillis(), rate, 0, false)
-                    .holding((long) (rate * OPEN_ROUND_S), false));
+                    .holding((long) (rate * OPEN_ROUND_S), mostSideEvents, false));
     long origin = System.nanoTime() + LEAD_IN.toNanos();
-    long first = state.workload().length();
-    checkpoint(open, 0);
+    startMs = open.startMs();
+    Workload workload = state.with(open).workload();
     Traffic.Reach mine;
-    try (var timer = Executors.newSingleThreadScheduledExecutor();
-        Traffic traffic =
-            new Traffic(rig, state.with(open).workload(), plan, team.shares(), first, origin)) {
-      var _ =
-          timer.scheduleAtFixedRate(
-              () -> checkpoint(open, Measurements.second(traffic.now())), 1, 1, TimeUnit.SECONDS);
-      team.meetAnd(() -> outcome = new Script(rig, plan, traffic).play());
-      mine = traffic.stop();
+    List<Traffic.Reach> sides;
+    try (HeavySenders heavy = new HeavySenders(rig, before, workload, origin);
+        var timer = Executors.newSingleThreadScheduledExecutor()) {
+      checkpoint(open, 0, heavy);
+      try (Traffic live =
+          new Traffic(rig, workload, plan, team.shares(), before.length(), origin)) {
+        traffic = live;
+        var _ =
+            timer.scheduleAtFixedRate(
+                () -> checkpoint(open, Measurements.second(live.now()), heavy),
+                1,
+                1,
+                TimeUnit.SECONDS);
+        team.meetAnd(() -> {
+          script = new Script(rig, plan, live, heavy, rowNodes);
+          script.play();
+        });
+        sides = heavy.stop();
+        mine = live.stop();
+      }
     }
     List<Traffic.Reach> all = team.collect(Traffic.Reach.class, mine);
     completeRound(
         open,
-        first,
         team.decide(
-            Traffic.Reach.class, () -> all.stream().reduce(Traffic.Reach::with).orElseThrow()));
+            Reaches.class,
+            () -> new Reaches(all.stream().reduce(Traffic.Reach::with).orElseThrow(), sides)));
   }
 
   /** Records how far the round may get, so that a later run can complete it if this one dies. */
-  private void checkpoint(Round open, long second) {
+  private void checkpoint(Round open, long second, HeavySenders heavy) {
     if (team.leads()) {
+      long ahead = CHECKPOINT_AHEAD_S + (plan.shape() == Shape.APP ? Swell.MOST_AHEAD_S : 0);
+      List<Long> sideEvents = heavy.wanted();
       state
-          .with(
-              open.holding((long) ((second + CHECKPOINT_AHEAD_S) * open.eventsPerSecond()), false))
+          .with(open.holding((long) ((second + ahead) * open.eventsPerSecond()), sideEvents, false))
           .write(stateFile);
+      heavy.allow(sideEvents);
     }
   }
 
-  /** Senders stop raggedly, so this sends what is left of the last cycle that any had begun. */
-  private void completeRound(Round open, long first, Traffic.Reach reach) {
-    RunState complete = state.with(open.holding(reach.high() - first, true));
+  /** Senders stop raggedly, so this sends what is left of all that any of them had begun. */
+  private void completeRound(Round open, Reaches reach) {
+    Workload before = state.workload();
+    List<Long> sideEvents =
+        sidesOf(before)
+            .mapToObj(side -> reach.sides().get(side).high() - before.sideLength(side))
+            .toList();
+    RunState complete =
+        state.with(open.holding(reach.main().high() - before.length(), sideEvents, true));
     Workload workload = complete.workload();
-    Loader.send(rig, workload, team.shares(), reach.low(), workload.length());
-    team.meetAnd(() -> admin.awaitVisible(2 * workload.length()));
+    Loader.send(rig, workload, team.shares(), reach.main().low(), workload.length());
+    sidesOf(workload)
+        .forEach(side ->
+            Loader.sendSide(
+                rig,
+                workload,
+                side,
+                team.shares(),
+                reach.sides().get(side).low(),
+                workload.sideLength(side)));
+    team.meetAnd(() -> admin.awaitVisible(workload.events()));
     save(complete);
+  }
+
+  private static IntStream sidesOf(Workload workload) {
+    return IntStream.range(0, workload.sideStreams().size());
   }
 
   private void checkAll() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -17,14 +18,22 @@ import tools.jackson.databind.JsonNode;
  * @param cluster a fingerprint that tells this cluster from others
  * @param loadS how long the history took, or 0 if it is not all in
  */
-record RunState(long cluster, long seed, Scale scale, double loadS, List<Round> rounds) {
-  private static final int FORMAT = 1;
+record RunState(
+    long cluster, long seed, Scale scale, Shape shape, double loadS, List<Round> rounds) {
+  private static final int FORMAT = 2;
+
+  /** A state file of format 1 names no shape. */
+  RunState {
+    shape = Objects.requireNonNullElse(shape, Shape.STANDARD);
+  }
 
   private record Stored(int format, long crc32c, RunState state) {}
 
   /** The file's state, or a fresh one if it is absent or about another cluster or workload. */
   static RunState read(Path file, ClusterFile cluster, Plan plan) {
-    RunState fresh = new RunState(crc(cluster.appToken()), plan.seed(), plan.scale(), 0, List.of());
+    RunState fresh =
+        new RunState(
+            crc(cluster.appToken()), plan.seed(), plan.scale(), plan.shape(), 0, List.of());
     if (!Files.exists(file)) {
       return fresh;
     }
@@ -34,14 +43,14 @@ record RunState(long cluster, long seed, Scale scale, double loadS, List<Round> 
         throw new RunFailed(file + " was written by a newer version");
       }
       Stored stored = Json.MAPPER.treeToValue(json, Stored.class);
-      if (stored == null
-          || stored.crc32c() != crc(Json.MAPPER.writeValueAsString(stored.state()))) {
+      if (stored == null || stored.crc32c() != crc(json.path("state").toString())) {
         throw new RunFailed(file + " is damaged");
       }
       RunState state = stored.state();
       boolean same =
           state.cluster == fresh.cluster
               && state.seed == fresh.seed
+              && state.shape == fresh.shape
               && state.scale.equals(fresh.scale);
       return same ? state : fresh;
     } catch (JacksonException e) {
@@ -65,21 +74,21 @@ record RunState(long cluster, long seed, Scale scale, double loadS, List<Round> 
   }
 
   Workload workload() {
-    return new Workload(seed, scale, rounds);
+    return new Workload(seed, scale, shape, rounds);
   }
 
   RunState withLoad(double seconds) {
-    return new RunState(cluster, seed, scale, seconds, rounds);
+    return new RunState(cluster, seed, scale, shape, seconds, rounds);
   }
 
   RunState with(Round round) {
     List<Round> more = new ArrayList<>(rounds);
     more.add(round);
-    return new RunState(cluster, seed, scale, loadS, more);
+    return new RunState(cluster, seed, scale, shape, loadS, more);
   }
 
   RunState withoutLastRound() {
-    return new RunState(cluster, seed, scale, loadS, rounds.subList(0, rounds.size() - 1));
+    return new RunState(cluster, seed, scale, shape, loadS, rounds.subList(0, rounds.size() - 1));
   }
 
   private static long crc(String text) {

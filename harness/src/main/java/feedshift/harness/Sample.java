@@ -12,12 +12,13 @@ import java.util.stream.IntStream;
 record Sample(List<Feed> feeds, List<Subject> subjects, int depth) {
   private static final int RANDOM = 100_000;
   private static final int HOT = 16;
+  private static final int FANS = 500;
   private static final int DEPTH = 1000;
 
   static Sample everything(Workload workload) {
     Scale scale = workload.scale();
     Sample sample = new Sample(new ArrayList<>(), new ArrayList<>(), Integer.MAX_VALUE);
-    IntStream.range(0, scale.users()).forEach(user -> sample.addUser(user, scale));
+    IntStream.range(0, workload.users()).forEach(user -> sample.addUser(user, scale));
     IntStream.range(0, scale.restaurants()).forEach(sample::addRestaurant);
     IntStream.range(0, (int) workload.count(Kind.POST)).forEach(sample::addPost);
     return sample;
@@ -32,6 +33,8 @@ record Sample(List<Feed> feeds, List<Subject> subjects, int depth) {
       sample.addRestaurant(hot);
     }
     workload.hotPosts().forEach(sample::addPost);
+    IntStream.range(scale.users(), workload.users()).forEach(user -> sample.addUser(user, scale));
+    sample.addFans(workload, dice.fork(1));
     for (int i = 0; i < RANDOM; i++) {
       long roll = dice.roll(i);
       int user = (int) Dice.below(roll, scale.users());
@@ -67,9 +70,21 @@ record Sample(List<Feed> feeds, List<Subject> subjects, int depth) {
         .toList();
   }
 
+  /** Random feeds would seldom be of the few users who followed a prolific author. */
+  private void addFans(Workload workload, Dice dice) {
+    for (int side = 0; side < workload.sideStreams().size(); side++) {
+      SideStream stream = workload.sideStreams().get(side);
+      long follows = 2 * stream.mix().countBefore(Kind.FOLLOW, workload.sideLength(side));
+      for (int i = 0; stream.name().equals(Stars.FANS) && i < Math.min(FANS, follows); i++) {
+        long follow = workload.sideNumber(side, Kind.FOLLOW, Dice.below(dice.roll(i), follows));
+        addUser(workload.actor(Kind.FOLLOW, follow), workload.scale());
+      }
+    }
+  }
+
   private void addUser(int user, Scale scale) {
     feeds.add(new Feed(Feed.Of.HOME, user));
-    if (user < scale.actives()) {
+    if (user < scale.actives() || user >= scale.users()) {
       feeds.add(new Feed(Feed.Of.AUTHOR, user));
     }
     subjects.add(new Subject(Subject.Of.USERS, user));

@@ -4,30 +4,48 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The phases of a round, as the leading load machine takes them under live traffic. */
 final class Script {
   private static final int SETTLE_S = 2;
 
-  /** The last two times are NaN in a round with no rollback. */
+  /**
+   * What a round gave, as far as it got. A time is NaN if that step did not end.
+   *
+   * @param more further fields of the report
+   */
   record Outcome(
-      List<Phase> phases, long entries, double moveS, double rollbackS, double secondMoveS) {}
+      List<Phase> phases,
+      long entries,
+      double moveS,
+      double rollbackS,
+      double secondMoveS,
+      ObjectNode more) {}
 
   private final Rig rig;
   private final Plan plan;
   private final Traffic traffic;
+  private final HeavySenders heavySenders;
+  private final RowNodes rowNodes;
+  private final NodeWatch nodes;
   private final Admin admin;
   private final Mover mover;
   private final List<Phase> phases = new ArrayList<>();
   private Usage usage;
   private int second;
   private long entries;
-  private double moveS;
+  private @Nullable Growth growth;
+  private double moveS = Double.NaN;
   private double rollbackS = Double.NaN;
   private double secondMoveS = Double.NaN;
 
-  Script(Rig rig, Plan plan, Traffic traffic) {
+  Script(Rig rig, Plan plan, Traffic traffic, HeavySenders heavySenders, RowNodes rowNodes) {
     this.rig = rig;
+    this.heavySenders = heavySenders;
+    this.rowNodes = rowNodes;
+    nodes = new NodeWatch(rig);
     this.plan = plan;
     this.traffic = traffic;
     admin = new Admin(rig);
@@ -35,7 +53,31 @@ final class Script {
     usage = Usage.read(admin);
   }
 
-  Outcome play() {
+  void play() {
+    try (nodes) {
+      nodes.start();
+      heavySenders.start();
+      playPhases();
+    }
+  }
+
+  Outcome outcome() {
+    ObjectNode more = Json.MAPPER.createObjectNode();
+    more.putPOJO("lost_nodes", nodes.lost()).set("per_node", nodes.byRoles());
+    if (!heavySenders.figures().isEmpty()) {
+      more.set("heavy_senders", heavySenders.figures());
+    }
+    if (growth != null) {
+      more.set("growth", growth.figures());
+    }
+    return new Outcome(phases, entries, moveS, rollbackS, secondMoveS, more);
+  }
+
+  void expectToStop(String node) {
+    nodes.expectToStop(node);
+  }
+
+  private void playPhases() {
     phase(
         Phase.WARM_UP,
         "Warming up under live traffic, unmeasured",
@@ -54,10 +96,18 @@ final class Script {
       phase(
           "finish",
           "Finishing: stopping the list nodes and evicting the row store's files",
-          mover::finish);
+          this::finish);
     }
-    phase("after", "Measuring on the row store", () -> waitUntil(second + plan.afterS()));
-    return new Outcome(phases, entries, moveS, rollbackS, secondMoveS);
+    phase(Phase.AFTER, "Measuring on the row store", () -> waitUntil(second + plan.afterS()));
+    if (plan.shape() == Shape.GROWTH) {
+      growth = new Growth(rig, plan, this, heavySenders, rowNodes);
+      growth.play();
+    }
+  }
+
+  private void finish() {
+    rig.cluster().withRole("list").forEach(node -> expectToStop(node.name()));
+    mover.finish();
   }
 
   private void move() {
@@ -73,10 +123,16 @@ final class Script {
   }
 
   /** A phase lasts to the end of the second in which its work ends. */
-  private void phase(String name, String announcement, Runnable work) {
+  void phase(String name, String announcement, Runnable work) {
     rig.progress().say(announcement);
     int from = second;
-    work.run();
+    try {
+      work.run();
+    } catch (RunFailed e) {
+      int to = Math.max(from + 1, Measurements.second(traffic.now()));
+      phases.add(new Phase(name, from, to, Json.MAPPER.createObjectNode()));
+      throw e;
+    }
     if (second == from || Measurements.second(traffic.now()) > second) {
       waitUntil(Measurements.second(traffic.now()) + 1);
     }
@@ -94,7 +150,7 @@ final class Script {
     second = end;
   }
 
-  private void watch(String news) {
+  void watch(String news) {
     traffic.checkRunning();
     rig.progress().tick(() -> news + lately());
   }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** A round second by second, as a table and as a plot. */
-record Timeline(Measurements measurements, List<Phase> phases) {
+record Timeline(Measurements measurements, List<Phase> phases, long startMs) {
   private static final int LEFT = 60;
   private static final int TOP = 50;
   private static final int WIDTH = 880;
@@ -17,7 +17,8 @@ record Timeline(Measurements measurements, List<Phase> phases) {
     StringBuilder csv =
         new StringBuilder(
             "second,phase,dc,events,pages,failed_pages,page_p50_ms,page_p99_ms,page_max_ms,ack_p50_ms,ack_p99_ms,"
-                + "counter_p99_ms,visible_away_max_ms,schedule_lag_p99_ms\n");
+                + "counter_p99_ms,visible_away_max_ms,schedule_lag_p99_ms,"
+                + "failed_counter_reads,failed_writes,unix_s\n");
     for (Phase phase : phases) {
       for (int second = phase.from(); second < phase.to(); second++) {
         for (int dc = 0; dc < 2; dc++) {
@@ -38,7 +39,10 @@ record Timeline(Measurements measurements, List<Phase> phases) {
                   acks.ms(99),
                   at(Metric.COUNTER_READ, dc, second).ms(99),
                   at(Metric.VISIBLE_AWAY, dc, second).ms(100),
-                  at(Metric.SCHEDULE_LAG, dc, second).ms(99));
+                  at(Metric.SCHEDULE_LAG, dc, second).ms(99),
+                  at(Metric.COUNTER_READ, dc, second).failed(),
+                  at(Metric.FAILED_WRITE, dc, second).count(),
+                  startMs / 1000 + second);
           csv.append(String.join(",", cells.stream().map(String::valueOf).toList())).append('\n');
         }
       }

@@ -1,19 +1,19 @@
 package feedshift.harness;
 
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One machine's open-loop live traffic, from its start until {@link #stop}. */
 final class Traffic implements AutoCloseable {
   private static final int REQUESTS_PER_LANE = 1500;
-  private static final int WARM_CONNECTIONS = 32;
+
   private static final long LONGEST_PARK_NANOS = 100_000_000;
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(2);
 
@@ -26,26 +26,26 @@ final class Traffic implements AutoCloseable {
 
   private final long origin;
   private final List<Driver> drivers = new ArrayList<>();
+  private final Queue<Probes.Outcome> unjudged = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException failure;
 
   /** Opens its connections now, and starts at the {@link System#nanoTime} {@code origin}. */
   Traffic(Rig rig, Workload workload, Plan plan, List<Share> shares, long first, long origin) {
     this.origin = origin;
-    Rates rates = plan.rates();
+    double requestsPerSecond = plan.rates().requestsPerSecond(plan.shape());
+    OwnWrites ownWrites = new OwnWrites(workload, plan.shape() == Shape.APP);
     for (Share share : shares) {
-      long wanted = (long) Math.ceil(rates.requestsPerSecond() / share.count() / REQUESTS_PER_LANE);
+      long wanted = (long) Math.ceil(requestsPerSecond / share.count() / REQUESTS_PER_LANE);
       int lanes = Math.clamp(wanted, 1, Math.max(1, Rig.CORES / shares.size()));
       EpochWatch epochs = new EpochWatch();
       for (int i = 0; i < lanes; i++) {
-        EventLoop loop = rig.nextLoop();
-        Client home = new Client(loop, rig.cluster(), share.dc());
-        Client away = new Client(loop, rig.cluster(), 1 - share.dc());
+        Swell swell = Swell.of(plan, share.dc());
         Lane lane =
-            new Lane(rig, workload, rates, share.split(i, lanes), first, origin, loop, home, away);
+            new Lane(
+                rig, workload, plan, swell, share.split(i, lanes), first, origin, rig.nextLoop());
         long seed = new Dice(plan.seed()).fork(first).roll(2L * lane.share().rank() + share.dc());
-        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, plan));
-        loop.execute(() -> home.warm(WARM_CONNECTIONS));
+        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, ownWrites));
       }
     }
     drivers.forEach(driver -> Thread.ofPlatform().daemon().name("pacer").start(driver::pace));
@@ -54,6 +54,11 @@ final class Traffic implements AutoCloseable {
   /** Nanoseconds since the start. */
   long now() {
     return System.nanoTime() - origin;
+  }
+
+  /** The probes whose judgement depends on when the link was cut. */
+  List<Probes.Outcome> unjudged() {
+    return List.copyOf(unjudged);
   }
 
   void checkRunning() {
@@ -97,13 +102,18 @@ final class Traffic implements AutoCloseable {
     private final Probes probes;
     private volatile long nextDue;
 
-    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, Plan plan) {
+    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
       this.lane = lane;
-      reads = new LiveReads(lane, random, epochs, plan);
-      probes = new Probes(lane);
-      writes =
-          new LiveWrites(
-              lane, random, ((IntConsumer) reads::onPostSaved).andThen(probes::onPostSaved));
+      reads = new LiveReads(lane, random, epochs, ownWrites);
+      probes = new Probes(lane, lane.plan().partitions() ? unjudged::add : null);
+      writes = new LiveWrites(lane, random, this::onSaved);
+    }
+
+    private void onSaved(Kind kind, long number) {
+      reads.onSaved(kind, number);
+      if (kind == Kind.POST) {
+        probes.onPostSaved((int) number);
+      }
     }
 
     boolean isSettled() {

@@ -7,7 +7,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What every node had used at one moment. */
 record Usage(long nanos, Map<String, JsonNode> nodes) {
   static Usage read(Admin admin) {
-    Map<String, JsonNode> nodes = admin.nodes();
+    Map<String, JsonNode> nodes = admin.nodesIfAny();
     return new Usage(System.nanoTime(), nodes);
   }
 
@@ -18,10 +18,7 @@ record Usage(long nanos, Map<String, JsonNode> nodes) {
     for (ClusterFile.Node node : cluster.nodes()) {
       JsonNode now = nodes.get(node.name());
       JsonNode then = earlier.nodes.get(node.name());
-      if (now != null
-          && then != null
-          && now.path("up").asBoolean(false)
-          && then.path("up").asBoolean(false)) {
+      if (now != null && then != null && isUp(now) && isUp(then)) {
         ObjectNode sums = byRoles.withObjectProperty(String.join("+", node.roles()));
         double cores = rise(then, now, "cpu_ms") / 1000 / seconds;
         add(sums, "nodes", 1);
@@ -38,8 +35,12 @@ record Usage(long nanos, Map<String, JsonNode> nodes) {
     return byRoles;
   }
 
+  static boolean isUp(JsonNode node) {
+    return node.path("up").asBoolean(false);
+  }
+
   /** A restarted node counts from zero again. */
-  private static double rise(JsonNode then, JsonNode now, String field) {
+  static double rise(JsonNode then, JsonNode now, String field) {
     double total = now.path(field).asDouble(0);
     double before = then.path(field).asDouble(0);
     return total >= before ? total - before : total;

@@ -1,6 +1,7 @@
 package feedshift.harness;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,15 +10,22 @@ import java.util.stream.IntStream;
  * the history, then the rounds of live traffic. An event is named by its kind and its number within
  * that kind. Users, posts and restaurants are dense numbers here, and random ids on the wire. An
  * event, its actor and a post are at home in data center {@code number % 2}.
+ *
+ * <p>A shape may add {@link SideStream}s. Their events are numbered after the main stream's, so
+ * those numbers hold only for one list of rounds. Their ids do not depend on it.
  */
 final class Workload {
-  private static final long HISTORY_START_MS = 1_735_689_600_000L;
-  private static final long HISTORY_SPAN_MS = Duration.ofDays(365).toMillis();
+  static final long HISTORY_START_MS = 1_735_689_600_000L;
+  static final long HISTORY_SPAN_MS = Duration.ofDays(365).toMillis();
+
   private static final int LATEST_MS = 60_000;
   private static final int KIND_BITS = 3;
+  private static final int STREAM_SHIFT = 56;
+  private static final int MAIN = -1;
   private static final int TRENDS = 64;
 
   private final Scale scale;
+  private final Shape shape;
   private final List<Round> rounds;
   private final Dice actors;
   private final Dice subjects;
@@ -30,9 +38,18 @@ final class Workload {
   private final Zipf restaurantSkew;
   private final Zipf postSkew;
   private final int trendPosts;
+  private final List<SideStream> sideStreams;
+
+  /** For each kind, the first number of each side stream, and then the count of all events. */
+  private final long[][] sideStarts = new long[Kind.values().length][];
 
   Workload(long seed, Scale scale, List<Round> rounds) {
+    this(seed, scale, Shape.STANDARD, rounds);
+  }
+
+  Workload(long seed, Scale scale, Shape shape, List<Round> rounds) {
     this.scale = scale;
+    this.shape = shape;
     this.rounds = List.copyOf(rounds);
     Dice dice = new Dice(seed).fork(scale.cycles());
     actors = dice.fork(1);
@@ -46,21 +63,65 @@ final class Workload {
     restaurantSkew = new Zipf(scale.restaurants());
     postSkew = new Zipf((int) inHistory(Kind.POST));
     trendPosts = (int) inHistory(Kind.POST) / TRENDS;
+    sideStreams = shape.sideStreams(scale, dice.fork(9));
+    long liveCycles = rounds.stream().mapToLong(Round::cycles).sum();
+    for (Kind kind : Kind.values()) {
+      long[] starts = new long[sideStreams.size() + 1];
+      starts[0] = inHistory(kind) + 2 * liveCycles * Mix.LIVE.share(kind);
+      for (int side = 0; side < sideStreams.size(); side++) {
+        starts[side + 1] = 2 * sideStreams.get(side).mix().countBefore(kind, sideLength(side));
+      }
+      Arrays.parallelPrefix(starts, Long::sum);
+      sideStarts[kind.ordinal()] = starts;
+    }
   }
 
   Scale scale() {
     return scale;
   }
 
-  /** The length of each data center's stream. */
+  /** The scale's users, and then the shape's own. */
+  int users() {
+    return scale.users() + shape.extraUsers();
+  }
+
+  List<SideStream> sideStreams() {
+    return sideStreams;
+  }
+
+  /** The length of a side stream in each data center. */
+  long sideLength(int side) {
+    return sideStreams.get(side).historyEvents()
+        + rounds.stream().mapToLong(round -> round.sideEvents().get(side)).sum();
+  }
+
+  /** This workload's number for an event that a side stream knows by its own number. */
+  long sideNumber(int side, Kind kind, long number) {
+    return sideStarts[kind.ordinal()][side] + number;
+  }
+
+  /** The same for a post of the side stream with this name. */
+  int sidePost(String stream, long number) {
+    int side = 0;
+    while (!sideStreams.get(side).name().equals(stream)) {
+      side++;
+    }
+    return (int) sideNumber(side, Kind.POST, number);
+  }
+
+  /** The events of every stream in both data centers. */
+  long events() {
+    return Arrays.stream(Kind.values()).mapToLong(this::count).sum();
+  }
+
+  /** The length of each data center's main stream. */
   long length() {
     return scale.historyEvents() + rounds.stream().mapToLong(Round::events).sum();
   }
 
   /** The events of a kind in both data centers. */
   long count(Kind kind) {
-    return inHistory(kind)
-        + 2 * rounds.stream().mapToLong(Round::cycles).sum() * Mix.LIVE.share(kind);
+    return sideStarts[kind.ordinal()][sideStreams.size()];
   }
 
   long inHistory(Kind kind) {
@@ -109,12 +170,39 @@ final class Workload {
   /** The post with this id, or -1 if this workload has none. */
   int postWithId(long id) {
     long key = eventIds.number(id);
-    long number = key >>> KIND_BITS;
-    return key == key(Kind.POST, number) && number < count(Kind.POST) ? (int) number : -1;
+    int side = (int) (key >>> STREAM_SHIFT) - 1;
+    if (side >= sideStreams.size()) {
+      return -1;
+    }
+    long own = (key & (1L << STREAM_SHIFT) - 1) >>> KIND_BITS;
+    long number = side == MAIN ? own : sideNumber(side, Kind.POST, own);
+    return number < count(Kind.POST) && key == key(Kind.POST, number) ? (int) number : -1;
   }
 
-  private static long key(Kind kind, long number) {
-    return number << KIND_BITS | kind.ordinal();
+  Page.Place placeOf(int post) {
+    return new Page.Place(
+        time(Kind.POST, post), eventId(Kind.POST, post), userId(actor(Kind.POST, post)));
+  }
+
+  /** Names an event by its stream, its number there and its kind. */
+  private long key(Kind kind, long number) {
+    int side = sideOf(kind, number);
+    return (side + 1L) << STREAM_SHIFT
+        | ownNumber(side, kind, number) << KIND_BITS
+        | kind.ordinal();
+  }
+
+  private int sideOf(Kind kind, long number) {
+    long[] starts = sideStarts[kind.ordinal()];
+    int side = MAIN;
+    while (side + 1 < sideStreams.size() && number >= starts[side + 1]) {
+      side++;
+    }
+    return side;
+  }
+
+  private long ownNumber(int side, Kind kind, long number) {
+    return side == MAIN ? number : number - sideStarts[kind.ordinal()][side];
   }
 
   /** The actor's counter that an event raises, which also gives its type. */
@@ -136,6 +224,10 @@ final class Workload {
   }
 
   int actor(Kind kind, long number) {
+    int side = sideOf(kind, number);
+    if (side != MAIN && kind != Kind.EDIT && kind != Kind.DELETE) {
+      return sideStreams.get(side).rules().actor(kind, ownNumber(side, kind, number));
+    }
     return switch (kind) {
       case POST, LIKE, UNLIKE -> anyActive(kind, number);
       case EDIT, DELETE -> actor(Kind.POST, subject(kind, number));
@@ -145,6 +237,10 @@ final class Workload {
 
   /** A post's restaurant, a follow's or unfollow's user, or else the post that the event names. */
   int subject(Kind kind, long number) {
+    int side = sideOf(kind, number);
+    if (side != MAIN && kind != Kind.POST) {
+      return sideStreams.get(side).rules().subject(this, kind, ownNumber(side, kind, number));
+    }
     return switch (kind) {
       case POST -> popularRestaurant(subjects.roll(key(kind, number)));
       case LIKE, UNLIKE -> popularPost(subjects.roll(key(kind, number)), positionOf(kind, number));
@@ -175,21 +271,56 @@ final class Workload {
 
   /** The posts that were the most liked at some time. */
   IntStream hotPosts() {
-    return IntStream.rangeClosed(1, (int) count(Kind.POST) / trendPosts)
+    return IntStream.rangeClosed(1, (int) sideStarts[Kind.POST.ordinal()][0] / trendPosts)
         .map(step -> step * trendPosts - 1);
   }
 
   long time(Kind kind, long number) {
-    long position = positionOf(kind, number);
     long roll = delays.roll(key(kind, number));
-    return timeAt(position) - (Dice.chance(roll, 1) ? Dice.below(roll, LATEST_MS) : 0);
+    int side = sideOf(kind, number);
+    if (side != MAIN) {
+      SideStream stream = sideStreams.get(side);
+      long position = stream.mix().positionOf(kind, ownNumber(side, kind, number) / 2);
+      return stream.rules().time(position, roll, sideTimeAt(side, position));
+    }
+    return dueTime(kind, number) - (Dice.chance(roll, 1) ? Dice.below(roll, LATEST_MS) : 0);
+  }
+
+  /** The time of an event of the main stream, unless it is one of the few that are dated back. */
+  long dueTime(Kind kind, long number) {
+    return timeAt(positionOf(kind, number));
+  }
+
+  /** Whether one event outranks another, by time and then by id. */
+  boolean isLater(Kind kind, long number, Kind otherKind, long other) {
+    int byTime = Long.compare(time(kind, number), time(otherKind, other));
+    return byTime != 0 ? byTime > 0 : eventId(kind, number) > eventId(otherKind, other);
+  }
+
+  private long sideTimeAt(int side, long position) {
+    SideStream stream = sideStreams.get(side);
+    long live = position - stream.historyEvents();
+    if (live < 0) {
+      return timeInHistory(position, stream.historyEvents());
+    }
+    long first = 0;
+    for (int i = 0; ; i++) {
+      Round round = rounds.get(i);
+      if (live < first + round.sideEvents().get(side)) {
+        return round.startMs() + stream.pace().dueMs(first, live);
+      }
+      first += round.sideEvents().get(side);
+    }
+  }
+
+  private static long timeInHistory(long position, long events) {
+    return HISTORY_START_MS + (long) ((double) position / events * HISTORY_SPAN_MS);
   }
 
   private long timeAt(long position) {
     long live = position - scale.historyEvents();
     if (live < 0) {
-      return HISTORY_START_MS
-          + (long) ((double) position / scale.historyEvents() * HISTORY_SPAN_MS);
+      return timeInHistory(position, scale.historyEvents());
     }
     for (int i = 0; ; i++) {
       Round round = rounds.get(i);
@@ -202,6 +333,10 @@ final class Workload {
 
   int rating(long post) {
     return 1 + (int) ((textRoll(Kind.POST, post) >>> 16 & 0xFF) % 5);
+  }
+
+  String text(Kind kind, long number) {
+    return Words.text(textRoll(kind, number), textLength(kind, number));
   }
 
   /** Chooses the words of a post or an edit. */

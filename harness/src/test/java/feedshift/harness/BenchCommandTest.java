@@ -8,10 +8,13 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -99,9 +102,155 @@ class BenchCommandTest {
   }
 
   @Test
+  void starsAgreeWithTheModelAndAreReportedApart() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      cluster.describeIn(dir);
+      cluster.refuseOneWriteIn = 20;
+      assertThat(bench("--shape stars --load-only").exit()).isZero();
+      Round interrupted =
+          new Round(1_780_000_000_000L, 300, 1, false, List.of(0L, 0L, 45L, 45L, 250L, 350L));
+      state(cluster, "--shape stars").with(interrupted).write(dir.resolve("bench-state.json"));
+      Result result = bench("--shape stars --round 2 --baseline-s 2");
+      assertThat(result.exit()).isZero();
+      JsonNode heavy = result.json().path("heavy_senders");
+      assertThat(heavy.propertyNames())
+          .containsExactly("star_bursts", "star_chatter", "fans", "import");
+      assertThat(heavy.findValues("saved_events")).anyMatch(saved -> saved.asLong() > 0);
+      assertThat((long) cluster.store.size())
+          .isEqualTo(state(cluster, "--shape stars").workload().events());
+    }
+  }
+
+  @Test
+  void growthMeasuresAtEachSizeAndRestartsARowNode() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      cluster.describeIn(dir);
+      int full = 32_000;
+      cluster.diskBytes = () -> cluster.store.size() < full ? 1 << 19 : 1 << 20;
+      // The import is held back from then until the restart, to keep the final check short.
+      cluster.refuses =
+          body ->
+              cluster.store.size() >= full
+                  && body.length() > 20_000
+                  && !cluster.commands.contains("west-main/stop");
+      Result result =
+          bench(
+              "--config " + dir.resolve("cluster.json"),
+              "--shape growth --row-memory-mb 1 --grow-to 1 --rate-factor 10 --page-factor 10");
+      assertThat(result.exit()).isZero();
+      JsonNode points = result.json().at("/growth/points");
+      assertThat(points.findValuesAsString("phase")).containsExactly("after", "at_1x", "restarted");
+      assertThat(points.at("/1/nodes/east-main/heap_mb").asInt()).isEqualTo(3);
+      assertThat(points.at("/1/page_p99_ms").isNumber()).isTrue();
+      assertThat(cluster.commands).containsSubsequence("finish", "west-main/stop");
+    }
+  }
+
+  @Test
+  void anAppsRefreshNoticesEachKindOfOwnWriteThatIsIgnored() throws IOException {
+    for (String ignored : List.of("", "follow", "unfollow", "edit", "delete")) {
+      try (MockCluster cluster = new MockCluster();
+          Rig rig = MockCluster.quietRig(cluster.file())) {
+        Workload workload =
+            new Workload(
+                1,
+                new Scale(Scale.LEAST_CYCLES),
+                List.of(new Round(1_800_000_000_000L, 20, 5, true)));
+        EventWriter writer = new EventWriter(workload);
+        OwnWrites ownWrites = new OwnWrites(workload, true);
+        Client client = rig.newClient(0);
+        for (long position = 0; position < workload.length(); position++) {
+          boolean live = position >= workload.scale().historyEvents();
+          cluster.store.ignoredType = live ? ignored : "";
+          Kind kind = workload.kindAt(position);
+          for (int dc = 0; dc < 2 && kind != Kind.LIKE && kind != Kind.UNLIKE; dc++) {
+            writer.write(dc, position);
+            cluster.store.save(Json.MAPPER.readTree(writer.take()));
+            long number = workload.numberAt(dc, position);
+            if (live && kind != Kind.POST) {
+              String path = new Feed(Feed.Of.HOME, workload.actor(kind, number)).path(workload);
+              Page page = new Page();
+              page.read(client.call(Request.get(path, "", Duration.ofSeconds(30))), true);
+              long reached = position;
+              rig.findings().check(dc, kind, () -> ownWrites.check(page, kind, number, reached));
+            }
+          }
+        }
+        List<String> wrong = rig.findings().summary().details();
+        if (ignored.isEmpty()) {
+          assertThat(wrong).isEmpty();
+        } else {
+          assertThat(wrong).anyMatch(line -> line.contains("acknowledged " + ignored));
+        }
+      }
+    }
+  }
+
+  @Test
+  void writesAreSavedWhileEveryConnectionForReadsWaits() throws IOException {
+    try (MockCluster cluster = new MockCluster();
+        Rig rig = MockCluster.quietRig(cluster.file())) {
+      cluster.ignores = path -> path.endsWith("/feed") || path.endsWith("/counters");
+      Plan plan = plan("--shape app --page-factor 1000");
+      Workload workload =
+          new Workload(1, plan.scale(), List.of(new Round(1_800_000_000_000L, 300, 100, true)));
+      try (Traffic traffic =
+          new Traffic(
+              rig,
+              workload,
+              plan,
+              List.of(new Share(0, 0, 1)),
+              plan.scale().historyEvents(),
+              System.nanoTime())) {
+        // By the third second, more reads have been due than a client has connections.
+        while (rig.measurements().spread(Measurements.Metric.ACK, 0, 2, 3).count() == 0) {
+          traffic.checkRunning();
+          assertThat(rig.findings().get(Findings.Count.FAILED_READS)).isZero();
+          Threads.sleep(Duration.ofMillis(50));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRunThatCannotEndStillGivesItsFigures() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      cluster.describeIn(dir);
+      cluster.tamper =
+          answer -> {
+            if (cluster.commands.contains("start") && answer.has("shards")) {
+              answer.putArray("shards").addObject().put("serving", "list").put("state", "failed");
+            }
+          };
+      Result result = bench("--out " + dir);
+      assertThat(result.exit()).isEqualTo(2);
+      assertThat(result.json().path("failed").asString()).contains("move failed");
+      assertThat(result.json().path("move_s").isNull()).isTrue();
+      assertThat(result.json().at("/phases/baseline/events_per_s").asDouble()).isPositive();
+    }
+  }
+
+  @Test
+  void aStateFileOfTheFirstFormatIsRead() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      String state =
+          """
+          {"cluster":%d,"seed":1,"scale":{"cycles":20},"load_s":1.5,"rounds":[\
+          {"start_ms":1780000000000,"events_per_second":300.0,"cycles":2,"complete":true}]}\
+          """
+              .formatted(crc("app"));
+      Files.writeString(
+          dir.resolve("bench-state.json"),
+          "{\"format\":1,\"crc32c\":%d,\"state\":%s}".formatted(crc(state), state));
+      assertThat(state(cluster).rounds())
+          .containsExactly(new Round(1_780_000_000_000L, 300, 2, true));
+    }
+  }
+
+  @Test
   void aNewerStateFileIsRefusedByItsVersion() throws IOException {
     try (MockCluster cluster = new MockCluster()) {
-      Files.writeString(dir.resolve("bench-state.json"), "{\"format\": 2}");
+      Files.writeString(dir.resolve("bench-state.json"), "{\"format\": 3}");
       assertThatThrownBy(() -> state(cluster)).hasMessageContaining("a newer version");
     }
   }
@@ -111,7 +260,14 @@ class BenchCommandTest {
     try (MockCluster cluster = new MockCluster()) {
       cluster.describeIn(dir);
       for (String options :
-          List.of("--scale box", "--part 2/2", "--dc east", "--round 0", "--config other.json")) {
+          List.of(
+              "--scale box",
+              "--part 2/2",
+              "--dc east",
+              "--round 0",
+              "--config other.json",
+              "--shape big",
+              "--grow-to 4")) {
         assertThat(bench(options).exit()).as(options).isEqualTo(2);
       }
       assertThat(cluster.store.size()).isZero();
@@ -119,17 +275,38 @@ class BenchCommandTest {
   }
 
   private RunState state(MockCluster cluster) {
-    PlanOptions options =
-        CommandLine.populateCommand(new PlanOptions(), TINY.trim().split(" ", -1));
-    return RunState.read(dir.resolve("bench-state.json"), cluster.file(), options.plan());
+    return state(cluster, "");
+  }
+
+  private RunState state(MockCluster cluster, String options) {
+    return RunState.read(dir.resolve("bench-state.json"), cluster.file(), plan(options));
+  }
+
+  private static Plan plan(String more) {
+    PlanOptions options = new PlanOptions();
+    new CommandLine(options)
+        .setOverwrittenOptionsAllowed(true)
+        .parseArgs((TINY + more).trim().split(" ", -1));
+    return options.plan();
+  }
+
+  private static long crc(String text) {
+    CRC32C crc = new CRC32C();
+    crc.update(text.getBytes(StandardCharsets.UTF_8));
+    return crc.getValue();
   }
 
   private Result bench(String options) {
+    return bench("--dir " + dir, options);
+  }
+
+  private Result bench(String where, String options) {
     StringWriter out = new StringWriter();
     int exit =
         new CommandLine(new BenchCommand())
             .setOut(new PrintWriter(out))
-            .execute((TINY + "--dir " + dir + " " + options).split(" ", -1));
+            .setOverwrittenOptionsAllowed(true)
+            .execute((TINY + where + " " + options).split(" ", -1));
     return new Result(exit, Json.MAPPER.readTree(out.toString()));
   }
 

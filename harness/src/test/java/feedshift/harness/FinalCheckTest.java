@@ -3,8 +3,6 @@ package feedshift.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -105,6 +103,6 @@ class FinalCheckTest {
   }
 
   private static Rig rig() {
-    return new Rig(cluster.file(), new Progress(new PrintStream(OutputStream.nullOutputStream())));
+    return MockCluster.quietRig(cluster.file());
   }
 }

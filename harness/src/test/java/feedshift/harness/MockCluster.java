@@ -3,6 +3,8 @@ package feedshift.harness;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +18,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,17 +36,30 @@ final class MockCluster implements AutoCloseable {
   /** Plants a fault in an answer. */
   volatile Consumer<ObjectNode> tamper = _ -> {};
 
+  volatile LongSupplier diskBytes = () -> 5_000_000;
+
+  /** Writes whose body matches are refused, with nothing saved. */
+  volatile Predicate<String> refuses = _ -> false;
+
   volatile int refuseOneWriteIn = Integer.MAX_VALUE;
+
+  /** Requests whose path matches are never answered. */
+  volatile Predicate<String> ignores = _ -> false;
 
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 512);
   private int writes;
+  private int starts;
   private int epoch = 1;
   private String state = "idle";
 
   MockCluster() throws IOException {
     server.createContext("/", this::serve);
     server.start();
+  }
+
+  static Rig quietRig(ClusterFile cluster) {
+    return new Rig(cluster, new Progress(new PrintStream(OutputStream.nullOutputStream())));
   }
 
   ClusterFile file() {
@@ -68,6 +85,18 @@ final class MockCluster implements AutoCloseable {
   }
 
   private void serve(HttpExchange exchange) throws IOException {
+    if (ignores.test(exchange.getRequestURI().getPath())) {
+      return;
+    }
+    if (exchange.getRequestURI().getPath().endsWith("/metrics")) {
+      String metrics = "feedshift_node_ready 1\nfeedshift_node_heap_live_bytes 3.0E6\n";
+      send(
+          exchange,
+          200,
+          (metrics + "feedshift_node_start_time_seconds " + starts)
+              .getBytes(StandardCharsets.UTF_8));
+      return;
+    }
     Map<String, String> query = new HashMap<>();
     for (String pair :
         Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "=").split("&", -1)) {
@@ -81,7 +110,10 @@ final class MockCluster implements AutoCloseable {
     exchange.getResponseHeaders().add("Feedshift-Store", serving());
     exchange.getResponseHeaders().add("Feedshift-Shard", "0");
     exchange.getResponseHeaders().add("Feedshift-Epoch", String.valueOf(epoch));
-    byte[] bytes = Json.MAPPER.writeValueAsBytes(answer);
+    send(exchange, status, Json.MAPPER.writeValueAsBytes(answer));
+  }
+
+  private static void send(HttpExchange exchange, int status, byte[] bytes) throws IOException {
     exchange.sendResponseHeaders(status, bytes.length);
     exchange.getResponseBody().write(bytes);
     exchange.close();
@@ -93,6 +125,9 @@ final class MockCluster implements AutoCloseable {
     }
     switch (path.get(2)) {
       case "events" -> {
+        if (refuses.test(body)) {
+          return 429;
+        }
         long saved = body.lines().map(Json.MAPPER::readTree).filter(store::save).count();
         answer.put("saved", saved).put("duplicates", body.lines().count() - saved);
         return ++writes % refuseOneWriteIn == 0 ? 503 : 200;
@@ -143,6 +178,7 @@ final class MockCluster implements AutoCloseable {
   private void admin(List<String> path, ObjectNode answer) {
     if (path.size() > 4) {
       commands.add(String.join("/", path.subList(4, path.size())));
+      starts += path.getLast().equals("stop") ? 1 : 0;
       state =
           Map.of("start", "moved", "rollback", "idle", "finish", "finished")
               .getOrDefault(path.get(4), state);
@@ -160,7 +196,7 @@ final class MockCluster implements AutoCloseable {
         .addObject()
         .put("name", "east-main")
         .put("up", true)
-        .put("disk_bytes", 5_000_000);
+        .put("disk_bytes", diskBytes.getAsLong());
   }
 
   private String serving() {

@@ -23,6 +23,9 @@ final class NaiveStore {
   private final Set<String> deleted = new HashSet<>();
   private final Map<String, Integer> counters = new HashMap<>();
 
+  /** Events of this type are saved and counted, but change no feed. */
+  volatile String ignoredType = "";
+
   /** Returns false for a repeat. */
   boolean save(JsonNode event) {
     String actor = event.path("actor").asString();
@@ -39,6 +42,9 @@ final class NaiveStore {
             + ":"
             + event.path("post").path("id").asString("");
     counters.merge("users/" + actor + "/" + type + "s", 1, Integer::sum);
+    if (type.equals(ignoredType)) {
+      return true;
+    }
     switch (type) {
       case "like", "unlike" -> counters.merge("posts/" + post + "/" + type + "s", 1, Integer::sum);
       case "edit" -> edits.merge(own(actor, post), event, NaiveStore::later);

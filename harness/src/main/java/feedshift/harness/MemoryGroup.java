@@ -1,0 +1,59 @@
+package feedshift.harness;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A Linux cgroup that limits the memory of its processes, their page cache included. */
+final class MemoryGroup implements AutoCloseable {
+  private static final Path ROOT = Path.of("/sys/fs/cgroup");
+  private static final String PROCESSES = "cgroup.procs";
+
+  private final Path own;
+  private final Path folder;
+
+  /**
+   * Version 1 of cgroups takes the new group inside this process's own. Version 2 allows no limits
+   * below a group that has processes, so there it goes beside it.
+   */
+  MemoryGroup(String name, long bytes) throws IOException {
+    boolean version2 = Files.exists(ROOT.resolve("cgroup.controllers"));
+    String controller = version2 ? "" : "memory";
+    own =
+        Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
+            .map(line -> line.split(":", 3))
+            .filter(fields -> fields[1].equals(controller))
+            .map(fields -> Path.of(ROOT.toString(), controller, fields[2]))
+            .findFirst()
+            .orElseThrow(() -> new IOException("this process is in no memory cgroup"));
+    folder = version2 && !own.equals(ROOT) ? own.resolveSibling(name) : own.resolve(name);
+    Files.createDirectory(folder);
+    try {
+      Files.writeString(
+          folder.resolve(version2 ? "memory.max" : "memory.limit_in_bytes"), Long.toString(bytes));
+    } catch (IOException e) {
+      Files.delete(folder);
+      throw e;
+    }
+  }
+
+  /** The same command, to run inside the group from its first instruction. */
+  List<String> enclose(List<String> command) {
+    String procs = folder.resolve(PROCESSES).toString();
+    List<String> enclosed =
+        new ArrayList<>(List.of("bash", "-c", "echo $$ >\"$0\" && exec \"$@\"", procs));
+    enclosed.addAll(command);
+    return enclosed;
+  }
+
+  /** Moves the processes back to this process's own group, and removes this one. */
+  @Override
+  public void close() throws IOException {
+    for (String pid : Files.readAllLines(folder.resolve(PROCESSES))) {
+      Files.writeString(own.resolve(PROCESSES), pid);
+    }
+    Files.delete(folder);
+  }
+}

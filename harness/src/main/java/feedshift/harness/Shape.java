@@ -1,0 +1,33 @@
+package feedshift.harness;
+
+import java.util.List;
+
+/** The kinds of traffic that a run can have. All of them share the standard history and mix. */
+enum Shape {
+  STANDARD,
+
+  /** Single events, a load that swells, long pages, and a refresh after any own write. */
+  APP,
+
+  /** Heavy senders beside the ordinary traffic. */
+  STARS,
+
+  /** An import that makes the data outgrow the row nodes' memory. */
+  GROWTH;
+
+  /** The streams that this shape sends beside the main one. */
+  List<SideStream> sideStreams(Scale scale, Dice dice) {
+    return switch (this) {
+      case STANDARD, APP -> List.of();
+      case STARS -> new Stars(scale, dice).streams();
+      case GROWTH ->
+          List.of(
+              ImportedEvents.stream(scale, dice, Pace.onDemand(Math.min(5000, scale.actives()))));
+    };
+  }
+
+  /** How many users this shape has beyond the scale's own. */
+  int extraUsers() {
+    return this == STARS ? Stars.USERS : 0;
+  }
+}

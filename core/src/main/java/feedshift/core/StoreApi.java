@@ -41,14 +41,31 @@ public final class StoreApi {
    * @param epochs the epoch of every shard, as the caller knows it for this cut
    * @param posts author and id of each post
    * @param bodies whether to return the posts' states as well as their counters
+   * @param maxBodyBytes the most that those states may take together; a store lowers it to {@link
+   *     #MAX_BODY_BYTES}
    */
   public record GatherQuery(
-      long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {}
+      long cut,
+      int[] epochs,
+      long[] posts,
+      boolean bodies,
+      long[] users,
+      long[] restaurants,
+      int maxBodyBytes) {
+    /** Enough for a few of the largest posts, and little enough not to hold other answers up. */
+    public static final int MAX_BODY_BYTES = 384 * 1024;
+
+    public GatherQuery(
+        long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {
+      this(cut, epochs, posts, bodies, users, restaurants, MAX_BODY_BYTES);
+    }
+  }
 
   /**
    * Values in the query's order. Each subject takes its {@link Counters.Subject#slots} numbers.
    *
-   * @param bodies each post's {@link PostState}, or an empty list if they were not asked for
+   * @param bodies the {@link PostState} of each of the first posts, as many as fit in {@link
+   *     GatherQuery#maxBodyBytes}, or an empty list if they were not asked for
    */
   public record Gathered(
       long[] postCounters, List<byte[]> bodies, long[] userCounters, long[] restaurantCounters) {}

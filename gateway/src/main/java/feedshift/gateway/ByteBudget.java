@@ -2,43 +2,54 @@ package feedshift.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes that requests, or answers, hold at once. Thread-safe. */
+/**
+ * Bounds the bytes that requests, or answers, hold at once. Small ones have a reserve beyond the
+ * limit, so that large ones cannot shut them out. Thread-safe.
+ */
 final class ByteBudget {
   static final int SMALL_BYTES = 64 * 1024;
 
   private final long limit;
+  private final long smallBytes;
+  private final long reserve;
   private final AtomicLong used = new AtomicLong();
+  private final AtomicLong refusals = new AtomicLong();
 
   ByteBudget(long limit) {
+    this(limit, SMALL_BYTES, limit / 4);
+  }
+
+  ByteBudget(long limit, long smallBytes, long reserve) {
     this.limit = limit;
+    this.smallBytes = smallBytes;
+    this.reserve = reserve;
   }
 
   static ByteBudget forHeap(long heapBytes) {
-    return new ByteBudget(Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES));
+    return new ByteBudget(limitForHeap(heapBytes));
   }
 
-  /**
-   * Takes {@code more} bytes for a request that will then hold {@code total}. Small requests have a
-   * reserve, so that bulk loads and slow uploads cannot shut live traffic out.
-   */
+  /** A tenth of the heap, but always enough for the largest request or page. */
+  static long limitForHeap(long heapBytes) {
+    return Math.max(heapBytes / 10, 2L * Request.MAX_BODY_BYTES);
+  }
+
+  /** Takes {@code more} bytes for a holder that will then have {@code total}. */
   boolean tryTake(long more, long total) {
-    if (used.addAndGet(more) <= (total <= SMALL_BYTES ? limit + limit / 4 : limit)) {
+    if (used.addAndGet(more) <= (total <= smallBytes ? limit + reserve : limit)) {
       return true;
     }
     giveBack(more);
-    return false;
-  }
-
-  /** Takes any amount while there is room at all, so that even the largest page can be sent. */
-  boolean tryOverdraw(long bytes) {
-    if (used.getAndAdd(bytes) < limit) {
-      return true;
-    }
-    giveBack(bytes);
+    refusals.incrementAndGet();
     return false;
   }
 
   void giveBack(long bytes) {
     used.addAndGet(-bytes);
+  }
+
+  /** How many takes have failed so far. While it rises, slow holders are in someone's way. */
+  long refusals() {
+    return refusals.get();
   }
 }

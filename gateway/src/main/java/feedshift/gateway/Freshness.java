@@ -36,6 +36,7 @@ final class Freshness {
   private long firstCutOffAt;
   private long lastCutOffAt;
   private volatile boolean isParted;
+  private volatile boolean isCutOff;
 
   Freshness(GatewayNode node, Loop loop) {
     this.node = node;
@@ -47,6 +48,11 @@ final class Freshness {
   boolean holdsAt(Cut cut) {
     long due = node.host().nanoTime() - PROMISE_NANOS;
     return home.holdsAllBefore(due, cut) && (isParted || abroad.holdsAllBefore(due, cut));
+  }
+
+  /** Whether the other side's events have stopped coming. Thread-safe. */
+  boolean isCutOff() {
+    return isCutOff;
   }
 
   /** Call once, on the shared loop. */
@@ -74,7 +80,8 @@ final class Freshness {
             && home.holdsAllBefore(now - PROMISE_NANOS, cut);
     mirroredEvents = mirrored;
     stuckSamples = isStuck ? stuckSamples + 1 : 0;
-    if (++silentSamples > SILENT_SAMPLES || stuckSamples > STUCK_SAMPLES) {
+    isCutOff = ++silentSamples > SILENT_SAMPLES || stuckSamples > STUCK_SAMPLES;
+    if (isCutOff) {
       firstCutOffAt = isParted ? firstCutOffAt : now;
       lastCutOffAt = now;
       isParted = true;

@@ -25,7 +25,8 @@ public final class Gateway {
   private static final long[] NONE = {};
 
   /** A request that has found its endpoint. {@code ids} are the path's variable segments. */
-  private record Call(Exchange exchange, List<String> ids, Parameters parameters, boolean admin) {
+  private record Call(
+      Exchange exchange, List<String> ids, Parameters parameters, boolean admin, boolean isEager) {
     long id(int index, String field) {
       return Decimals.id(field, ids.get(index));
     }
@@ -35,7 +36,8 @@ public final class Gateway {
     }
   }
 
-  private record Endpoint(String method, String[] pattern, Kind kind, Consumer<Call> handler) {
+  private record Endpoint(
+      String method, String[] pattern, Kind kind, List<String> parameters, Consumer<Call> handler) {
     /** The segments that the pattern's stars stand for, or null if the path does not fit. */
     @Nullable List<String> match(String[] path) {
       if (path.length != pattern.length) {
@@ -76,9 +78,14 @@ public final class Gateway {
 
   /** Call on the loop. The callback runs there exactly once, perhaps before this returns. */
   public void handle(Request request, Consumer<Response> onResponse) {
+    handle(request, false, onResponse);
+  }
+
+  /** The same. Under overload, a read is served last if its client {@code isEager}. */
+  void handle(Request request, boolean isEager, Consumer<Response> onResponse) {
     Exchange exchange = new Exchange(request, node, onResponse);
     try {
-      route(exchange);
+      route(exchange, isEager);
     } catch (Problem problem) {
       exchange.fail(problem);
     }
@@ -97,6 +104,16 @@ public final class Gateway {
     return declaredBytes > Request.MAX_BODY_BYTES ? Problem.bodyTooLarge() : null;
   }
 
+  /** Whether the request has one of the cluster's tokens. */
+  boolean knows(Request request) {
+    try {
+      access.isAdmin(request);
+      return true;
+    } catch (Problem _) {
+      return false;
+    }
+  }
+
   /** Answers a request that the transport has turned down. */
   void refuse(Request head, Problem problem, Consumer<Response> onResponse) {
     new Exchange(head, node, onResponse).fail(problem);
@@ -113,7 +130,12 @@ public final class Gateway {
         Kind.PAGE,
         call -> page(call, FeedKind.RESTAURANT, "restaurant"));
     add("GET", "/v1/users/*/posts/*", Kind.POST, call -> read(call, new Query.Post(call.post())));
-    add("GET", "/v1/counters", Kind.COUNTERS, call -> read(call, call.parameters.counts()));
+    add(
+        "GET",
+        "/v1/counters",
+        Kind.COUNTERS,
+        Parameters.COUNTS,
+        call -> read(call, call.parameters.counts()));
     add(
         "GET",
         "/v1/users/*/counters",
@@ -180,11 +202,23 @@ public final class Gateway {
     }
   }
 
+  /** Adds a route that takes the usual query parameters of its kind. */
   private void add(String method, String pattern, Kind kind, Consumer<Call> handler) {
-    endpoints.add(new Endpoint(method, pattern.split("/", -1), kind, handler));
+    List<String> parameters =
+        switch (kind) {
+          case PAGE -> Parameters.PAGE;
+          case POST, COUNTERS -> Parameters.READ;
+          default -> pattern.startsWith("/v1/admin") ? Parameters.ADMIN : Parameters.NONE;
+        };
+    add(method, pattern, kind, parameters, handler);
   }
 
-  private void route(Exchange exchange) {
+  private void add(
+      String method, String pattern, Kind kind, List<String> parameters, Consumer<Call> handler) {
+    endpoints.add(new Endpoint(method, pattern.split("/", -1), kind, parameters, handler));
+  }
+
+  private void route(Exchange exchange, boolean isEager) {
     Request request = exchange.request();
     String path;
     Parameters parameters;
@@ -214,10 +248,11 @@ public final class Gateway {
       }
       if (endpoint.method.equals(method)) {
         exchange.countAs(endpoint.kind);
+        parameters.allowOnly(endpoint.parameters);
         if (isAdminCall && relay.isForOther(parameters.dc())) {
           relay.forward(exchange, method, path);
         } else {
-          endpoint.handler.accept(new Call(exchange, ids, parameters, admin));
+          endpoint.handler.accept(new Call(exchange, ids, parameters, admin, isEager));
         }
       } else {
         exchange.send(
@@ -236,11 +271,11 @@ public final class Gateway {
     if (page.unbatched()) {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);
     }
-    reads.start(call.exchange, page, kind == FeedKind.HOME ? page.subject() : viewer);
+    reads.start(call.exchange, page, kind == FeedKind.HOME ? page.subject() : viewer, call.isEager);
   }
 
   private void read(Call call, Query query) {
-    reads.start(call.exchange, query, call.parameters.viewer());
+    reads.start(call.exchange, query, call.parameters.viewer(), call.isEager);
   }
 
   private void metrics(Exchange exchange) {

@@ -49,6 +49,7 @@ final class GatewayMetrics {
 
   final Counter hedges;
   final Counter readDetours;
+  final Counter overLimit;
   final Counter events;
   final Counter appends;
 
@@ -68,6 +69,8 @@ final class GatewayMetrics {
     hedges =
         counter(registry, "hedges", "Calls repeated to another replica for being late", "call");
     readDetours = counter(registry, "read_detours", "Extra steps that reads took", "step");
+    overLimit =
+        counter(registry, "over_limit", "Reads refused and connections closed at a limit", "limit");
     events = counter(registry, "events", "Events that the log answered for", "outcome");
     appends = counter(registry, "appends", "Appends sent to the log", "result");
     Histogram seconds =

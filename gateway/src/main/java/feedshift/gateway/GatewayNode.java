@@ -19,15 +19,23 @@ public final class GatewayNode {
   private static final Duration NEW_NODES_CHECK = Duration.ofSeconds(1);
   private static final Duration STALE = Duration.ofSeconds(3);
 
+  /** Counted in checks and not in time, so that a pause of this node is not taken for an outage. */
+  private static final long OUTAGE_CHECKS = Duration.ofSeconds(4).dividedBy(CUT_REFRESH);
+
+  /** More large pages than this at once would only be slower, on any heap. */
+  private static final long MOST_ANSWER_BYTES = 64 << 20;
+
   private final Host host;
   private final Layout layout;
   private final Dc dc;
   private final GatewayMetrics metrics;
   private final LogWriter log;
+  private final ByteBudget largeAnswers;
   private final StatusBoard status;
   private final Freshness freshness;
   private final AtomicReference<Cut> safeCut;
   private volatile long cutReadNanos;
+  private volatile int checksWithoutFreshCut;
 
   private GatewayNode(Host host, Loop loop, Layout layout) {
     this.host = host;
@@ -35,6 +43,8 @@ public final class GatewayNode {
     dc = layout.node(host.node()).dc();
     metrics = new GatewayMetrics(host.metrics());
     log = new LogWriter(host, loop, layout, metrics);
+    long answerBytes = Math.min(ByteBudget.limitForHeap(host.heapBytes()), MOST_ANSWER_BYTES);
+    largeAnswers = new ByteBudget(answerBytes, Read.MEDIUM_BYTES, answerBytes / 2);
     status = new StatusBoard(host, loop, layout, metrics);
     freshness = new Freshness(this, loop);
     safeCut = new AtomicReference<>(Cut.first(layout));
@@ -58,6 +68,7 @@ public final class GatewayNode {
             if (host.nanoTime() - node.cutReadNanos > recentNanos) {
               cuts.refresh();
             }
+            node.watchForOutage();
           });
     });
     return node;
@@ -71,7 +82,7 @@ public final class GatewayNode {
     long now = host.nanoTime();
     StatusBoard.Seen seen = status.latest();
     if (now - cutReadNanos >= STALE.toNanos()) {
-      return "a majority of control does not answer";
+      return whyNoFreshCut();
     }
     if (seen == null || now - seen.atNanos() > STALE.toNanos()) {
       return "control has no leader";
@@ -80,10 +91,26 @@ public final class GatewayNode {
     if (shard >= 0) {
       return "shard " + shard + " has no live copy in its serving store";
     }
-    if (!freshness.holdsAt(safeCut())) {
-      return "the visible cut is not known to hold all that was saved 3 seconds ago";
+    String why = whyNoFreshCut();
+    return why != null || log.reachedAll() ? why : "a log partition has not answered yet";
+  }
+
+  /** Why reads should fail without waiting: there has been no fresh cut for seconds. Or null. */
+  @Nullable String outage() {
+    return checksWithoutFreshCut > OUTAGE_CHECKS ? whyNoFreshCut() : null;
+  }
+
+  private void watchForOutage() {
+    checksWithoutFreshCut = whyNoFreshCut() == null ? 0 : checksWithoutFreshCut + 1;
+  }
+
+  private @Nullable String whyNoFreshCut() {
+    if (host.nanoTime() - cutReadNanos >= STALE.toNanos()) {
+      return "a majority of control does not answer";
     }
-    return log.reachedAll() ? null : "a log partition has not answered yet";
+    return freshness.holdsAt(safeCut())
+        ? null
+        : "the visible cut is not known to hold all that was saved 3 seconds ago";
   }
 
   void keepWarm(Loop loop, Role... roles) {
@@ -132,6 +159,10 @@ public final class GatewayNode {
 
   LogWriter log() {
     return log;
+  }
+
+  ByteBudget largeAnswers() {
+    return largeAnswers;
   }
 
   Freshness freshness() {

@@ -1,10 +1,10 @@
 package feedshift.gateway;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Layout;
 import feedshift.host.NettyLoop;
 import feedshift.host.RealHost;
-import feedshift.runtime.Host;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,15 +12,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -33,9 +30,8 @@ public final class GatewayRole {
   /** Few loops, since only calls from one loop share packets, and the kernel needs cores too. */
   private static final int CORES_PER_LOOP = 4;
 
-  private static final int MAX_LINE_BYTES = 32 * 1024;
-  private static final int MAX_CONNECTIONS_PER_LOOP = 16 * 1024;
-  private static final int SWEEPS_PER_UPLOAD = 12;
+  /** File descriptors that clients cannot have, for other nodes and other roles' files. */
+  private static final int RESERVED_FILES = 2048;
 
   private final GatewayNode node;
 
@@ -56,9 +52,16 @@ public final class GatewayRole {
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
     GatewayNode node = GatewayNode.start(host, shared, layout);
 
-    List<Server> servers =
+    long files =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    long sockets = Math.max(files - RESERVED_FILES, files / 2) / loops.size();
+    long bytes = limits.connectionBytes() / loops.size();
+    List<HttpConnections> servers =
         loops.stream()
-            .map(loop -> new Server(host, loop, new Gateway(host, loop, layout, node), limits))
+            .map(loop ->
+                new HttpConnections(
+                    loop, node, new Gateway(host, loop, layout, node), limits, bytes, sockets))
             .toList();
     AdminRelay.serve(host, layout, loops.getFirst(), servers.getFirst().gateway);
     ClusterConfig.Node self = layout.node(host.node());
@@ -79,7 +82,7 @@ public final class GatewayRole {
 
   private static Channel listen(
       NettyLoop loop,
-      List<Server> servers,
+      List<HttpConnections> servers,
       Consumer<SocketChannel> secure,
       InetSocketAddress address) {
     return new ServerBootstrap()
@@ -107,11 +110,11 @@ public final class GatewayRole {
 
   /** Deals new connections out to the loops, which are not one Netty group. */
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
-    private final List<Server> servers;
+    private final List<HttpConnections> servers;
     private final Consumer<SocketChannel> secure;
     private int next;
 
-    Acceptor(List<Server> servers, Consumer<SocketChannel> secure) {
+    Acceptor(List<HttpConnections> servers, Consumer<SocketChannel> secure) {
       this.secure = secure;
       this.servers = servers;
     }
@@ -121,51 +124,6 @@ public final class GatewayRole {
       next = (next + 1) % servers.size();
       secure.accept((SocketChannel) accepted);
       servers.get(next).adopt((SocketChannel) accepted);
-    }
-  }
-
-  /** One loop's connections. */
-  @SuppressWarnings("FutureReturnValueIgnored") // nothing is left to do if closing fails
-  private static final class Server {
-    private final Host host;
-    private final NettyLoop loop;
-    private final Gateway gateway;
-    private final HttpLimits limits;
-    private final Set<HttpConnection> connections = new LinkedHashSet<>();
-
-    Server(Host host, NettyLoop loop, Gateway gateway, HttpLimits limits) {
-      this.host = host;
-      this.loop = loop;
-      this.gateway = gateway;
-      this.limits = limits;
-      loop.execute(() ->
-          loop.every(
-              limits.upload().dividedBy(SWEEPS_PER_UPLOAD),
-              () -> List.copyOf(connections).forEach(HttpConnection::closeIfOverdue)));
-    }
-
-    void adopt(SocketChannel channel) {
-      channel.config().setAllowHalfClosure(true);
-      HttpConnection connection = new HttpConnection(channel, gateway, host, limits);
-      HttpDecoderConfig sizes =
-          new HttpDecoderConfig()
-              .setMaxInitialLineLength(MAX_LINE_BYTES)
-              .setMaxHeaderSize(MAX_LINE_BYTES)
-              .setMaxChunkSize(64 * 1024);
-      // The codec's own limit on pipelining drops the waiting requests unanswered.
-      channel.pipeline().addLast(new HttpServerCodec(sizes, Integer.MAX_VALUE), connection);
-      loop.eventLoop()
-          .register(channel)
-          .addListener(registered -> {
-            if (!registered.isSuccess()) {
-              return;
-            }
-            connections.add(connection);
-            channel.closeFuture().addListener(_ -> connections.remove(connection));
-            if (connections.size() > MAX_CONNECTIONS_PER_LOOP) {
-              channel.close();
-            }
-          });
     }
   }
 }

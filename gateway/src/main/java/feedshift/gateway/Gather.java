@@ -32,6 +32,11 @@ final class Gather {
     }
   }
 
+  /** What a first gather allows for bodies. {@link LargeGathers} fetches any that do not fit. */
+  private static final int BYTES_PER_POST = 1536;
+
+  private static final int BYTES_PER_CALL = 4096;
+
   private final ReadContext reads;
   private final Values values;
   private final Cut cut;
@@ -51,7 +56,7 @@ final class Gather {
   void batched(Runnable onDone) {
     List<Batch> batches = split(true);
     Runnable answered = new Countdown(batches.size() + 1, onDone);
-    batches.forEach(batch -> call(batch, answered));
+    batches.forEach(batch -> call(batch, allowance(batch), answered));
     answered.run();
   }
 
@@ -60,9 +65,28 @@ final class Gather {
     callInTurn(split(false).iterator(), onDone);
   }
 
+  /** One call, for as many of the lacking states as one node sends at once. */
+  void nextSlice(Runnable onDone) {
+    for (Batch batch : split(true)) {
+      batch.posts.removeIf(post -> !values.lacksState(post));
+      if (!batch.posts.isEmpty()) {
+        batch.users.clear();
+        batch.restaurants.clear();
+        call(batch, GatherQuery.MAX_BODY_BYTES, onDone);
+        return;
+      }
+    }
+    throw new IllegalStateException("no state is lacking");
+  }
+
+  private static int allowance(Batch batch) {
+    return BYTES_PER_CALL + BYTES_PER_POST * batch.posts.size();
+  }
+
   private void callInTurn(Iterator<Batch> batches, Runnable onDone) {
     if (batches.hasNext()) {
-      call(batches.next(), () -> callInTurn(batches, onDone));
+      Batch batch = batches.next();
+      call(batch, allowance(batch), () -> callInTurn(batches, onDone));
     } else {
       onDone.run();
     }
@@ -89,7 +113,7 @@ final class Gather {
     return batches;
   }
 
-  private void call(Batch batch, Runnable onDone) {
+  private void call(Batch batch, int maxBodyBytes, Runnable onDone) {
     long[] posts = new long[2 * batch.posts.size()];
     for (int i = 0; i < batch.posts.size(); i++) {
       posts[2 * i] = values.posts.keys.getLong(batch.posts.getInt(i));
@@ -102,7 +126,8 @@ final class Gather {
             posts,
             values.withStates,
             keys(values.users, batch.users),
-            keys(values.restaurants, batch.restaurants));
+            keys(values.restaurants, batch.restaurants),
+            maxBodyBytes);
     long askedAt = reads.node.host().nanoTime();
     HedgedCall.any(
         reads.gathers,
@@ -111,7 +136,7 @@ final class Gather {
         query,
         gathered -> {
           reads.node.metrics().storeAnswered(batch.store, reads.node.host().nanoTime() - askedAt);
-          take(batch, gathered);
+          take(batch, gathered, maxBodyBytes);
           onDone.run();
         },
         refusal -> {
@@ -120,12 +145,17 @@ final class Gather {
         });
   }
 
-  private void take(Batch batch, Gathered gathered) {
+  private void take(Batch batch, Gathered gathered, int maxBodyBytes) {
     values.posts.fill(batch.posts, gathered.postCounters());
     values.users.fill(batch.users, gathered.userCounters());
     values.restaurants.fill(batch.restaurants, gathered.restaurantCounters());
     for (int i = 0; i < gathered.bodies().size(); i++) {
       values.setState(batch.posts.getInt(i), gathered.bodies().get(i));
+    }
+    // One more body would have passed the limit, which tells roughly how large they are.
+    int sent = gathered.bodies().size();
+    for (int i = sent; values.withStates && i < batch.posts.size(); i++) {
+      values.setLacking(batch.posts.getInt(i), maxBodyBytes / (sent + 1));
     }
   }
 

@@ -13,6 +13,11 @@ import java.util.function.Consumer;
 final class HedgedCall<Q, R> {
   static final Duration TIMEOUT = Duration.ofMillis(800);
 
+  /** Replicas that have been down for seconds get only this long to show that they are back. */
+  private static final Duration PATIENCE_IN_OUTAGE = Duration.ofMillis(50);
+
+  private static final String OUTAGE = "the replicas have been down for seconds";
+
   private final Replicas<Q, R> replicas;
   private final Route route;
   private final int turn;
@@ -78,6 +83,11 @@ final class HedgedCall<Q, R> {
         .start();
   }
 
+  /** Whether a call failed in a lasting outage, so that trying again soon is pointless. */
+  static boolean isOutage(Refused refusal) {
+    return OUTAGE.equals(refusal.getMessage());
+  }
+
   boolean isOver() {
     return over;
   }
@@ -110,6 +120,21 @@ final class HedgedCall<Q, R> {
       ask(passedOver, startNanos);
     }
     planHedge(startNanos);
+    if (replicas.hasOutage(route, needed)) {
+      replicas.loop.schedule(
+          PATIENCE_IN_OUTAGE,
+          () -> {
+            if (!over && replicas.hasOutage(route, needed)) {
+              fail(new Refused(Refused.Reason.TIMEOUT, OUTAGE));
+            }
+          });
+    }
+  }
+
+  private void fail(Refused refusal) {
+    over = true;
+    onFailure.accept(
+        replicas.hasOutage(route, needed) ? new Refused(refusal.reason(), OUTAGE) : refusal);
   }
 
   private boolean hasSpare() {
@@ -171,13 +196,11 @@ final class HedgedCall<Q, R> {
     }
     if (route.hasDetour() && !refusal.reason().leavesDoubt()) {
       // The node itself has refused, and would say the same by its other way.
-      over = true;
-      onFailure.accept(refusal);
+      fail(refusal);
     } else if (hasSpare()) {
       askBest(replicas.host.nanoTime());
     } else if (answers.size() + Integer.bitCount(pending) < needed) {
-      over = true;
-      onFailure.accept(refusal);
+      fail(refusal);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -26,6 +27,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +36,32 @@ import org.slf4j.LoggerFactory;
 /**
  * One client's connection. It works on one request at a time and takes the next only when the last
  * answer has left, so pipelined requests keep their order and a slow reader holds only one answer.
+ * It tells {@link HttpConnections} how much memory it holds.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close ends the connection anyway
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(15);
+
+  /** The idle limit until a request with a token has come. */
+  private static final Duration STRANGER_IDLE_LIMIT = Duration.ofSeconds(60);
+
+  /** While others are refused for want of memory, a large body or page may take only this long. */
+  private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long EAGER_GAP_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long RETRY_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Estimates of the heap that a connection's objects take. */
+  private static final int PLAIN_BYTES = 3 * 1024;
+
+  private static final int TLS_BYTES = 32 * 1024;
+  private static final int BYTES_PER_HEADER = 160;
+
+  /** Once a newcomer has had time to show a token, its waiting counts this many times more. */
+  private static final int STRANGER_FACTOR = 1000;
+
+  private static final long STRANGER_GRACE_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Duration LINGER_LIMIT = Duration.ofSeconds(10);
 
@@ -48,6 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final byte[] NO_BODY = {};
 
   private final SocketChannel channel;
+  private final HttpConnections all;
   private final Gateway gateway;
   private final Host host;
   private final HttpLimits limits;
@@ -66,24 +90,146 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private boolean inputEnded;
   private long deadlineNanos;
-  private int unsentBytes;
   private int unreadRequests;
   private boolean overflowed;
+  private boolean hasShownToken;
+  private boolean isEager;
+  private boolean isDownloading;
+  private boolean isAborted;
 
-  HttpConnection(SocketChannel channel, Gateway gateway, Host host, HttpLimits limits) {
+  /** When the connection last began a request or an answer, or became idle. */
+  private long sinceNanos;
+
+  /** A request that begins before this time comes from an eager client. */
+  private long eagerUntilNanos;
+
+  private Response.@Nullable Stream stream;
+  private final int ownBytes;
+
+  /** Input that the codec has not yet turned into a request's head or its content. */
+  private int undecodedBytes;
+
+  private boolean isChunked;
+
+  /** The codec's line buffer never shrinks, so its largest size counts for good. */
+  private int longestHeadBytes;
+
+  private long requestBytes;
+  private long unreadBytes;
+  private long bodyBytes;
+  private long unsentBytes;
+  private long chargedBytes;
+
+  HttpConnection(SocketChannel channel, HttpConnections all) {
     this.channel = channel;
-    this.gateway = gateway;
-    this.host = host;
-    this.limits = limits;
+    this.all = all;
+    gateway = all.gateway;
+    host = all.host;
+    limits = all.limits;
     body = new RequestBody(limits.bodies());
     client = channel.remoteAddress() == null ? "unknown" : channel.remoteAddress().getHostString();
-    allow(IDLE_LIMIT);
+    ownBytes = channel.pipeline().get(SslHandler.class) == null ? PLAIN_BYTES : TLS_BYTES;
+    allow(STRANGER_IDLE_LIMIT);
+    eagerUntilNanos = sinceNanos;
+    channel.config().setAllowHalfClosure(true);
+    channel.pipeline().addLast(new Meter(), HttpRules.newCodec(), this);
   }
 
-  void closeIfOverdue() {
-    if (host.nanoTime() - deadlineNanos > 0) {
-      channel.close();
+  boolean isOverdue(long now) {
+    return now - deadlineNanos > 0;
+  }
+
+  boolean isSlowToUpload(long now) {
+    return receiving != null && bodyBytes > ByteBudget.SMALL_BYTES && now - sinceNanos > SLOW_NANOS;
+  }
+
+  boolean isSlowToDownload(long now) {
+    return isDownloading && unsentBytes > 0 && now - sinceNanos > SLOW_NANOS;
+  }
+
+  /** Ranks connections for closing: the memory held, times how long its client has let it wait. */
+  double waste(long now) {
+    boolean awaitsCluster = busy && unsentBytes == 0 && unread.isEmpty();
+    long waited = awaitsCluster ? 0 : now - sinceNanos;
+    long overstayed = hasShownToken ? 0 : Math.max(0, waited - STRANGER_GRACE_NANOS);
+    return chargedBytes * (waited + (double) STRANGER_FACTOR * overstayed);
+  }
+
+  /** Closes at once, without waiting for TLS to say goodbye to a client that may not be reading. */
+  void abort() {
+    isAborted = true;
+    weigh();
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
     }
+  }
+
+  /** Reports a change in what this connection holds. It may be closed as a result. */
+  void weigh() {
+    long bytes = 0;
+    if (channel.isOpen() && !isAborted) {
+      // A byte of an unfinished head is in two buffers, and may be a third of a parsed header.
+      long headers = Math.min(undecodedBytes / 3, HttpRules.MAX_HEADERS);
+      bytes =
+          ownBytes
+              + 2L * longestHeadBytes
+              + 2L * undecodedBytes
+              + BYTES_PER_HEADER * headers
+              + requestBytes
+              + unreadBytes
+              + 2 * Math.min(bodyBytes, ByteBudget.SMALL_BYTES)
+              + unsentBytes;
+    }
+    long more = bytes - chargedBytes;
+    chargedBytes = bytes;
+    all.charge(more);
+  }
+
+  private static long sizeOf(HttpObject part) {
+    if (part instanceof HttpRequest head) {
+      long bytes = BYTES_PER_HEADER * (head.headers().size() + 2L);
+      return head.decoderResult() instanceof HttpMessageDecoderResult sizes
+          ? bytes + sizes.totalSize()
+          : bytes;
+    }
+    return part instanceof HttpContent content
+        ? content.content().readableBytes() + (long) BYTES_PER_HEADER
+        : 0;
+  }
+
+  /** Sees input before the codec does, to account for what the codec keeps. */
+  private final class Meter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf input = (ByteBuf) message;
+      if (closing || overflowed) {
+        input.release();
+        return;
+      }
+      boolean wasIdle = undecodedBytes == 0;
+      undecodedBytes += input.readableBytes();
+      context.fireChannelRead(input);
+      if (wasIdle && undecodedBytes > 0 && !busy && receiving == null && !closing) {
+        allow(limits.head());
+      }
+      weigh();
+    }
+  }
+
+  /** Takes what the codec has just decoded off the count of undecoded input. */
+  private void noteDecoded(HttpObject part) {
+    if (part.decoderResult() instanceof HttpMessageDecoderResult sizes) {
+      longestHeadBytes = Math.max(longestHeadBytes, sizes.totalSize());
+      isChunked = HttpUtil.isTransferEncodingChunked((HttpRequest) part);
+      // The codec's sizes leave out line ends.
+      undecodedBytes -= sizes.totalSize() + 2 * (((HttpRequest) part).headers().size() + 2);
+    } else if (part instanceof HttpContent content) {
+      undecodedBytes -= content.content().readableBytes();
+      // The lines around chunks are not reported, and must not add up.
+      undecodedBytes = isChunked && part instanceof LastHttpContent ? 0 : undecodedBytes;
+    }
+    undecodedBytes = Math.max(0, undecodedBytes);
   }
 
   @Override
@@ -93,6 +239,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    noteDecoded(part);
+    unreadBytes += sizeOf(part);
     unreadRequests += part instanceof HttpRequest ? 1 : 0;
     unread.add(part);
     drain();
@@ -109,6 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     stopReading();
+    closeStream();
     if (!busy) {
       body.release();
     }
@@ -129,6 +278,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     draining = true;
     while (!busy && !unread.isEmpty()) {
       HttpObject part = unread.remove();
+      unreadBytes -= sizeOf(part);
       try {
         take(part);
       } finally {
@@ -154,6 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       keepAlive = false;
       refuse(request, malformed(part.decoderResult().cause()));
     } else if (part instanceof HttpContent content) {
+      bodyBytes += content.content().readableBytes();
       Problem problem = body.add(content.content());
       if (problem != null) {
         refuse(request, problem);
@@ -161,7 +312,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         receiving = null;
         busy = true;
         allow(IDLE_LIMIT);
-        gateway.handle(request.withBody(body.take()), response -> sendIfRoom(request, response));
+        gateway.handle(request.withBody(body.take()), isEager, this::send);
       }
     }
   }
@@ -175,10 +326,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             NO_BODY,
             client);
     receiving = request;
+    requestBytes = sizeOf(head);
     unreadRequests--;
     keepAlive = HttpUtil.isKeepAlive(head) && !(overflowed && unreadRequests == 0);
     headOnly = request.method().equals("HEAD");
     allow(limits.upload());
+    isEager = sinceNanos - eagerUntilNanos < 0;
+    hasShownToken = hasShownToken || gateway.knows(request);
     if (head.decoderResult().isFailure()) {
       return;
     }
@@ -206,7 +360,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static Problem malformed(Throwable cause) {
     return switch (cause) {
       case TooLongHttpLineException _ -> new Problem(414, "the request line exceeds 32 KiB");
-      case TooLongHttpHeaderException _ -> new Problem(431, "the headers exceed 32 KiB");
+      case TooLongHttpHeaderException _ ->
+          new Problem(431, "the headers exceed 32 KiB or 100 lines");
       default -> new Problem(400, "the request is not valid HTTP");
     };
   }
@@ -217,23 +372,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     gateway.refuse(request, problem, this::send);
   }
 
-  /** A page can take megabytes, which stay here for as long as its client does not read. */
-  private void sendIfRoom(Request request, Response response) {
-    int bytes = response.body().remaining();
-    if (bytes <= ByteBudget.SMALL_BYTES) {
-      send(response);
-    } else if (limits.answers().tryOverdraw(bytes)) {
-      unsentBytes = bytes;
-      send(response);
-    } else {
-      refuse(request, new Problem(503, "too many large answers wait for their clients"));
-    }
-  }
-
   private void send(Response response) {
     body.release();
+    bodyBytes = 0;
+    requestBytes = 0;
+    boolean asksToWait = response.status() == 503 || response.status() == 429;
+    allow(limits.download());
+    eagerUntilNanos = sinceNanos + (asksToWait ? RETRY_AFTER_NANOS : EAGER_GAP_NANOS);
     HttpResponseStatus status = HttpRules.status(response.status());
     Response.Stream stream = response.stream();
+    this.stream = stream;
+    isDownloading = stream != null && response.headers().containsKey("Content-Length");
     HttpResponse head;
     if (stream == null) {
       ByteBuf content =
@@ -242,8 +391,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       head.headers().setInt("Content-Length", content.readableBytes());
     } else {
       head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
-      HttpUtil.setTransferEncodingChunked(head, !oldProtocol);
-      keepAlive &= !oldProtocol;
+      if (!isDownloading) {
+        HttpUtil.setTransferEncodingChunked(head, !oldProtocol);
+        keepAlive &= !oldProtocol;
+        resetIfCutShort(true);
+      }
     }
     response.headers().forEach(head.headers()::add);
     HttpRules.complete(head, host.wallMillis());
@@ -254,47 +406,81 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void pull(Response.Stream stream) {
+    if (!channel.isOpen()) {
+      return;
+    }
     if (headOnly) {
-      write(LastHttpContent.EMPTY_LAST_CONTENT, this::answered);
+      endStream();
       return;
     }
     // A failure closes the connection without the last chunk, which tells the client.
     stream.next(
         chunk -> {
           if (chunk.length == 0) {
-            write(LastHttpContent.EMPTY_LAST_CONTENT, this::answered);
+            endStream();
           } else {
-            write(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), () -> pull(stream));
+            // A timer, unlike a task, lets the loop serve its other sockets between chunks.
+            write(
+                new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)),
+                () -> channel.eventLoop().schedule(() -> pull(stream), 0, TimeUnit.NANOSECONDS));
           }
         },
         channel::close);
   }
 
+  private void endStream() {
+    resetIfCutShort(false);
+    write(LastHttpContent.EMPTY_LAST_CONTENT, this::answered);
+  }
+
+  /** HTTP/1.0 ends a body by closing, so only a reset can tell its client that some is missing. */
+  private void resetIfCutShort(boolean resets) {
+    if (oldProtocol && channel.isOpen()) {
+      channel.config().setSoLinger(resets ? 0 : -1);
+    }
+  }
+
+  /** A page must be taken whole within the time limit, and an export chunk by chunk. */
   private void write(HttpObject part, Runnable onSent) {
-    allow(limits.download());
+    if (stream != null && !isDownloading) {
+      allow(limits.download());
+    }
+    unsentBytes = part instanceof HttpContent content ? content.content().readableBytes() : 0;
     ChannelFuture sent = channel.writeAndFlush(part);
+    if (!sent.isDone()) {
+      weigh();
+    }
     sent.addListener(_ -> {
-      if (unsentBytes > 0) {
-        limits.answers().giveBack(unsentBytes);
-        unsentBytes = 0;
-      }
+      unsentBytes = 0;
       if (sent.isSuccess()) {
         onSent.run();
       } else {
         channel.close();
+        closeStream();
       }
     });
   }
 
+  private void closeStream() {
+    Response.Stream open = stream;
+    stream = null;
+    isDownloading = false;
+    if (open != null) {
+      open.close();
+    }
+  }
+
   private void answered() {
     busy = false;
-    allow(keepAlive ? IDLE_LIMIT : LINGER_LIMIT);
+    closeStream();
+    allow(!keepAlive ? LINGER_LIMIT : hasShownToken ? IDLE_LIMIT : STRANGER_IDLE_LIMIT);
     if (!keepAlive) {
       // Closing with input unread would reset the connection, and could lose the answer.
       stopReading();
       endOutput();
     }
     drain();
+    weigh();
   }
 
   /** Netty ends the socket's output behind TLS's back, which a client takes for a truncation. */
@@ -311,9 +497,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     closing = true;
     unread.forEach(ReferenceCountUtil::release);
     unread.clear();
+    unreadBytes = 0;
   }
 
   private void allow(Duration limit) {
-    deadlineNanos = host.nanoTime() + limit.toNanos();
+    sinceNanos = host.nanoTime();
+    deadlineNanos = sinceNanos + limit.toNanos();
   }
 }

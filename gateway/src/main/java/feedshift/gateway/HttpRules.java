@@ -1,11 +1,17 @@
 package feedshift.gateway;
 
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import java.util.Date;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What RFC 9110 and RFC 9112 ask of a server, and Netty's codec leaves to it. */
 final class HttpRules {
+  static final int MAX_HEADERS = 100;
+  private static final int MAX_LINE_BYTES = 32 * 1024;
   private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?#]*");
 
   private record Second(long number, String text) {}
@@ -24,6 +32,43 @@ final class HttpRules {
   /** The path and query of a target, which a proxy may send as a whole URL. */
   static String originForm(String target) {
     return target.startsWith("/") ? target : SCHEME_AND_AUTHORITY.matcher(target).replaceFirst("");
+  }
+
+  /**
+   * Netty limits only the headers' bytes, and a short line takes forty times its size in memory.
+   */
+  static HttpServerCodec newCodec() {
+    HttpHeadersFactory counted =
+        new HttpHeadersFactory() {
+          @Override
+          public HttpHeaders newHeaders() {
+            return new CountedHeaders();
+          }
+
+          @Override
+          public HttpHeaders newEmptyHeaders() {
+            return new CountedHeaders();
+          }
+        };
+    HttpDecoderConfig sizes =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_LINE_BYTES)
+            .setMaxChunkSize(64 * 1024)
+            .setHeadersFactory(counted)
+            .setTrailersFactory(counted);
+    // The codec's own limit on pipelining drops the waiting requests unanswered.
+    return new HttpServerCodec(sizes, Integer.MAX_VALUE);
+  }
+
+  private static final class CountedHeaders extends DefaultHttpHeaders {
+    @Override
+    public HttpHeaders add(CharSequence name, Object value) {
+      if (size() == MAX_HEADERS) {
+        throw new TooLongHttpHeaderException();
+      }
+      return super.add(name, value);
+    }
   }
 
   /** Why a request must be refused and its connection closed, or null. */

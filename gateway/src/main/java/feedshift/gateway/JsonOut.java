@@ -3,6 +3,7 @@ package feedshift.gateway;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberOutput;
 
@@ -12,17 +13,30 @@ import tools.jackson.core.io.NumberOutput;
  */
 final class JsonOut {
   private static final int KEPT_BYTES = 256 * 1024;
-  private static final boolean[] NEEDS_ESCAPE = new boolean[256];
+
+  /** How many bytes an escape adds to each byte of a text. */
+  private static final byte[] ESCAPE_BYTES = new byte[256];
 
   static {
-    Arrays.fill(NEEDS_ESCAPE, 0, ' ', true);
-    NEEDS_ESCAPE['"'] = true;
-    NEEDS_ESCAPE['\\'] = true;
+    Arrays.fill(ESCAPE_BYTES, 0, ' ', (byte) 5);
+    ESCAPE_BYTES['\n'] = 1;
+    ESCAPE_BYTES['"'] = 1;
+    ESCAPE_BYTES['\\'] = 1;
   }
 
   private byte[] bytes = new byte[256];
   private int size;
   private boolean afterValue;
+  private boolean skipsTexts;
+  private long skippedBytes;
+
+  /** The length of what the writer writes, without the cost of copying and escaping its texts. */
+  static long measure(Consumer<JsonOut> writer) {
+    JsonOut json = new JsonOut();
+    json.skipsTexts = true;
+    writer.accept(json);
+    return json.size + json.skippedBytes;
+  }
 
   /** A member's name, encoded once for a hot path. */
   static byte[] encodeName(String name) {
@@ -36,6 +50,18 @@ final class JsonOut {
     size = 0;
     afterValue = false;
     return this;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Hands over what has been written, so that the same document can go on in a new chunk. */
+  byte[] takeChunk() {
+    byte[] chunk = toArray();
+    bytes = new byte[256];
+    size = 0;
+    return chunk;
   }
 
   ByteBuffer view() {
@@ -104,9 +130,17 @@ final class JsonOut {
 
   JsonOut text(byte[] utf8) {
     separate().put('"');
+    if (skipsTexts) {
+      int length = utf8.length;
+      for (byte b : utf8) {
+        length += ESCAPE_BYTES[b & 0xff];
+      }
+      skippedBytes += length;
+      return put('"').endValue();
+    }
     int runStart = 0;
     for (int i = 0; i < utf8.length; i++) {
-      if (NEEDS_ESCAPE[utf8[i] & 0xff]) {
+      if (ESCAPE_BYTES[utf8[i] & 0xff] != 0) {
         put(utf8, runStart, i - runStart).escape((char) utf8[i]);
         runStart = i + 1;
       }

@@ -6,6 +6,7 @@ import feedshift.core.FeedKey;
 import feedshift.core.PostState;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,11 @@ import org.slf4j.LoggerFactory;
 final class PageAnswer implements Answer {
   private static final Logger LOG = LoggerFactory.getLogger(PageAnswer.class);
   private static final int WIDTH = StoreApi.FeedRow.WIDTH;
+
+  /** A page with more bytes of posts is written a chunk at a time, as its client takes it. */
+  private static final int LARGE_BYTES = 192 * 1024;
+
+  private static final int CHUNK_BYTES = 64 * 1024;
 
   private final long[] entries;
   private final int shown;
@@ -44,31 +50,78 @@ final class PageAnswer implements Answer {
     return values;
   }
 
+  boolean isLarge() {
+    return values.expectedStateBytes() > LARGE_BYTES;
+  }
+
   @Override
   public Response toResponse(JsonOut json) {
-    json.beginObject().name("entries").beginArray();
-    for (int i = 0; i < shown; i++) {
-      Event post = PostState.shown(values.state(i));
-      if (post == null
-          || post.time() != entries[i * WIDTH]
-          || post.subject() != entries[i * WIDTH + 3]) {
-        LOG.error(
-            "At cut {}, shard {} has the entry {}, but its post's shard disagrees",
-            cut.number(),
-            shard,
-            key(i));
-        return new Problem(503, "the stores disagree about a post of this page").toResponse();
+    Response response;
+    try {
+      if (isLarge()) {
+        long length = JsonOut.measure(out -> write(out, 0, Integer.MAX_VALUE));
+        response =
+            Response.streamed("application/json", new Chunks())
+                .with("Content-Length", Long.toString(length));
+      } else {
+        write(json, 0, Integer.MAX_VALUE);
+        response = Response.json(200, json);
       }
-      EventJson.writeEntry(json, post, values, i, authors[i], values.restaurants, restaurants[i]);
+    } catch (Problem disagreement) {
+      return disagreement.toResponse();
     }
-    json.endArray()
-        .name("next")
-        .string(entries.length > shown * WIDTH ? Cursor.encode(key(shown - 1)) : null);
     int epoch = cut.epochs()[shard];
-    return Response.json(200, json.endObject())
+    return response
         .with("Feedshift-Store", Role.servingIn(epoch).toString())
         .with("Feedshift-Shard", Integer.toString(shard))
         .with("Feedshift-Epoch", Integer.toString(epoch));
+  }
+
+  /** Writes the page from an entry on, until it has written enough. Returns the next entry. */
+  private int write(JsonOut json, int from, int enoughBytes) {
+    if (from == 0) {
+      json.beginObject().name("entries").beginArray();
+    }
+    int i = from;
+    for (; i < shown && json.size() < enoughBytes; i++) {
+      EventJson.writeEntry(
+          json, post(i), values, i, authors[i], values.restaurants, restaurants[i]);
+    }
+    if (i == shown) {
+      json.endArray()
+          .name("next")
+          .string(entries.length > shown * WIDTH ? Cursor.encode(key(shown - 1)) : null)
+          .endObject();
+    }
+    return i;
+  }
+
+  private Event post(int entry) {
+    Event post = PostState.shown(values.state(entry));
+    if (post == null
+        || post.time() != entries[entry * WIDTH]
+        || post.subject() != entries[entry * WIDTH + 3]) {
+      LOG.error(
+          "At cut {}, shard {} has the entry {}, but its post's shard disagrees",
+          cut.number(),
+          shard,
+          key(entry));
+      throw new Problem(503, "the stores disagree about a post of this page");
+    }
+    return post;
+  }
+
+  private final class Chunks implements Response.Stream {
+    private final JsonOut json = new JsonOut();
+    private int nextEntry;
+
+    @Override
+    public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
+      if (nextEntry < shown) {
+        nextEntry = write(json, nextEntry, CHUNK_BYTES);
+      }
+      onChunk.accept(json.takeChunk());
+    }
   }
 
   private FeedKey key(int entry) {

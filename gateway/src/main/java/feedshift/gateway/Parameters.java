@@ -1,8 +1,6 @@
 package feedshift.gateway;
 
 import feedshift.core.FeedKind;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A read's query string. Each method throws a {@link Problem} for a bad value. */
 final class Parameters {
-  private static final int DEFAULT_LIMIT = 50;
+  static final List<String> NONE = List.of();
+  static final List<String> READ = List.of("viewer");
+  static final List<String> PAGE = List.of("limit", "cursor", "viewer", "gather");
+  static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer");
+  static final List<String> ADMIN = List.of("dc");
+
+  static final int DEFAULT_LIMIT = 50;
+  private static final int MAX_NAME_SHOWN = 64;
   private static final int MAX_LIMIT = 200;
   private static final int MAX_SUBJECTS = 500;
 
@@ -19,6 +24,21 @@ final class Parameters {
 
   Parameters(Map<String, List<String>> values) {
     this.values = values;
+  }
+
+  /** Refuses any parameter that the route does not take, or that is given more than once. */
+  void allowOnly(List<String> names) {
+    values.forEach((name, given) -> {
+      if (!names.contains(name)) {
+        throw Problem.invalid(
+            name.length() > MAX_NAME_SHOWN ? name.substring(0, MAX_NAME_SHOWN) + "..." : name,
+            "is not a query parameter of this call, which takes "
+                + (names.isEmpty() ? "none" : String.join(", ", names)));
+      }
+      if (given.size() > 1) {
+        throw Problem.invalid(name, "is given twice");
+      }
+    });
   }
 
   long viewer() {
@@ -37,7 +57,11 @@ final class Parameters {
       throw Problem.invalid("limit", "must be an integer from 1 to " + MAX_LIMIT);
     }
     String cursor = single("cursor");
-    boolean unbatched = "unbatched".equals(single("gather"));
+    String gather = single("gather");
+    boolean unbatched = gather != null;
+    if (gather != null && !gather.equals("unbatched")) {
+      throw Problem.invalid("gather", "must be unbatched, or left out");
+    }
     if (unbatched && !admin) {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
@@ -78,20 +102,13 @@ final class Parameters {
   }
 
   private List<String> list(String name) {
-    List<String> items = new ArrayList<>();
-    for (String value : values.getOrDefault(name, List.of())) {
-      if (!value.isEmpty()) {
-        Collections.addAll(items, value.split(",", -1));
-      }
-    }
-    return items;
+    String value = single(name);
+    return value == null || value.isEmpty() ? List.of() : List.of(value.split(",", -1));
   }
 
   private @Nullable String single(String name) {
     List<String> given = values.get(name);
-    if (given != null && given.size() > 1) {
-      throw Problem.invalid(name, "is given twice");
-    }
+
     return given == null ? null : given.getFirst();
   }
 }

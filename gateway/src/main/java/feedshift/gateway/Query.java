@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a read asks for. */
 sealed interface Query {
+  /** How much of the admission limit it takes, where a default page takes one. */
+  default int slots() {
+    return 1;
+  }
+
   /** A post's identity. */
   record PostId(long author, long id) {}
 
@@ -16,7 +21,12 @@ sealed interface Query {
    * @param unbatched gathers key by key, to measure what batching saves
    */
   record Page(FeedKind kind, long subject, @Nullable FeedKey after, int limit, boolean unbatched)
-      implements Query {}
+      implements Query {
+    @Override
+    public int slots() {
+      return Math.ceilDiv(limit, Parameters.DEFAULT_LIMIT);
+    }
+  }
 
   /** One post. */
   record Post(PostId post) implements Query {}
@@ -27,5 +37,10 @@ sealed interface Query {
    * @param flat there is one subject, and its counters are the whole answer
    */
   record Counts(long[] users, long[] restaurants, List<PostId> posts, boolean flat)
-      implements Query {}
+      implements Query {
+    @Override
+    public int slots() {
+      return 1 + (users.length + restaurants.length + posts.size()) / 200;
+    }
+  }
 }

@@ -5,70 +5,125 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Locale;
 
-/** One read's life: attempts until one gives the right answer, or until the deadline gives 503. */
+/**
+ * One read's life: attempts until one gives the right answer, or until the deadline gives 503. It
+ * holds an admission slot only while it works, and reserves memory for anything unusually large.
+ */
 final class Read {
+  /** Answers up to this size have a reserve that larger ones cannot use. */
+  static final int MEDIUM_BYTES = 1 << 20;
+
   private static final Duration DEADLINE = Duration.ofSeconds(2);
 
   /** With the deadline, this covers the three seconds that a saved event may take to be visible. */
   private static final Duration EXTRA_FOR_WAITING = Duration.ofMillis(1200);
 
+  /** How long a read waits for the other data center's events while the link is known to be cut. */
+  private static final long CUT_OFF_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int MAX_PAUSE_MILLIS = 100;
+
+  /** Own writes up to this size need no reservation. */
+  private static final int FREE_OWN_BYTES = 8 * 1024;
 
   final ReadContext reads;
   final Query query;
   final long viewer;
   final Session session;
-
   private final Exchange exchange;
+  private final ReadAdmission.Ticket ticket;
   private Loop.Timer deadline = () -> {};
   private String obstacle = "control, the log or a store did not answer in time";
+  private long startNanos;
   private boolean waitedForCut;
+  private boolean hasPaused;
   private int pauseMillis;
+  private long ownBytes;
+  private long postBytes;
   private boolean over;
 
-  Read(ReadContext reads, Exchange exchange, Query query, long viewer) {
+  Read(ReadContext reads, Exchange exchange, Query query, long viewer, boolean isEager) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;
     this.viewer = viewer;
     session = exchange.session();
+    ticket =
+        reads.admission.ticket(
+            query.slots(), isEager, () -> refuse("reads", "too many reads are in flight"));
   }
 
   void start() {
-    deadline =
-        reads.loop.schedule(
-            DEADLINE,
-            () -> {
-              if (waitedForCut) {
-                deadline = reads.loop.schedule(EXTRA_FOR_WAITING, this::giveUp);
-              } else {
-                giveUp();
-              }
-            });
-    attempt();
+    if (!holdPosts(reads.largeGathers.expectedBytes(query))) {
+      return;
+    }
+    ticket.enter(() -> {
+      startNanos = reads.node.host().nanoTime();
+      deadline =
+          reads.loop.schedule(
+              DEADLINE,
+              () -> {
+                if (waitedForCut) {
+                  deadline = reads.loop.schedule(EXTRA_FOR_WAITING, this::timeOut);
+                } else {
+                  timeOut();
+                }
+              });
+      attempt();
+    });
   }
 
   boolean isOver() {
     return over;
   }
 
+  boolean isAdmitted() {
+    return ticket.isAdmitted();
+  }
+
+  /** Runs the task once the read holds its slot, unless the read ends first. */
+  void whenAdmitted(Runnable task) {
+    if (!over) {
+      ticket.enter(task);
+    }
+  }
+
+  /** Gives up the slot, once reserved memory and another queue bound the rest of its work. */
+  void leaveSlot() {
+    ticket.leave();
+  }
+
+  /** Notes that the read needs a later cut. It may end the read. */
   void waitsFor(String what) {
     if (!waitedForCut) {
       detour("wait_for_cut");
     }
     waitedForCut = true;
     obstacle = what + " is not visible in this data center yet";
+    GatewayNode node = reads.node;
+    if (node.freshness().isCutOff()
+        && node.host().nanoTime() - startNanos > CUT_OFF_WAIT_NANOS
+        && session.lacks(node.safeCut(), node.dc().other())) {
+      fail(obstacle);
+    } else {
+      pause();
+    }
   }
 
   void retry(String call, Refused refusal) {
-    detour("restart");
     obstacle =
         "no replica could serve "
             + call
             + " ("
             + refusal.reason().name().toLowerCase(Locale.ROOT)
             + ")";
-    reads.loop.schedule(Duration.ofMillis(pauseMillis), this::attempt);
+    if (HedgedCall.isOutage(refusal)) {
+      fail(obstacle);
+      return;
+    }
+    detour("restart");
+    pause();
+    reads.loop.schedule(Duration.ofMillis(pauseMillis), () -> whenAdmitted(this::attempt));
     pauseMillis = Math.min(2 * pauseMillis + 2, MAX_PAUSE_MILLIS);
   }
 
@@ -76,20 +131,85 @@ final class Read {
     reads.node.metrics().readDetours.labelValues(step).inc();
   }
 
-  void finish(Response response) {
-    over = true;
-    deadline.cancel();
-    reads.closed();
-    exchange.send(response);
+  /** Reserves memory for the viewer's own writes, or ends the read and returns false. */
+  boolean holdOwnWrites(long bytes) {
+    if (bytes > Math.max(ownBytes, FREE_OWN_BYTES) && reserve(bytes - ownBytes)) {
+      ownBytes = bytes;
+    }
+    return !over;
   }
 
-  private void attempt() {
-    if (!over) {
-      new ReadAttempt(this).start();
+  /** Reserves memory for the answer's posts, or ends the read and returns false. */
+  boolean holdPosts(long bytes) {
+    if (bytes > postBytes && reserve(bytes - postBytes)) {
+      postBytes = bytes;
+    }
+    return !over;
+  }
+
+  void refuseAsTooLarge() {
+    refuse("large_answers", "too many large answers are in flight: ask for a smaller limit");
+  }
+
+  /** A streamed response keeps the read's memory reserved until it is closed. */
+  void finish(Response response) {
+    if (over) {
+      return;
+    }
+    over = true;
+    deadline.cancel();
+    if (hasPaused) {
+      reads.pausedReadEnded();
+    }
+    long held = ownBytes + postBytes;
+    ByteBudget budget = reads.node.largeAnswers();
+    if (response.stream() != null) {
+      exchange.send(response.onClose(() -> budget.giveBack(held)));
+    } else {
+      if (held > 0) {
+        budget.giveBack(held);
+      }
+      exchange.send(response);
+    }
+    // Last, because the next read may reuse the buffer that holds this response.
+    ticket.leave();
+  }
+
+  private boolean reserve(long more) {
+    if (!over && !reads.node.largeAnswers().tryTake(more, ownBytes + postBytes + more)) {
+      refuseAsTooLarge();
+    }
+    return !over;
+  }
+
+  /** Lets other reads have the slot while this one waits. */
+  private void pause() {
+    if (over) {
+      return;
+    }
+    if (hasPaused || reads.tryPause()) {
+      hasPaused = true;
+      ticket.leave();
+    } else {
+      refuse("waiting_reads", obstacle);
     }
   }
 
-  private void giveUp() {
-    finish(new Problem(503, obstacle).toResponse());
+  private void attempt() {
+    new ReadAttempt(this).start();
+  }
+
+  private void timeOut() {
+
+    fail(obstacle);
+  }
+
+  private void refuse(String limit, String detail) {
+    reads.node.metrics().overLimit.labelValues(limit).inc();
+    fail(detail);
+  }
+
+  private void fail(String detail) {
+    finish(new Problem(503, detail).toResponse());
   }
 }

@@ -93,15 +93,28 @@ final class ReadAttempt implements VisibleCuts.Reader {
         turn % 2 == 0 ? 0 : Layout.RAFT_REPLICAS - 1,
         query,
         answers -> {
+          if (isOver() || !read.holdOwnWrites(bytesOf(answers))) {
+            return;
+          }
           if (OwnWrites.areConclusive(answers)) {
             ownWrites = answers;
             advance();
-          } else if (!isOver()) {
+          } else {
             read.detour("own_writes_again");
             askForOwnWrites(known, true);
           }
         },
         refusal -> abandon("the viewer's own writes", refusal));
+  }
+
+  private static long bytesOf(List<OwnWrites> answers) {
+    long bytes = 0;
+    for (OwnWrites answer : answers) {
+      for (LogApi.OwnWrite write : answer.events()) {
+        bytes += write.event().length;
+      }
+    }
+    return bytes;
   }
 
   private void askForRow(Query.Page page, Cut at) {
@@ -183,17 +196,19 @@ final class ReadAttempt implements VisibleCuts.Reader {
       waitFor("the viewer's latest write");
     } else if (early != null && early.fits(at) && overlay.isEmpty()) {
       Answer answer = early.answer;
-      early.adopt(() -> show(answer, at, overlay), this::gatherFailed);
+      early.adopt(() -> complete(answer, at, overlay), this::gatherFailed);
     } else {
       if (early != null) {
         read.detour("gather_again");
       }
-      gather(at, overlay);
+      early = null;
+      read.whenAdmitted(() -> gather(at, overlay));
     }
   }
 
   private void gatherEarly(Cut likely) {
     if (early == null
+        && read.isAdmitted()
         && row != null
         && read.query instanceof Query.Page page
         && !page.unbatched()
@@ -211,6 +226,9 @@ final class ReadAttempt implements VisibleCuts.Reader {
   }
 
   private void gather(Cut at, Overlay overlay) {
+    if (isOver()) {
+      return;
+    }
     Answer answer =
         switch (read.query) {
           case Query.Page page ->
@@ -235,7 +253,11 @@ final class ReadAttempt implements VisibleCuts.Reader {
     if (isOver()) {
       return;
     }
-    if (!overlay.layOver(answer.values())) {
+    if (answer.values().lacksStates()) {
+      read.detour("large_gather");
+      reads.largeGathers.fetch(
+          read, answer.values(), at, () -> complete(answer, at, overlay), this::gatherFailed);
+    } else if (!overlay.layOver(answer.values())) {
       neededHomePosition = overlay.homePosition();
       waitFor("the viewer's latest post");
     } else if (answer instanceof PostAnswer post && post.addRestaurant()) {
@@ -250,7 +272,8 @@ final class ReadAttempt implements VisibleCuts.Reader {
   }
 
   private void show(Answer answer, Cut at, Overlay overlay) {
-    if (isOver()) {
+    boolean isLarge = answer instanceof PageAnswer page && page.isLarge();
+    if (isOver() || (isLarge && !read.holdPosts(answer.values().expectedStateBytes()))) {
       return;
     }
     reads.cuts.whenSafe(
@@ -267,6 +290,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   private void waitFor(String what) {
     cut = null;
+    early = null;
     read.waitsFor(what);
     reads.cuts.poll(this);
   }

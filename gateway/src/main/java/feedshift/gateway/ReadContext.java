@@ -8,7 +8,9 @@ import java.util.stream.IntStream;
 
 /** What the reads of one loop share. */
 final class ReadContext {
-  private static final int MAX_OPEN = 4096;
+  /** Reads that wait for a cut or a retry. Each holds up to 16 KB. */
+  private static final int MAX_PAUSED = 2048;
+
   private static final int TURN_BITS = 20;
 
   final GatewayNode node;
@@ -18,15 +20,18 @@ final class ReadContext {
   final Replicas<StoreApi.FeedQuery, StoreApi.FeedRow> feeds;
   final Replicas<StoreApi.GatherQuery, StoreApi.Gathered> gathers;
   final List<Route> partitions;
+  final ReadAdmission admission;
+  final LargeGathers largeGathers = new LargeGathers(this);
   final JsonOut scratch = new JsonOut();
 
   private final int firstTurn;
-  private int open;
+  private int paused;
 
   ReadContext(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
     firstTurn = node.host().node();
+    admission = new ReadAdmission(node.host(), loop);
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
     cuts = new VisibleCuts(node, loop, timer, this::turn);
     ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
@@ -38,17 +43,25 @@ final class ReadContext {
             .toList();
   }
 
-  void start(Exchange exchange, Query query, long viewer) {
+  void start(Exchange exchange, Query query, long viewer, boolean isEager) {
     exchange.requireValidSession();
-    if (open >= MAX_OPEN) {
-      throw new Problem(503, "too many reads are in flight");
+    String outage = node.outage();
+    if (outage != null) {
+      throw new Problem(503, outage);
     }
-    open++;
-    new Read(this, exchange, query, viewer).start();
+    new Read(this, exchange, query, viewer, isEager).start();
   }
 
-  void closed() {
-    open--;
+  boolean tryPause() {
+    if (paused == MAX_PAUSED) {
+      return false;
+    }
+    paused++;
+    return true;
+  }
+
+  void pausedReadEnded() {
+    paused--;
   }
 
   /**

@@ -19,6 +19,11 @@ final class Replicas<Q, R> {
   private static final long MAX_DELAY = 50 * MILLI;
   private static final long DETOUR_DELAY = 4 * MILLI;
   private static final long PROBE_INTERVAL = 100 * MILLI;
+
+  /** Longer than an election or a cutover. */
+  private static final long OUTAGE = 3000 * MILLI;
+
+  private static final long UNRELATED_REFUSALS = 10_000 * MILLI;
   private static final double QUANTILE = 0.95;
   private static final double QUANTILE_STEP = 0.05;
   private static final double HEDGES_PER_CALL = 0.1;
@@ -32,6 +37,12 @@ final class Replicas<Q, R> {
     /** It has refused or fallen silent, and has not answered since. */
     boolean suspect;
 
+    /** When the node's present run of refusals began, and the last of them. */
+    long firstRefusedNanos;
+
+    long lastRefusedNanos;
+    boolean isRefusing;
+
     Peer(long now) {
       askedNanos = now;
       answeredNanos = now;
@@ -40,7 +51,7 @@ final class Replicas<Q, R> {
 
   final Host host;
   final HedgeTimer timer;
-  private final Loop loop;
+  final Loop loop;
   private final Method<Q, R> method;
   private @Nullable Detour<Q, R> detour;
 
@@ -128,6 +139,7 @@ final class Replicas<Q, R> {
     peer.meanNanos += (took - peer.meanNanos) * (stale ? 0.75 : 0.1);
     peer.answeredNanos = now;
     peer.suspect = false;
+    target(node).isRefusing = false;
     if (hedgeable) {
       quantileNanos *= 1 + QUANTILE_STEP * (took > quantileNanos ? QUANTILE : QUANTILE - 1);
       quantileNanos = Math.max(quantileNanos, MIN_DELAY / 2.0);
@@ -148,10 +160,37 @@ final class Replicas<Q, R> {
   }
 
   void refused(int node, Refused refusal) {
-    if (refusal.reason() != Refused.Reason.CUT_TOO_OLD
-        && refusal.reason() != Refused.Reason.STALE_EPOCH) {
-      peer(node).suspect = true;
+    Peer target = target(node);
+    if (refusal.reason() == Refused.Reason.CUT_TOO_OLD
+        || refusal.reason() == Refused.Reason.STALE_EPOCH) {
+      target.isRefusing = false;
+      return;
     }
+    peer(node).suspect = true;
+    long now = host.nanoTime();
+    if (!target.isRefusing || now - target.lastRefusedNanos > UNRELATED_REFUSALS) {
+      target.firstRefusedNanos = now;
+    }
+    target.lastRefusedNanos = now;
+    target.isRefusing = true;
+  }
+
+  /**
+   * Whether so many of the route's nodes have refused every call for seconds that too few are left.
+   */
+  boolean hasOutage(Route route, int needed) {
+    int left = 0;
+    for (int node : route.nodes()) {
+      Peer target = target(node);
+      left +=
+          target.isRefusing && target.lastRefusedNanos - target.firstRefusedNanos > OUTAGE ? 0 : 1;
+    }
+    return left < needed;
+  }
+
+  /** The node in which a call ends, by either way. */
+  private Peer target(int node) {
+    return peer(node < 0 ? ~node : node);
   }
 
   /** A detour ends at the same node, so it is worth trying only once that link seems stalled. */

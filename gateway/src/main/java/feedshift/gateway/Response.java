@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public record Response(
   public interface Stream {
     /** Calls one of the two, once. An empty chunk is the end. */
     void next(Consumer<byte[]> onChunk, Runnable onFailure);
+
+    /** Called once, when the body has been sent or the client has gone. */
+    default void close() {}
   }
 
   static Response of(int status, String contentType, ByteBuffer body) {
@@ -38,6 +42,27 @@ public record Response(
   static Response streamed(String contentType, Stream stream) {
     return new Response(200, new LinkedHashMap<>(), ByteBuffer.allocate(0), stream)
         .with("Content-Type", contentType);
+  }
+
+  /** The same streamed response, with a task to run when its stream is closed. */
+  Response onClose(Runnable task) {
+    Stream inner = Objects.requireNonNull(stream);
+    return new Response(
+        status,
+        headers,
+        body,
+        new Stream() {
+          @Override
+          public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
+            inner.next(onChunk, onFailure);
+          }
+
+          @Override
+          public void close() {
+            inner.close();
+            task.run();
+          }
+        });
   }
 
   Response with(String header, String value) {

@@ -93,6 +93,17 @@ final class Session {
         || (holdsWritten(cut, here.other()) && (writer == viewer || holdsWritten(cut, here)));
   }
 
+  /** Whether the cut lacks something with that home, which the client has seen or written. */
+  boolean lacks(Cut cut, Dc home) {
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int stream = layout.stream(home, partition);
+      if (cut.positions()[stream] < required[stream]) {
+        return true;
+      }
+    }
+    return writer != NOBODY && !holdsWritten(cut, home);
+  }
+
   private boolean holdsWritten(Cut cut, Dc home) {
     return cut.positions()[writerStream(home)] >= writtenByHome[home.ordinal()];
   }

@@ -1,6 +1,8 @@
 package feedshift.gateway;
 
 import feedshift.core.Counters.Subject;
+import feedshift.core.Event;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -50,6 +52,9 @@ final class Values {
 
   private static final byte[] NO_STATE = {};
 
+  /** A photo and an edit of it, with a margin for their numbers. */
+  private static final int MAX_STATE_BYTES = 2 * Event.MAX_TEXT_BYTES + Event.MAX_URL_BYTES + 256;
+
   final Column users;
   final Column restaurants;
   final Column posts;
@@ -57,6 +62,11 @@ final class Values {
   final boolean withStates;
 
   private final List<byte[]> states;
+
+  /** For each post whose state a store left out, a guess at its size. */
+  private final Int2IntOpenHashMap lacking = new Int2IntOpenHashMap(0);
+
+  private long stateBytes;
 
   Values(int expected, boolean withStates) {
     this.withStates = withStates;
@@ -89,7 +99,27 @@ final class Values {
   }
 
   void setState(int index, byte[] state) {
-    states.set(index, state);
+    stateBytes += state.length - states.set(index, state).length;
+    if (lacksStates()) {
+      lacking.remove(index);
+    }
+  }
+
+  void setLacking(int index, int expectedBytes) {
+    lacking.put(index, Math.min(expectedBytes, MAX_STATE_BYTES));
+  }
+
+  boolean lacksStates() {
+    return !lacking.isEmpty();
+  }
+
+  boolean lacksState(int index) {
+    return lacking.containsKey(index);
+  }
+
+  /** The size of the states at hand, with a guess for those that are lacking. */
+  long expectedStateBytes() {
+    return stateBytes + (lacksStates() ? lacking.values().intStream().asLongStream().sum() : 0);
   }
 
   /** Raises a counter, if its subject is among the keys. A {@link Counters.Sink}. */

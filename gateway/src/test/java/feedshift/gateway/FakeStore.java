@@ -40,10 +40,15 @@ record FakeStore(List<Event> events) {
     LongArrayList users = new LongArrayList();
     LongArrayList restaurants = new LongArrayList();
     List<byte[]> bodies = new ArrayList<>();
+    long room = query.maxBodyBytes();
     for (int i = 0; i < query.posts().length; i += 2) {
       count(Subject.POST, query.posts()[i], query.posts()[i + 1], posts);
       if (query.bodies()) {
-        bodies.add(state(query.posts()[i], query.posts()[i + 1]));
+        byte[] state = state(query.posts()[i], query.posts()[i + 1]);
+        room -= state.length;
+        if (room >= 0) {
+          bodies.add(state);
+        }
       }
     }
     Arrays.stream(query.users()).forEach(user -> count(Subject.USER, user, 0, users));

@@ -5,6 +5,7 @@ import static feedshift.gateway.Fixtures.LAYOUT;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,7 +71,7 @@ final class SimulatedGateway {
         gateway.handle(
             request,
             response -> {
-              String text = StandardCharsets.UTF_8.decode(response.body()).toString();
+              String text = textOf(response);
               if (!reply.complete(
                   new Reply(
                       response.status(),
@@ -81,6 +82,21 @@ final class SimulatedGateway {
               }
             }));
     return reply;
+  }
+
+  /** Only a page's stream is read, whose chunks come at once. */
+  private static String textOf(Response response) {
+    Response.Stream stream = response.stream();
+    if (stream == null || !response.headers().containsKey("Content-Length")) {
+      return StandardCharsets.UTF_8.decode(response.body()).toString();
+    }
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (int before = -1; before < body.size(); ) {
+      before = body.size();
+      stream.next(body::writeBytes, () -> {});
+    }
+    stream.close();
+    return body.toString(StandardCharsets.UTF_8);
   }
 
   Reply await(CompletableFuture<Reply> reply) {

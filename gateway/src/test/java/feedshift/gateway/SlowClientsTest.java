@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SlowClientsTest {
@@ -21,14 +25,15 @@ class SlowClientsTest {
   private static final Duration SHORT = Duration.ofSeconds(1);
   private static final String LARGE_PAGE = "GET /v1/users/1/posts" + HEADERS + "\r\n";
 
+  private static final String COUNTERS = "GET /v1/users/1/counters" + HEADERS + "\r\n";
+
   @TempDir Path folder;
 
   @Test
   void stalledUploadsGet429ForLargeBodiesOnly() throws Exception {
     ByteBudget bodies = new ByteBudget(BUDGET);
     String large = write(Fixtures.checkin(1, 1) + " ".repeat(BUDGET / 2));
-    try (ServedGateway gateway =
-        new ServedGateway(folder, new HttpLimits(bodies, new ByteBudget(BUDGET), LONG, LONG))) {
+    try (ServedGateway gateway = new ServedGateway(folder, limits(bodies, LONG, LONG))) {
       assertThat(bodies.tryTake(BUDGET, BUDGET)).isTrue();
       assertThat(gateway.exchange(large)).startsWith("HTTP/1.1 429").contains("Retry-After");
       assertThat(gateway.exchange(write(Fixtures.checkin(1, 2)))).startsWith("HTTP/1.1 200");
@@ -40,7 +45,7 @@ class SlowClientsTest {
 
   @Test
   void aStalledUploadIsClosedAndGivesItsMemoryBack() throws Exception {
-    HttpLimits limits = new HttpLimits(new ByteBudget(BUDGET), new ByteBudget(BUDGET), SHORT, LONG);
+    HttpLimits limits = limits(new ByteBudget(BUDGET), SHORT, LONG);
     try (ServedGateway gateway = new ServedGateway(folder, limits);
         Socket stalled = gateway.connect()) {
       stalled
@@ -64,17 +69,25 @@ class SlowClientsTest {
   }
 
   @Test
-  void anUnreadLargePageHoldsOthersBackUntilItsClientLeaves() throws Exception {
+  void unreadLargePagesHoldOthersBackOnlyBriefly() throws Exception {
+    List<Socket> stalled = new ArrayList<>();
     try (ServedGateway gateway = withLargePosts(LONG)) {
-      try (Socket stalled = gateway.connect()) {
-        beginLargePage(stalled);
-        assertThat(gateway.exchange(LARGE_PAGE))
-            .startsWith("HTTP/1.1 503")
-            .contains("large answers");
-        assertThat(gateway.exchange("GET /v1/users/1/counters" + HEADERS + "\r\n"))
-            .startsWith("HTTP/1.1 200");
+      String status;
+      do {
+        stalled.add(gateway.connect());
+        status = statusOf(stalled.getLast(), LARGE_PAGE);
+      } while (status.endsWith("200") && stalled.size() < 1000);
+
+      assertThat(status).isEqualTo("HTTP/1.1 503");
+      assertThat(gateway.exchange(COUNTERS)).startsWith("HTTP/1.1 200");
+      while (!gateway.exchange(LARGE_PAGE).endsWith("\"next\":null}")) {
+        Thread.sleep(100);
       }
-      awaitLargePage(gateway);
+      assertThat(stalled.getFirst().getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .doesNotContain("\"next\"");
+    } finally {
+      closeAll(stalled);
     }
   }
 
@@ -82,23 +95,85 @@ class SlowClientsTest {
   void aClientThatDoesNotReadIsClosed() throws Exception {
     try (ServedGateway gateway = withLargePosts(SHORT);
         Socket stalled = gateway.connect()) {
-      beginLargePage(stalled);
-      awaitLargePage(gateway);
+      assertThat(statusOf(stalled, LARGE_PAGE)).isEqualTo("HTTP/1.1 200");
+      Thread.sleep(SHORT.multipliedBy(3));
       assertThat(new String(stalled.getInputStream().readAllBytes(), UTF_8))
           .doesNotContain("\"next\"");
     }
+  }
+
+  @Test
+  void tooManyHeaderLinesAreRefusedWithoutWaitingForTheirEnd() throws Exception {
+    try (ServedGateway gateway = new ServedGateway(folder, HttpLimits.forHeap(0));
+        Socket socket = gateway.connect()) {
+      assertThat(statusOf(socket, "GET /healthz HTTP/1.1\r\n" + "a:\r\n".repeat(10_000)))
+          .isEqualTo("HTTP/1.1 431");
+    }
+  }
+
+  @Test
+  void unfinishedHeadersAreClosedButAnIdleConnectionIsKept() throws Exception {
+    HttpLimits limits = new HttpLimits(new ByteBudget(BUDGET), BUDGET, SHORT, LONG, LONG);
+    try (ServedGateway gateway = new ServedGateway(folder, limits);
+        Socket idle = gateway.connect();
+        Socket stalled = gateway.connect()) {
+      assertThat(statusOf(idle, "GET /healthz" + HEADERS + "\r\n")).isEqualTo("HTTP/1.1 200");
+      stalled.getOutputStream().write("GET /healthz HTTP/1.1\r\nHo".getBytes(UTF_8));
+
+      assertThat(stalled.getInputStream().read()).isEqualTo(-1);
+      assertStillServes(idle);
+    }
+  }
+
+  /** Each of the floods would take the whole budget for connections more than once. */
+  @ParameterizedTest
+  @ValueSource(strings = {"silence", "headers", "bodies"})
+  void aFloodOfStalledConnectionsShutsNobodyOut(String kind) throws Exception {
+    String stall =
+        switch (kind) {
+          case "headers" -> "GET /healthz HTTP/1.1\r\n" + "a:\r\n".repeat(90);
+          case "bodies" -> write(" ".repeat(60_000)).substring(0, 50_000);
+          default -> "";
+        };
+    List<Socket> flood = new ArrayList<>();
+    try (ServedGateway gateway =
+        new ServedGateway(
+            folder,
+            limits(new ByteBudget(BUDGET, ByteBudget.SMALL_BYTES, 2L * BUDGET), LONG, LONG))) {
+      while (flood.size() < 500) {
+        flood.add(gateway.connect());
+        flood.getLast().getOutputStream().write(stall.getBytes(UTF_8));
+      }
+
+      assertThat(flood.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(gateway.exchange(COUNTERS)).startsWith("HTTP/1.1 200");
+      assertThat(gateway.exchange(write(Fixtures.checkin(1, 1)))).startsWith("HTTP/1.1 200");
+    } finally {
+      closeAll(flood);
+    }
+  }
+
+  private static void assertStillServes(Socket socket) throws IOException {
+    socket.getOutputStream().write(COUNTERS.getBytes(UTF_8));
+    socket.shutdownOutput();
+    assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("\"followed\":0");
+  }
+
+  private static void closeAll(List<Socket> sockets) throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private static HttpLimits limits(ByteBudget bodies, Duration upload, Duration download) {
+    return new HttpLimits(bodies, BUDGET, LONG, upload, download);
   }
 
   /** Their texts need escapes, so a page is larger than any socket's buffers. */
   private ServedGateway withLargePosts(Duration download) throws Exception {
     ServedGateway gateway =
         new ServedGateway(
-            folder,
-            new HttpLimits(
-                new ByteBudget(BUDGET),
-                new ByteBudget(BUDGET),
-                download.multipliedBy(5),
-                download));
+            folder, new HttpLimits(new ByteBudget(BUDGET), 1 << 30, LONG, LONG, download));
     String fields = "'restaurant':7,'text':'" + "\\u0001".repeat(Event.MAX_TEXT_BYTES) + "'";
     for (int id = 0; id < 50; id++) {
       assertThat(gateway.exchange(write(Fixtures.event(1, id, "checkin", fields))))
@@ -108,15 +183,9 @@ class SlowClientsTest {
     return gateway;
   }
 
-  private static void beginLargePage(Socket socket) throws IOException {
-    socket.getOutputStream().write(LARGE_PAGE.getBytes(UTF_8));
-    assertThat(socket.getInputStream().readNBytes(330)).asString(UTF_8).startsWith("HTTP/1.1 200");
-  }
-
-  private static void awaitLargePage(ServedGateway gateway) throws Exception {
-    while (!gateway.exchange(LARGE_PAGE).startsWith("HTTP/1.1 200")) {
-      Thread.sleep(100);
-    }
+  private static String statusOf(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return new String(socket.getInputStream().readNBytes(12), UTF_8);
   }
 
   private static String write(String body) {

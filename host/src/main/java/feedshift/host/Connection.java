@@ -57,6 +57,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     return outbox.bytes() >= BACKLOG_BYTES || (established && !channel.isWritable());
   }
 
+  /** The bytes of the frames that the socket has not taken yet. */
+  final long unsentBytes() {
+    var socketQueue = channel.unsafe().outboundBuffer();
+    return outbox.bytes() + (socketQueue == null ? 0 : socketQueue.totalPendingWriteBytes());
+  }
+
   /** Ends the handshake, and lets out the frames that waited for it. */
   final void establish() {
     established = true;

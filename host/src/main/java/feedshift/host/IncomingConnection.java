@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,11 +34,19 @@ final class IncomingConnection extends Connection {
    */
   private static final int NEARBY_SEND_BUFFER_BYTES = 64 << 10;
 
+  /** A caller may have this much waiting for it, however much waits for others. */
+  private static final int SURE_BACKLOG_BYTES = 512 << 10;
+
   private final Server server;
   private final Handshake.Challenge challenge;
   private Handshake.@Nullable Caller caller;
   private final List<Runnable> delayedSends = new ArrayList<>();
   private long lastSpoke = System.nanoTime();
+
+  /** Answers that wait for this thread, or for the injected latency. */
+  private final AtomicLong detachedBytes = new AtomicLong();
+
+  private long reportedBacklog;
 
   IncomingConnection(Transport transport, Channel channel, Server server) {
     super(transport, channel);
@@ -47,6 +56,7 @@ final class IncomingConnection extends Connection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    server.greeting(channel);
     sendHandshake(Handshake.challenge(challenge));
     transport
         .threads()
@@ -58,6 +68,23 @@ final class IncomingConnection extends Connection {
                 close();
               }
             });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    server.greeted(channel);
+    server.addToBacklog(-reportedBacklog);
+    reportedBacklog = 0;
+  }
+
+  /** Whether so many answers wait, here or on the whole node, that no more should be made. */
+  private boolean isOverBudget() {
+    long backlog = Math.max(0, unsentBytes() + detachedBytes.get() - SURE_BACKLOG_BYTES);
+    if (backlog != reportedBacklog) {
+      server.addToBacklog(backlog - reportedBacklog);
+      reportedBacklog = backlog;
+    }
+    return isBackedUp() || (backlog > 0 && server.isBackedUp());
   }
 
   @Override
@@ -79,6 +106,7 @@ final class IncomingConnection extends Connection {
       throw new DamagedData("its cluster file has " + layout.config().shape());
     }
     caller = proven;
+    server.greeted(channel);
     if (layout.knows(proven.from())
         && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, NEARBY_SEND_BUFFER_BYTES);
@@ -102,6 +130,7 @@ final class IncomingConnection extends Connection {
 
   @Override
   void onFrame(ByteReader frame) {
+    boolean isOverBudget = isOverBudget();
     if (!frame.hasRemaining()) {
       send(Frames.signOfLife());
       return;
@@ -109,7 +138,7 @@ final class IncomingConnection extends Connection {
     long callId = frame.getVarLong();
     long methodId = frame.getVarLong();
     Server.Service<?, ?> service = server.service(methodId);
-    if (service != null && (callId == Frames.ONE_WAY || !isBackedUp())) {
+    if (service != null && (callId == Frames.ONE_WAY || !isOverBudget)) {
       handle(callId, service, frame);
     } else if (callId != Frames.ONE_WAY) {
       Refused refusal =
@@ -173,7 +202,12 @@ final class IncomingConnection extends Connection {
       return;
     }
     ByteWriter body = Frames.detach(frame);
-    Runnable sending = () -> send(body);
+    detachedBytes.addAndGet(body.size());
+    Runnable sending =
+        () -> {
+          detachedBytes.addAndGet(-body.size());
+          send(body);
+        };
     onThread(delayed ? () -> delay(sending) : sending);
   }
 

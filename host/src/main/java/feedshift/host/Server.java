@@ -6,16 +6,22 @@ import feedshift.runtime.Method;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for peers, and spreads their connections over the network threads. */
 final class Server implements AutoCloseable {
   private static final int MAX_THREADS = 4;
+
+  /** Connections whose callers have yet to prove themselves. */
+  private static final int MOST_GREETING = 2048;
 
   /** A method and its handler. */
   record Service<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
@@ -24,6 +30,9 @@ final class Server implements AutoCloseable {
   private final Map<Long, Channel> newestByLoop = new ConcurrentHashMap<>();
   private final List<EventLoop> threads;
   private final StoreLatency latency;
+  private final SequencedSet<Channel> greeting = new LinkedHashSet<>();
+  private final AtomicLong backlog = new AtomicLong();
+  private final long mostBacklog = Runtime.getRuntime().maxMemory() / 8;
 
   Server(Transport transport, int cores) {
     ClusterConfig.Node self = transport.layout().node(transport.self());
@@ -55,6 +64,28 @@ final class Server implements AutoCloseable {
 
   @Nullable Service<?, ?> service(long methodId) {
     return services.get(methodId);
+  }
+
+  /** Notes a new connection. If strangers hold too many, the oldest of them is closed. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  synchronized void greeting(Channel channel) {
+    greeting.add(channel);
+    if (greeting.size() > MOST_GREETING) {
+      greeting.removeFirst().close();
+    }
+  }
+
+  synchronized void greeted(Channel channel) {
+    greeting.remove(channel);
+  }
+
+  void addToBacklog(long bytes) {
+    backlog.addAndGet(bytes);
+  }
+
+  /** Whether the answers that wait for all callers together have used up their memory. */
+  boolean isBackedUp() {
+    return backlog.get() > mostBacklog;
   }
 
   StoreLatency latency() {

@@ -167,12 +167,18 @@ final class ReadService {
         shardOfKey[key] = shard;
         gathering.add(key, shard.copy.reader.tables(), shard.snapshot);
       }
+      List<byte[]> bodies = gathering.answer().bodies();
+      long room = Math.min(query.maxBodyBytes(), StoreApi.GatherQuery.MAX_BODY_BYTES);
       for (int key = 0; key < shardOfKey.length; key++) {
         int next = key;
         shardOfKey[key].read((_, _) -> {
           gathering.read(next);
           return gathering;
         });
+        room -= key < bodies.size() ? bodies.get(key).length : 0;
+        if (room < 0) {
+          return withCounters(bodies.subList(0, key), query, source);
+        }
       }
       return gathering.answer();
     } finally {
@@ -182,6 +188,23 @@ final class ReadService {
         }
       }
     }
+  }
+
+  /** The answer to a gather whose other bodies do not fit. */
+  private StoreApi.Gathered withCounters(
+      List<byte[]> bodies, StoreApi.GatherQuery query, Source source) {
+    StoreApi.Gathered counters =
+        gather(
+            new StoreApi.GatherQuery(
+                query.cut(),
+                query.epochs(),
+                query.posts(),
+                false,
+                query.users(),
+                query.restaurants()),
+            source);
+    return new StoreApi.Gathered(
+        counters.postCounters(), bodies, counters.userCounters(), counters.restaurantCounters());
   }
 
   private Opened open(int shard, long cut, int epoch, Source source) {

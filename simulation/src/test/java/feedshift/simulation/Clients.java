@@ -7,6 +7,7 @@ import feedshift.core.Role;
 import feedshift.harness.history.Call;
 import feedshift.harness.history.Checker;
 import feedshift.harness.history.Exchange;
+import feedshift.harness.history.Exports;
 import feedshift.harness.history.Fault;
 import feedshift.harness.history.FinalReads;
 import feedshift.harness.history.History;
@@ -51,6 +52,11 @@ final class Clients {
     if (wasIdle) {
       callNext();
     }
+  }
+
+  /** Takes exports, which may overlap, for as long as there is traffic. */
+  void keepExporting() {
+    exportNext(new Exports(random.nextLong()));
   }
 
   /**
@@ -122,6 +128,13 @@ final class Clients {
       world.after(
           Duration.ofNanos((long) (random.nextExponential() * 1e9 / callsPerSecond)),
           this::callNext);
+    }
+  }
+
+  private void exportNext(Exports exports) {
+    if (callsPerSecond > 0) {
+      send(exports.next(), exports::answered);
+      world.after(Duration.ofMillis(random.nextInt(600)), () -> exportNext(exports));
     }
   }
 

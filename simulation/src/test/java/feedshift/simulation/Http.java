@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import feedshift.gateway.Gateway;
 import feedshift.gateway.Request;
+import feedshift.gateway.Response;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -77,9 +79,28 @@ public final class Http {
                         .forEach((name, value) -> Collections.addAll(headers, name, value));
                     byte[] body = new byte[response.body().remaining()];
                     response.body().get(body);
-                    reply.complete(new Reply(response.status(), headers, body));
+                    if (response.stream() == null) {
+                      reply.complete(new Reply(response.status(), headers, body));
+                    } else {
+                      pull(response.stream(), headers, new ByteArrayOutputStream(), reply);
+                    }
                   }));
           return reply;
         });
+  }
+
+  /** Reads a streamed body to its end. To an HTTP client, one that breaks off is no answer. */
+  private static void pull(
+      Response.Stream stream, List<String> headers, ByteArrayOutputStream body, CompletableFuture<Reply> reply) {
+    stream.next(
+        chunk -> {
+          if (chunk.length == 0) {
+            reply.complete(new Reply(200, headers, body.toByteArray()));
+          } else {
+            body.writeBytes(chunk);
+            pull(stream, headers, body, reply);
+          }
+        },
+        () -> reply.complete(NO_ANSWER));
   }
 }

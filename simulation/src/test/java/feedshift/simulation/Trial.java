@@ -74,6 +74,7 @@ final class Trial {
   private void sufferAndRecover() {
     SplittableRandom random = world.random().split();
     clients.setRate(40 << random.nextInt(3));
+    clients.keepExporting();
     operator.startMeddling();
     world.runFor(Duration.ofMillis(random.nextInt(1500)));
     Nemesis nemesis = new Nemesis(cluster, operator::someState);

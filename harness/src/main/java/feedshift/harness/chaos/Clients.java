@@ -4,6 +4,7 @@ import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
 import feedshift.harness.history.Exchange;
+import feedshift.harness.history.Exports;
 import feedshift.harness.history.FinalReads;
 import feedshift.harness.history.Traffic;
 import java.time.Duration;
@@ -23,13 +24,16 @@ final class Clients {
   private static final int FINAL_READERS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration IDLE = Duration.ofMillis(5);
+  private static final Duration BETWEEN_EXPORTS = Duration.ofSeconds(1);
 
   private final Recorder recorder;
   private final Traffic traffic;
+  private final Exports exports;
 
   Clients(Recorder recorder, long seed) {
     this.recorder = recorder;
     traffic = new Traffic(seed, System::currentTimeMillis);
+    exports = new Exports(seed);
   }
 
   /** Returns once {@code going} is false and every call is back. */
@@ -44,6 +48,14 @@ final class Clients {
           room.release();
         });
       }
+    }
+  }
+
+  /** Takes one export after another while {@code going} is true. */
+  void keepExporting(BooleanSupplier going) {
+    while (going.getAsBoolean()) {
+      exports.answered(recorder.send(exports.next()));
+      Threads.sleep(BETWEEN_EXPORTS);
     }
   }
 

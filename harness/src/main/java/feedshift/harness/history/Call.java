@@ -23,6 +23,7 @@ public record Call(
     boolean isFinal) {
   public static final List<String> DATA_CENTERS = List.of("east", "west");
   public static final String STATUS_PATH = "/v1/admin/migration";
+  public static final String EXPORT_PATH = "/v1/admin/export";
   static final String SESSION_HEADER = "feedshift-session";
 
   public static Call get(int dc, String path) {
@@ -36,6 +37,10 @@ public record Call(
 
   public boolean isWrite() {
     return !body.isEmpty();
+  }
+
+  boolean isExport() {
+    return path.startsWith(EXPORT_PATH);
   }
 
   public boolean needsAdminToken() {

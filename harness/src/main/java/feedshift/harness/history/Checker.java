@@ -21,6 +21,7 @@ public final class Checker {
   private final WriteCheck writes = new WriteCheck(ledger, score);
   private final EpochCheck epochs = new EpochCheck(score);
   private final StateCheck states;
+  private final ExportCheck exports;
   private final Map<String, Place> cursors = new HashMap<>();
 
   /** Final answers that the other data center has yet to match. */
@@ -34,6 +35,7 @@ public final class Checker {
         .forEach(writes::enter);
     ledger.close(history.faults());
     states = new StateCheck(ledger, score);
+    exports = new ExportCheck(ledger, score);
   }
 
   /**
@@ -46,6 +48,7 @@ public final class Checker {
   private List<Verdict> run() {
     history.exchanges().stream()
         .filter(exchange -> exchange.call().isFinal() && exchange.reply().status() == 200)
+        .filter(exchange -> !exchange.call().isExport())
         .forEach(this::noteWinners);
     for (Exchange exchange :
         history.exchanges().stream().sorted(Comparator.comparingLong(Exchange::end)).toList()) {
@@ -96,6 +99,8 @@ public final class Checker {
       if (call.isWrite()) {
         writes.check(exchange);
         states.sessionOf(exchange).addAll(writes.savedBy(exchange));
+      } else if (call.isExport()) {
+        exports.check(exchange);
       } else if (call.needsAdminToken()) {
         epochs.checkStatus(exchange);
       } else {

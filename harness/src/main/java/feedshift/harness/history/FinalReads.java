@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 
-/** Reads every feed to its end, every post and every counter, in both data centers. */
+/** Reads every feed to its end, every post, every counter and an export, in both data centers. */
 public final class FinalReads {
   static final String ALL_USERS_AND_RESTAURANTS =
       "/v1/counters?users=" + join(World.USERS) + "&restaurants=" + join(World.RESTAURANTS);
@@ -32,6 +32,7 @@ public final class FinalReads {
               + join(posts.subList(from, Math.min(posts.size(), from + MOST_SUBJECTS))));
     }
     posts.forEach(post -> add(post.path()));
+    add(Call.EXPORT_PATH);
   }
 
   /** Empty while the rest depends on calls that are out. */
@@ -59,7 +60,7 @@ public final class FinalReads {
 
   /** The path of the page after this one, if it is a page with more to come. */
   static Optional<String> nextPage(Exchange exchange) {
-    if (exchange.reply().status() != 200) {
+    if (exchange.reply().status() != 200 || exchange.call().isExport()) {
       return Optional.empty();
     }
     try {

@@ -1,9 +1,15 @@
 package feedshift.gateway;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
 /** Whole numbers from 0 to 2^63-1, in ASCII digits only. */
 final class Decimals {
   static final long INVALID = -1;
   static final String NOT_AN_ID = "must be an integer from 0 to " + Long.MAX_VALUE;
+
+  private static final int MAX_FLOAT_DIGITS = 64;
 
   private Decimals() {}
 
@@ -24,6 +30,40 @@ final class Decimals {
 
   static long parse(String text) {
     return parse(text.toCharArray(), 0, text.length());
+  }
+
+  /**
+   * A JSON number with a point or an exponent, such as 5.0 or 1.25e2. It must spell out all its
+   * digits, and must have no fraction unless {@code roundsDown}.
+   */
+  static long parseFloat(String number, boolean roundsDown) {
+    BigDecimal value = decimal(number);
+    if (value == null || value.signum() < 0 || value.scale() < 0) {
+      return INVALID;
+    }
+    try {
+      return value
+          .setScale(0, roundsDown ? RoundingMode.FLOOR : RoundingMode.UNNECESSARY)
+          .longValueExact();
+    } catch (ArithmeticException _) {
+      return INVALID;
+    }
+  }
+
+  /** Whether an exponent stands in for a number's last digits, as in 1.23e9. */
+  static boolean dropsDigits(String number) {
+    BigDecimal value = decimal(number);
+    return value != null && value.scale() < 0;
+  }
+
+  /** Null for a number whose length or exponent would make arithmetic on it slow. */
+  private static @Nullable BigDecimal decimal(String number) {
+    try {
+      BigDecimal value = number.length() <= MAX_FLOAT_DIGITS ? new BigDecimal(number) : null;
+      return value != null && value.scale() <= MAX_FLOAT_DIGITS ? value : null;
+    } catch (NumberFormatException _) {
+      return null;
+    }
   }
 
   /** The id in a part of a URL. */

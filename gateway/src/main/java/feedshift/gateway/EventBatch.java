@@ -21,6 +21,7 @@ final class EventBatch {
   private final List<Part> parts = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
   private final Set<EventType> types = EnumSet.noneOf(EventType.class);
+  private @Nullable FutureEvents future;
   private int size;
   private boolean isRestore;
   private long soleActor = Session.NOBODY;
@@ -30,15 +31,6 @@ final class EventBatch {
     byPartition = new Part[layout.partitions()];
   }
 
-  /** No events for every partition: its answers tell how far each home stream is committed. */
-  static EventBatch probe(Layout layout) {
-    EventBatch batch = new EventBatch(layout);
-    for (int partition = 0; partition < layout.partitions(); partition++) {
-      batch.part(partition);
-    }
-    return batch;
-  }
-
   void add(Event event) {
     event.write(scratch.clear());
     Part part = part(layout.partitionOf(event.actor()));
@@ -46,6 +38,19 @@ final class EventBatch {
     soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
     part.positions().add(size++);
     types.add(event.type());
+  }
+
+  /** Adds an event that is dated too far ahead, unless it is a repeat. */
+  void addFuture(Event event, int line) {
+    if (future == null) {
+      future = new FutureEvents(layout);
+    }
+    future.add(event, size, line);
+    add(event);
+  }
+
+  @Nullable FutureEvents future() {
+    return future;
   }
 
   /** Lets each event be saved as the second content of its identity. */

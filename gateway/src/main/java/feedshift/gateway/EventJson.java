@@ -3,8 +3,6 @@ package feedshift.gateway;
 import feedshift.core.Counters.Subject;
 import feedshift.core.Event;
 import feedshift.core.EventType;
-import feedshift.core.EventView;
-import feedshift.runtime.ByteReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -61,18 +59,9 @@ final class EventJson {
     json.endObject();
   }
 
-  /**
-   * Sized events as NDJSON, in the form that a write takes. The space before each line's last brace
-   * tells {@code feedshift import} that the line comes from an export.
-   */
-  static byte[] toLines(byte[] sizedEvents) {
-    JsonOut json = new JsonOut();
-    EventView event = new EventView();
-    for (ByteReader in = new ByteReader(sizedEvents); in.hasRemaining(); ) {
-      writeFields(json.beginObject(), event.wrapNext(in).toEvent(), ACTOR);
-      json.space().endObject().endLine();
-    }
-    return json.toArray();
+  /** An event in the form that a write takes, without its last brace. */
+  static void writeOpenEvent(JsonOut json, Event event) {
+    writeFields(json.beginObject(), event, ACTOR);
   }
 
   private static void writeFields(JsonOut json, Event event, byte[] actorName) {

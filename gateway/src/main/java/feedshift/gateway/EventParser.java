@@ -20,6 +20,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Checks a write's body and turns it into event bytes, in one streaming pass. */
 final class EventParser {
   static final int MAX_EVENTS = 10_000;
+  static final String TOO_FAR_AHEAD = "is more than 24 hours ahead";
+
+  /** The end of the year 9999. No clock makes a later time valid. */
+  static final long LAST_MILLIS = 253_402_300_799_999L;
 
   private static final long YEAR_2000_MILLIS = 946_684_800_000L;
   private static final long MAX_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
@@ -30,7 +34,13 @@ final class EventParser {
   private static final Pattern PARSER_ADVICE =
       Pattern.compile("(: enable `| \\(not recognized as one| \\(start marker).*");
 
-  private static final JsonFactory JSON = new JsonFactory();
+  /** From here on, a double stands for more than one integer. */
+  private static final long FIRST_INEXACT_DOUBLE = 1L << 53;
+
+  /** Jackson would otherwise keep every field name that any client sends, in a shared table. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+
   private static final EventType[] TYPES = EventType.values();
   private static final char[][] TYPE_NAMES =
       Arrays.stream(TYPES).map(type -> type.toString().toCharArray()).toArray(char[][]::new);
@@ -61,7 +71,10 @@ final class EventParser {
     latestMillis = nowMillis + MAX_AHEAD_MILLIS;
   }
 
-  /** Returns every event of the body, or throws a {@link Problem} about the first bad one. */
+  /**
+   * Returns every event of the body, or throws a {@link Problem} about the first bad one. The
+   * caller has to check the batch's {@link FutureEvents}.
+   */
   static EventBatch parse(byte[] body, boolean lines, Layout layout, long nowMillis) {
     // Jackson's own decoding guesses at UTF-16 and lets overlong forms through. If the strict
     // decoder stops early, parsing up to there finds the event and the field to blame.
@@ -102,7 +115,7 @@ final class EventParser {
       }
       if (json.currentToken() == JsonToken.START_ARRAY) {
         throw invalid(
-            "is an array, but NDJSON has one event on each line: jq -c '.[]' converts it");
+            "is an array, but NDJSON has one event on each line: send it as application/json");
       }
       readEvent();
       line = 0;
@@ -147,17 +160,22 @@ final class EventParser {
         throw invalid("is given twice");
       }
       named |= member.bit;
-      if (json.nextToken() != JsonToken.VALUE_NULL) {
+      if (json.nextToken() != JsonToken.VALUE_NULL && readValue(member)) {
         present |= member.bit;
-        readValue(member);
       }
       field = null;
     }
     checkFields(present);
-    batch.add(new Event(actor, id, time, type, subject, post, rating, text, url));
+    Event event = new Event(actor, id, time, type, subject, post, rating, text, url);
+    if (time > latestMillis) {
+      batch.addFuture(event, blamedLine());
+    } else {
+      batch.add(event);
+    }
   }
 
-  private void readValue(EventField member) {
+  /** Returns false if the value stands for an absent field. */
+  private boolean readValue(EventField member) {
     switch (member) {
       case ID -> id = readId();
       case ACTOR -> actor = readId();
@@ -167,8 +185,11 @@ final class EventParser {
       case RATING -> rating = readRating();
       case TEXT -> text = readText(Event.MAX_TEXT_BYTES);
       case URL -> url = readText(Event.MAX_URL_BYTES);
-      case POST -> readPost();
+      case POST -> {
+        return readPost();
+      }
     }
+    return true;
   }
 
   private void checkFields(int present) {
@@ -191,62 +212,80 @@ final class EventParser {
     }
   }
 
-  private void readPost() {
+  /** Returns false for a post whose author and id are both null, as SQL builds it from a row. */
+  private boolean readPost() {
     if (json.currentToken() != JsonToken.START_OBJECT) {
       throw invalid("must be an object with an author and an id");
     }
-    subject = Decimals.INVALID;
-    post = Decimals.INVALID;
+    long author = Decimals.INVALID;
+    long postId = Decimals.INVALID;
+    boolean namedAuthor = false;
+    boolean namedId = false;
     for (String name = json.nextName(); name != null; name = json.nextName()) {
-      boolean author = name.equals("author");
-      if (!author && !name.equals("id")) {
+      boolean isAuthor = name.equals("author");
+      if (!isAuthor && !name.equals("id")) {
         throw invalid("post." + name, "is not a known field");
       }
-      field = author ? "post.author" : "post.id";
-      if ((author ? subject : post) != Decimals.INVALID) {
+      field = isAuthor ? "post.author" : "post.id";
+      if (isAuthor ? namedAuthor : namedId) {
         throw invalid("is given twice");
       }
-      json.nextToken();
-      if (author) {
-        subject = readId();
+      long value = json.nextToken() == JsonToken.VALUE_NULL ? Decimals.INVALID : readId();
+      if (isAuthor) {
+        namedAuthor = true;
+        author = value;
       } else {
-        post = readId();
+        namedId = true;
+        postId = value;
       }
     }
-    if (subject == Decimals.INVALID || post == Decimals.INVALID) {
-      throw invalid(subject == Decimals.INVALID ? "post.author" : "post.id", "is missing");
+    if (author == Decimals.INVALID && postId == Decimals.INVALID && namedAuthor && namedId) {
+      return false;
     }
+    if (author == Decimals.INVALID || postId == Decimals.INVALID) {
+      throw invalid(author == Decimals.INVALID ? "post.author" : "post.id", "is missing");
+    }
+    subject = author;
+    post = postId;
+    return true;
   }
 
   private long readId() {
-    long value = json.currentToken() == JsonToken.VALUE_STRING ? digits() : wholeNumber();
+    boolean isFloat = json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT;
+    long value = json.currentToken() == JsonToken.VALUE_STRING ? digits() : number(false);
+    if (isFloat && (value >= FIRST_INEXACT_DOUBLE || Decimals.dropsDigits(json.getString()))) {
+      throw invalid(
+          "is "
+              + shorten(json.getString())
+              + ", a float that may have been rounded: write ids as strings or integers");
+    }
     if (value == Decimals.INVALID) {
-      throw invalid(Decimals.NOT_AN_ID + pointHint());
+      throw invalid(Decimals.NOT_AN_ID);
     }
     return value;
   }
 
   private int readRating() {
-    long value = wholeNumber();
+    long value = number(false);
     if (value < 1 || value > 5) {
       boolean quoted = json.currentToken() == JsonToken.VALUE_STRING;
-      throw invalid("must be an integer from 1 to 5" + (quoted ? ", not a string" : pointHint()));
+      throw invalid("must be an integer from 1 to 5" + (quoted ? ", not a string" : ""));
     }
     return (int) value;
   }
 
   private long readTime() {
     boolean spelled = json.currentToken() == JsonToken.VALUE_STRING;
-    long millis = spelled ? Rfc3339.toMillis(json.getString()) : wholeNumber();
+    long millis = spelled ? Rfc3339.toMillis(json.getString()) : number(true);
     if (millis == (spelled ? Rfc3339.INVALID : Decimals.INVALID)) {
       throw invalid(
-          "must be Unix milliseconds as an integer, or an RFC 3339 string with an offset, as in 2026-01-31T18:00:00+05:30");
+          "must be Unix milliseconds as a number with all its digits, or an RFC 3339 string with an offset, as in 2026-01-31T18:00:00+05:30");
     }
     if (millis < YEAR_2000_MILLIS) {
       throw invalid("is before the year 2000: send milliseconds, not seconds");
     }
-    if (millis > latestMillis) {
-      throw invalid("is more than 24 hours ahead");
+    if (millis > LAST_MILLIS) {
+      throw invalid(TOO_FAR_AHEAD + ": send milliseconds, not microseconds or nanoseconds");
     }
     return millis;
   }
@@ -283,15 +322,13 @@ final class EventParser {
     return utf8;
   }
 
-  private long wholeNumber() {
-    return json.currentToken() == JsonToken.VALUE_NUMBER_INT ? digits() : Decimals.INVALID;
-  }
-
-  /** Tools that write 42.0 hold ids as doubles, which may have rounded them already. */
-  private String pointHint() {
-    return json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
-        ? ", with no decimal point or exponent"
-        : "";
+  /** The current number, which may be spelled as a float, or {@link Decimals#INVALID}. */
+  private long number(boolean roundsDown) {
+    return switch (json.currentToken()) {
+      case VALUE_NUMBER_INT -> digits();
+      case VALUE_NUMBER_FLOAT -> Decimals.parseFloat(json.getString(), roundsDown);
+      default -> Decimals.INVALID;
+    };
   }
 
   private long digits() {
@@ -306,8 +343,12 @@ final class EventParser {
   private Problem invalid(@Nullable String name, String complaint) {
     String shown = name == null ? null : shorten(name);
     String subjectOfComplaint = "event " + batch.size() + (shown == null ? "" : ": " + shown);
-    int blamedLine = line > 0 ? line : json.currentLocation().getLineNr();
-    return new Problem(400, subjectOfComplaint + " " + complaint, batch.size(), shown, blamedLine);
+    return new Problem(
+        400, subjectOfComplaint + " " + complaint, batch.size(), shown, blamedLine());
+  }
+
+  private int blamedLine() {
+    return line > 0 ? line : json.currentLocation().getLineNr();
   }
 
   private static String shorten(String echo) {

@@ -1,132 +1,178 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.ExportStamp;
+import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
+import feedshift.core.Role;
+import feedshift.runtime.Bytes;
 import java.time.Duration;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * {@code GET /v1/admin/export}: every event of one cut, partition by partition. It reads the next
- * range only when the client has taken the last.
+ * {@code GET /v1/admin/export}. It asks the logs how far they have saved, waits for a cut that
+ * holds all of that, and only then answers with an {@link ExportStream}. If it cannot, it answers
+ * 503.
  */
-final class Export implements VisibleCuts.Reader, Response.Stream {
+final class Export implements VisibleCuts.Reader {
   static final String PATH = "/v1/admin/export";
+  static final List<String> PARAMETERS = List.of("dc", "since", "scope");
 
-  private static final Logger LOG = LoggerFactory.getLogger(Export.class);
   private static final Duration CUT_DEADLINE = Duration.ofSeconds(5);
-  private static final Duration RANGE_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RETRY = Duration.ofMillis(100);
-  private static final int MAX_REFUSALS = 30;
-  private static final Place START = new Place(0, 0);
 
   private final ReadContext reads;
   private final GatewayNode node;
+  private final Layout layout;
   private final Exchange exchange;
-  private boolean answered;
-  private long[] end = {};
-  private int partition;
-  private Place reached = START;
-  private int replica;
+  private final @Nullable ExportPosition since;
+  private final boolean isLocal;
+  private final long startMillis;
 
-  Export(ReadContext reads, Exchange exchange) {
+  /** How far each stream was saved when the export began. */
+  private final long[] saved;
+
+  private boolean waitsForCut;
+
+  Export(ReadContext reads, Exchange exchange, Parameters parameters) {
     this.reads = reads;
     this.exchange = exchange;
     node = reads.node;
+    layout = node.layout();
+    startMillis = node.host().wallMillis();
+    saved = new long[layout.streams()];
+    String position = parameters.single("since");
+    since = position == null ? null : ExportPosition.decode(layout, position);
+    if (since != null && since.dc() != node.dc()) {
+      throw Problem.invalid("since", "comes from " + since.dc() + ", and works only there");
+    }
+    isLocal =
+        parameters.choice("scope", "all", "local").equals("local")
+            || layout.nodes(node.dc().other(), Role.LOG).length == 0;
   }
 
-  /** The cut must hold what each reachable partition has acknowledged so far. */
   void start() {
     exchange.requireValidSession();
-    node.log()
-        .append(
-            EventBatch.probe(node.layout()),
-            reads.loop,
-            receipt -> {
-              receipt.recordIn(exchange.session(), node.layout(), node.dc());
-              reads.cuts.fetch(this);
-              reads.loop.schedule(
-                  CUT_DEADLINE,
-                  () ->
-                      answer(
-                          new Problem(503, "no cut with the saved events became visible in time")
-                              .toResponse()));
-            });
+    LogPoll poll = new LogPoll(layout, reads.loop);
+    for (Dc home : isLocal ? List.of(node.dc()) : List.of(node.dc(), node.dc().other())) {
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        int stream = layout.stream(home, partition);
+        poll.add(
+            home,
+            partition,
+            LogApi.SAVED,
+            new LogApi.SavedQuery(partition),
+            answer -> saved[stream] = Math.max(saved[stream], answer.homePosition()));
+      }
+    }
+    long deadline = node.host().nanoTime() + CUT_DEADLINE.toNanos();
+    poll.run(() -> awaitCut(deadline), silent -> giveUp(silent + " did not say what it has saved"));
   }
 
   @Override
   public boolean isOver() {
-    return answered;
+    return !waitsForCut;
   }
 
   @Override
   public void offer(Cut cut) {
-    if (!exchange.session().isMetBy(cut, node.dc(), Session.NOBODY)) {
+    if (since != null && !holds(cut, since.positions())) {
+      // The position was once this data center's visible cut, and that only rises.
+      waitsForCut = false;
+      refuseForeignPosition();
+    } else if (holds(cut, saved) && exchange.session().isMetBy(cut, node.dc(), Session.NOBODY)) {
+      reads.cuts.whenSafe(this, cut, () -> exportThrough(cut));
+    } else {
       reads.cuts.poll(this);
+    }
+  }
+
+  private void awaitCut(long deadlineNanos) {
+    waitsForCut = true;
+    reads.cuts.fetch(this);
+    reads.loop.schedule(
+        Duration.ofNanos(Math.max(0, deadlineNanos - node.host().nanoTime())),
+        () -> {
+          if (waitsForCut) {
+            waitsForCut = false;
+            giveUp("the saved events did not all become visible in time");
+          }
+        });
+  }
+
+  private void exportThrough(Cut cut) {
+    waitsForCut = false;
+    Runnable answer = () -> withChecksum(cut.positions(), checksum -> answer(cut, checksum));
+    ExportPosition last = since;
+    if (last == null) {
+      answer.run();
       return;
     }
-    reads.cuts.whenSafe(
-        this,
-        cut,
-        () -> {
-          end = cut.positions();
-          exchange.session().saw(cut);
-          answer(
-              Response.streamed("application/x-ndjson", this)
-                  .with("Feedshift-Cut", Long.toString(cut.number())));
-        });
-  }
-
-  @Override
-  public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
-    while (partition < reads.partitions.size() && reached.equals(Place.of(end, partition))) {
-      partition++;
-      reached = START;
-    }
-    if (partition == reads.partitions.size()) {
-      onChunk.accept(new byte[0]);
-    } else {
-      readRange(onChunk, onFailure, 0);
-    }
-  }
-
-  private void readRange(Consumer<byte[]> onChunk, Runnable onFailure, int refusals) {
-    int[] replicas = reads.partitions.get(partition).nodes();
-    Consumer<RuntimeException> giveUp =
-        failure -> {
-          LOG.warn("An export broke off in partition {}", partition, failure);
-          onFailure.run();
-        };
-    reads.loop.call(
-        replicas[replica % replicas.length],
-        LogApi.EVENTS,
-        new LogApi.EventsQuery(partition, reached, Place.of(end, partition)),
-        RANGE_TIMEOUT,
-        range -> {
-          reached = range.reached();
-          if (range.events().length == 0) {
-            next(onChunk, onFailure);
+    withChecksum(
+        last.positions(),
+        checksum -> {
+          if (checksum == last.checksum()) {
+            answer.run();
           } else {
-            reads.loop.offload(
-                node.host().workers(), () -> EventJson.toLines(range.events()), onChunk, giveUp);
-          }
-        },
-        refusal -> {
-          replica++;
-          if (refusals < MAX_REFUSALS) {
-            reads.loop.schedule(RETRY, () -> readRange(onChunk, onFailure, refusals + 1));
-          } else {
-            giveUp.accept(refusal);
+            refuseForeignPosition();
           }
         });
   }
 
-  private void answer(Response response) {
-    if (!answered) {
-      answered = true;
-      exchange.send(response);
+  private void withChecksum(long[] positions, LongConsumer next) {
+    long[] checksums = new long[layout.partitions()];
+    LogPoll poll = new LogPoll(layout, reads.loop);
+    for (int number = 0; number < checksums.length; number++) {
+      int partition = number;
+      poll.add(
+          node.dc(),
+          partition,
+          LogApi.CHECKSUMS,
+          new LogApi.ChecksumsQuery(partition, Place.of(positions, partition)),
+          answer -> checksums[partition] = Bytes.mix(answer.east(), answer.west()));
     }
+    poll.run(
+        () -> next.accept(Arrays.stream(checksums).reduce(0, Bytes::mix)),
+        silent -> exchange.fail(new Problem(503, silent + " did not answer")));
+  }
+
+  private void answer(Cut cut, long checksum) {
+    String position = new ExportPosition(node.dc(), cut.positions(), checksum).encode();
+    long[] from = since == null ? new long[layout.streams()] : since.positions();
+    int follows =
+        since == null ? ExportStamp.FROM_THE_START : ExportStamp.fingerprint(since.encode());
+    ExportLines lines = new ExportLines(new ExportStamp.Start(follows, position, startMillis));
+    exchange.session().saw(cut);
+    exchange.send(
+        Response.streamed(
+                "application/x-ndjson",
+                new ExportStream(node, reads.loop, from, cut.positions(), lines))
+            .with("Feedshift-Cut", Long.toString(cut.number()))
+            .with("Feedshift-Position", position));
+  }
+
+  private void giveUp(String why) {
+    String advice =
+        isLocal
+            ? ""
+            : "; if the %s is down or cut off, scope=local (export --local) does without its latest events"
+                .formatted(node.dc().other());
+    exchange.fail(new Problem(503, why + advice));
+  }
+
+  private void refuseForeignPosition() {
+    exchange.fail(
+        Problem.invalid(
+            "since",
+            "comes from another cluster, or this one has lost events: take a full export"));
+  }
+
+  private static boolean holds(Cut cut, long[] positions) {
+    return IntStream.range(0, positions.length).allMatch(i -> cut.positions()[i] >= positions[i]);
   }
 }

@@ -120,8 +120,8 @@ public final class Gateway {
   }
 
   private void addAppEndpoints() {
-    WriteEndpoint writes = new WriteEndpoint(node, loop, false);
-    add("POST", "/v1/events", Kind.WRITE, call -> writes.handle(call.exchange));
+    WriteEndpoint writes = new WriteEndpoint(node, loop);
+    add("POST", "/v1/events", Kind.WRITE, call -> writes.write(call.exchange));
     add("GET", "/v1/users/*/feed", Kind.PAGE, call -> page(call, FeedKind.HOME, "user"));
     add("GET", "/v1/users/*/posts", Kind.PAGE, call -> page(call, FeedKind.POSTS, "user"));
     add(
@@ -194,9 +194,17 @@ public final class Gateway {
         "/v1/admin/nodes/*/stop",
         Kind.ADMIN,
         call -> nodes.order(call.exchange, call.ids.getFirst(), NodeApi.STOP));
-    add("GET", Export.PATH, Kind.ADMIN, call -> new Export(reads, call.exchange).start());
-    WriteEndpoint restores = new WriteEndpoint(node, loop, true);
-    add("POST", WriteEndpoint.RESTORE_PATH, Kind.WRITE, call -> restores.handle(call.exchange));
+    add(
+        "GET",
+        Export.PATH,
+        Kind.ADMIN,
+        call -> new Export(reads, call.exchange, call.parameters).start());
+    WriteEndpoint restores = new WriteEndpoint(node, loop);
+    add(
+        "POST",
+        WriteEndpoint.RESTORE_PATH,
+        Kind.WRITE,
+        call -> restores.restore(call.exchange, call.parameters));
     for (WebFile file : WebFile.ALL) {
       add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));
     }

@@ -80,21 +80,12 @@ final class JsonOut {
     return put('}').endValue();
   }
 
-  JsonOut space() {
-    return put(' ');
-  }
-
   JsonOut beginArray() {
     return separate().put('[');
   }
 
   JsonOut endArray() {
     return put(']').endValue();
-  }
-
-  JsonOut endLine() {
-    afterValue = false;
-    return put('\n');
   }
 
   JsonOut name(String name) {

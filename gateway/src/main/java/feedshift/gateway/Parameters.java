@@ -106,7 +106,16 @@ final class Parameters {
     return value == null || value.isEmpty() ? List.of() : List.of(value.split(",", -1));
   }
 
-  private @Nullable String single(String name) {
+  /** One of two words. The first is the default. */
+  String choice(String name, String usual, String other) {
+    String value = single(name);
+    if (value != null && !value.equals(usual) && !value.equals(other)) {
+      throw Problem.invalid(name, "must be " + usual + " or " + other);
+    }
+    return value == null ? usual : value;
+  }
+
+  @Nullable String single(String name) {
     List<String> given = values.get(name);
 
     return given == null ? null : given.getFirst();

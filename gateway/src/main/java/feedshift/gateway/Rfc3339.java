@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 
 /**
  * RFC 3339 times. The JDK's ISO parsers take forms that the RFC does not, and refuse some it has.
+ * The short offsets +02 and +0200, which Postgres and strftime write, are taken too.
  */
 final class Rfc3339 {
   static final long INVALID = Long.MIN_VALUE;
@@ -15,7 +16,7 @@ final class Rfc3339 {
   private static final Pattern FORM =
       Pattern.compile(
           "(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d):([0-5]\\d|60)(?:\\.(\\d{1,3})\\d*+)?"
-              + "(?:[Zz]|([+-])([01]\\d|2[0-3]):([0-5]\\d))");
+              + "(?:[Zz]|([+-])([01]\\d|2[0-3])(?::?([0-5]\\d))?)");
 
   private Rfc3339() {}
 
@@ -40,8 +41,8 @@ final class Rfc3339 {
       return INVALID;
     }
     if (parts.group(8) != null) {
-      seconds -=
-          (parts.group(8).equals("-") ? -60L : 60L) * (60L * number(parts, 9) + number(parts, 10));
+      long minutes = 60L * number(parts, 9) + (parts.group(10) == null ? 0 : number(parts, 10));
+      seconds -= (parts.group(8).equals("-") ? -60 : 60) * minutes;
     }
     return 1000 * seconds
         + (parts.group(7) == null ? 0 : Integer.parseInt(parts.group(7) + "00", 0, 3, 10));

@@ -11,7 +11,8 @@ import java.util.function.Function;
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 enum TokenFormat {
   CURSOR("cursor"),
-  SESSION(Session.HEADER);
+  SESSION(Session.HEADER),
+  POSITION("since");
 
   private static final int VERSION = 1;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();

@@ -4,9 +4,13 @@ import feedshift.core.EventType;
 import feedshift.runtime.Loop;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,11 +20,14 @@ import org.slf4j.LoggerFactory;
  */
 final class WriteEndpoint {
   static final String RESTORE_PATH = "/v1/admin/restore";
+  static final List<String> RESTORE_PARAMETERS = List.of("dc", "rivals");
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteEndpoint.class);
 
   /** A larger body would hold the loop's pages up for longer than a hop to a worker takes. */
   private static final int INLINE_BYTES = 16 * 1024;
+
+  private static final int MAX_BYTES_IN_QUESTION = 1 << 20;
 
   /** Stores number posts and deletes below 2^31. The margin is for those on their way. */
   static final long MOST_POSTS = 2_000_000_000;
@@ -29,31 +36,48 @@ final class WriteEndpoint {
 
   private final GatewayNode node;
   private final Loop loop;
-  private final boolean restores;
 
-  WriteEndpoint(GatewayNode node, Loop loop, boolean restores) {
+  /** The size of the batches that wait for the log's word on their {@link FutureEvents}. */
+  private long bytesInQuestion;
+
+  WriteEndpoint(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
-    this.restores = restores;
   }
 
-  void handle(Exchange exchange) {
+  void write(Exchange exchange) {
+    handle(exchange, node.host().wallMillis(), false);
+  }
+
+  /** A backup's events were valid when they were saved, so this cluster's clock has no say. */
+  void restore(Exchange exchange, Parameters parameters) {
+    boolean rivals = parameters.choice("rivals", "true", "false").equals("true");
+    handle(exchange, EventParser.LAST_MILLIS, rivals);
+  }
+
+  private void handle(Exchange exchange, long now, boolean savesRivals) {
     Request request = exchange.request();
     boolean lines = holdsLines(request);
     boolean gzip = isGzip(request);
-    long now = node.host().wallMillis();
+    Consumer<EventBatch> onParsed =
+        batch -> {
+          if (savesRivals) {
+            batch.markAsRestore();
+          }
+          checkTimesAndSave(exchange, batch);
+        };
     Supplier<EventBatch> parse =
         () ->
             EventParser.parse(
                 gzip ? inflate(request.body()) : request.body(), lines, node.layout(), now);
     if (!gzip && request.body().length <= INLINE_BYTES) {
-      save(exchange, parse.get());
+      onParsed.accept(parse.get());
       return;
     }
     loop.offload(
         node.host().workers(),
         parse,
-        batch -> save(exchange, batch),
+        onParsed,
         failure -> {
           if (failure instanceof Problem problem) {
             exchange.fail(problem);
@@ -62,6 +86,29 @@ final class WriteEndpoint {
             exchange.fail(new Problem(500, "the gateway failed: see its log"));
           }
         });
+  }
+
+  private void checkTimesAndSave(Exchange exchange, EventBatch batch) {
+    FutureEvents future = batch.future();
+    if (future == null) {
+      save(exchange, batch);
+    } else if (bytesInQuestion > MAX_BYTES_IN_QUESTION) {
+      exchange.fail(Problem.busy());
+    } else {
+      long bytes = batch.bytes();
+      bytesInQuestion += bytes;
+      future.check(
+          node,
+          loop,
+          problem -> {
+            bytesInQuestion -= bytes;
+            if (problem == null) {
+              save(exchange, batch);
+            } else {
+              exchange.fail(problem);
+            }
+          });
+    }
   }
 
   /** Once in the log, a post that the stores cannot number would stop them all for good. */
@@ -78,9 +125,6 @@ final class WriteEndpoint {
       exchange.fail(
           new Problem(503, "the cluster is full: it holds at most two billion posts and deletes"));
       return;
-    }
-    if (restores) {
-      batch.markAsRestore();
     }
     node.log()
         .append(
@@ -123,15 +167,23 @@ final class WriteEndpoint {
     return value == null ? "" : value.strip().toLowerCase(Locale.ROOT);
   }
 
+  /** The JDK's decoder would ignore whatever follows a member and is not another. */
   private static byte[] inflate(byte[] body) {
-    try (GZIPInputStream in = new GZIPInputStream(new ByteArrayInputStream(body), 16 * 1024)) {
+    try (InputStream in =
+        GzipCompressorInputStream.builder()
+            .setInputStream(new ByteArrayInputStream(body))
+            .setDecompressConcatenated(true)
+            .get()) {
       byte[] inflated = in.readNBytes(Request.MAX_BODY_BYTES + 1);
       if (inflated.length > Request.MAX_BODY_BYTES) {
         throw Problem.bodyTooLarge();
       }
       return inflated;
     } catch (IOException e) {
-      throw new Problem(400, "the body is not valid gzip");
+      throw new Problem(
+          400,
+          "the body is not valid gzip: "
+              + Objects.requireNonNullElse(e.getMessage(), "it is cut short"));
     }
   }
 }

@@ -9,6 +9,7 @@ import static feedshift.gateway.Fixtures.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import feedshift.core.ExportStamp;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
@@ -29,7 +30,9 @@ class EventParserTest {
       textBlock =
           """
           'id':1         | 'id':-1                                         | id
-          'id':1         | 'id':1.0                                        | id
+          'id':1         | 'id':1.5                                        | id
+          'id':1         | 'id':1e-999999999                               | id
+          'id':1         | 'id':1e99999999999                              | id
           'id':1         | 'id':1e3                                        | id
           'id':1         | 'id':9223372036854775808                        | id
           'id':1         | 'id':'18446744073709551617'                     | id
@@ -40,7 +43,10 @@ class EventParserTest {
           'id':1         | 'id':1,'colour':null                            | colour
           'actor':1      | 'actor':[1]                                     | actor
           1600000000001  | 1600000000                                      | time
-          1600000000001  | 1600086400001                                   | time
+          1600000000001  | 1600000000001000                                | time
+          1600000000001  | 1.6e12                                          | time
+          1600000000001  | 1600000000.001                                  | time
+          1600000000001  | '2020-01-01 00:00:00+0'                         | time
           1600000000001  | '2020-01-01T00:00:00'                           | time
           1600000000001  | '2020-02-30T00:00:00Z'                          | time
           1600000000001  | '2020-01-01T00:00Z'                             | time
@@ -55,6 +61,11 @@ class EventParserTest {
           'checkin'      | 'review','rating':5                             | text
           'checkin'      | 'review','text':'','rating':6                   | rating
           'checkin'      | 'review','text':'','rating':'5'                 | rating
+          'checkin'      | 'review','text':'','rating':4.5                 | rating
+          'checkin'      | 'checkin','text':null,'text':'a'                | text
+          'checkin','restaurant':7 | 'like','post':{'author':2,'id':null}  | post.id
+          'checkin','restaurant':7 | 'like','post':{'id':null,'id':2}      | post.id
+          'checkin','restaurant':7 | 'like','post':{'author':null,'id':null} | post
           'checkin'      | 'follow','user':2                               | restaurant
           'checkin','restaurant':7 | 'follow','user':'1'                   | user
           'checkin','restaurant':7 | 'delete','post':{'author':2,'id':1}   | post
@@ -102,6 +113,10 @@ class EventParserTest {
   @ValueSource(
       strings = {
         "1600000000001",
+        "1600000000001.999000",
+        "1.600000000001e12",
+        "'2020-09-13 12:26:40.001+00'",
+        "'2020-09-13T06:56:40.001-0530'",
         "'2020-09-13T12:26:40.001Z'",
         "'2020-09-13t12:26:40.001999999999z'",
         "'2020-09-13 17:56:40.001+05:30'",
@@ -116,7 +131,44 @@ class EventParserTest {
   }
 
   @Test
+  void floatsAndNullsMeanWhatTheySay() {
+    String written =
+        "{'id':9007199254740991.0,'actor':1.0,'time':1600000000001.0,'type':'review','restaurant':7.0,'rating':5.0,'text':'','url':null,'post':{'author':null,'id':null},'user':null}";
+    String meant =
+        "{'id':9007199254740991,'actor':1,'time':1600000000001,'type':'review','restaurant':7,'rating':5,'text':''}";
+    assertThat(bytes(utf8(written.replace('\'', '"'))))
+        .isEqualTo(bytes(utf8(meant.replace('\'', '"'))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9007199254740992.0", "1.2345678901234568e+18", "1.23457e+06", "1e19"})
+  void anIdThatAFloatMayHaveRoundedIsRefusedByName(String id) {
+    byte[] body = utf8(GOOD.replace("\"restaurant\":7", "\"restaurant\":" + id));
+    assertThat(problem(body, true).get("detail").asString())
+        .startsWith("event 0: restaurant is " + id + ", a float that may have been rounded");
+  }
+
+  @Test
+  void fieldNamesAreNotKept() {
+    long before = heapInUse();
+    for (int i = 0; i < 3000; i++) {
+      byte[] body = utf8("{\"" + i + "x".repeat(49_990) + "\":1}");
+      assertThat(problem(body, true).get("detail").asString()).endsWith("is not a known field");
+    }
+    assertThat(heapInUse() - before).isLessThan(30 << 20);
+  }
+
+  private static long heapInUse() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  @Test
   void limitsAreExact() {
+    assertThat(EventParser.parse(utf8(checkin(1, 86_400_000)), true, LAYOUT, TIME).future())
+        .isNull();
+    assertThat(EventParser.parse(utf8(checkin(1, 86_400_001)), true, LAYOUT, TIME).future())
+        .isNotNull();
     assertThat(EventParser.parse(utf8("[]"), false, LAYOUT, TIME).size()).isZero();
     assertThat(EventParser.parse(utf8((GOOD + "\n").repeat(10_000)), true, LAYOUT, TIME).size())
         .isEqualTo(10_000);
@@ -155,7 +207,11 @@ class EventParserTest {
         assertThat(document(problem).get("status").intValue()).isEqualTo(400);
         continue;
       }
-      assertThat(bytes(EventJson.toLines(events))).isEqualTo(events);
+      ExportLines export = new ExportLines(new ExportStamp.Start(0, "AAAA", TIME));
+      String lines =
+          new String(export.add(events), StandardCharsets.UTF_8)
+              + new String(export.finish(), StandardCharsets.UTF_8);
+      assertThat(bytes(utf8(lines))).isEqualTo(events);
       accepted++;
     }
     assertThat(accepted).isBetween(100, 10_000);

@@ -109,6 +109,7 @@ final class FakeCluster {
         });
     serve(host, LogApi.OWN_WRITES, this::ownWrites);
     serve(host, LogApi.EVENTS, this::nextEvent);
+    serve(host, LogApi.CHECKSUMS, _ -> new LogApi.Checksums(1, 1));
     serve(host, LogApi.SAVED, _ -> new LogApi.Saved(0));
     serve(host, StoreApi.FEED, query -> feed(node, query));
     serve(

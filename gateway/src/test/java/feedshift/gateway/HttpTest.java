@@ -235,10 +235,8 @@ class HttpTest {
   void anExportHoldsWhatWasSavedAndCanBeSentAgain() throws Exception {
     var write = request("/v1/events").header("Content-Type", "application/x-ndjson");
     send(write.POST(BodyPublishers.ofString(checkin(14, 1) + "\n" + onPost(15, 2, "like", 14, 1))));
-    var export =
-        CLIENT.sendAsync(request("/v1/admin/export").build(), HttpResponse.BodyHandlers.ofString());
     gateway.cluster.show();
-    String lines = export.get().body();
+    String lines = send(request("/v1/admin/export")).body();
     assertThat(lines).contains("\"actor\":\"14\"", "\"actor\":\"15\"");
     assertThat(parse(send(write.POST(BodyPublishers.ofString(lines))).body()))
         .isEqualTo(json("{'saved':0,'duplicates':" + lines.lines().count() + "}"));

@@ -31,7 +31,10 @@ class BackupScenariosTest {
             s.world.partition(s.east(Role.LIST), s.east(Role.LOG));
             s.app.save(EAST, s.app.review(AUTHOR, 1, "acknowledged"));
             s.runMillis(millisLater);
-            assertThat(s.app.once(EAST, export("")).status()).isEqualTo(503);
+            Http.Reply export = s.app.once(EAST, export(""));
+            if (export.status() != 503) {
+              assertThat(export.text()).contains("acknowledged");
+            }
             s.world.heal();
           });
           assertThat(s.app.answer(EAST, export("")).text()).contains("acknowledged");
@@ -94,7 +97,8 @@ class BackupScenariosTest {
         s -> {
           String last =
               ahead(s, 2, "last").replaceFirst("\"time\":\\d+", "\"time\":253402300799999");
-          assertThat(restore(s, "?rivals=false", ahead(s, 1, "early") + "\n" + last)).isEqualTo(200);
+          assertThat(restore(s, "?rivals=false", ahead(s, 1, "early") + "\n" + last))
+              .isEqualTo(200);
           assertThat(restore(s, "?rivals=false", ahead(s, 1, "rival"))).isEqualTo(409);
           assertThat(restore(s, "", ahead(s, 1, "rival"))).isEqualTo(200);
           s.operator.reach("start", "moved");

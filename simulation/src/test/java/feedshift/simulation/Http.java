@@ -91,7 +91,10 @@ public final class Http {
 
   /** Reads a streamed body to its end. To an HTTP client, one that breaks off is no answer. */
   private static void pull(
-      Response.Stream stream, List<String> headers, ByteArrayOutputStream body, CompletableFuture<Reply> reply) {
+      Response.Stream stream,
+      List<String> headers,
+      ByteArrayOutputStream body,
+      CompletableFuture<Reply> reply) {
     stream.next(
         chunk -> {
           if (chunk.length == 0) {

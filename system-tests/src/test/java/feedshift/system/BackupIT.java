@@ -61,13 +61,18 @@ class BackupIT {
                       .succeeded()
                       .out()
                       .lines()
+                      .map(BackupIT::withoutStamp)
                       .sorted()
                       .toList())
-              .isEqualTo(exported.lines().sorted().toList()));
+              .isEqualTo(exported.lines().map(BackupIT::withoutStamp).sorted().toList()));
       restored.moveToRowStore();
       town.check(restored.west());
       assertThat(answersAbout(restored.west(), post, rival)).isEqualTo(answers);
     }
+  }
+
+  private static String withoutStamp(String line) {
+    return line.replaceFirst("[ \t]+}$", "}");
   }
 
   private static List<JsonNode> answersAbout(Gateway gateway, JsonNode post, JsonNode rival) {

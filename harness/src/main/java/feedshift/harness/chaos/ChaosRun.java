@@ -96,7 +96,11 @@ final class ChaosRun implements AutoCloseable {
             () -> saboteur.run(kinds, () -> recorder.now() < length.toNanos() / 1000),
             Thread::startVirtualThread);
     BooleanSupplier going = () -> !faults.isDone();
-    Threads.runAll(List.of(() -> clients.run(callsPerSecond, going), () -> clients.keepExporting(going), () -> operator.run(going)));
+    Threads.runAll(
+        List.of(
+            () -> clients.run(callsPerSecond, going),
+            () -> clients.keepExporting(going),
+            () -> operator.run(going)));
     if (faults.isCompletedExceptionally()) {
       throw new RunFailed("a fault did not end", faults.exceptionNow());
     }

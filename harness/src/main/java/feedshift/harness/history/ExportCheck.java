@@ -55,7 +55,8 @@ final class ExportCheck {
     }
     String position = export.reply().header(POSITION_HEADER);
     if (!position.isEmpty() && !exported.computeIfAbsent(position, _ -> held).equals(held)) {
-      score.broken(Promise.WHOLE_EXPORTS, export, "another export to its position had other events");
+      score.broken(
+          Promise.WHOLE_EXPORTS, export, "another export to its position had other events");
     }
   }
 

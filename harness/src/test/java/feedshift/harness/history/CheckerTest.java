@@ -17,6 +17,7 @@ import static feedshift.harness.history.Promise.RIGHT_ENTRIES;
 import static feedshift.harness.history.Promise.SAME_IN_THE_END;
 import static feedshift.harness.history.Promise.SESSION;
 import static feedshift.harness.history.Promise.WELL_FORMED;
+import static feedshift.harness.history.Promise.WHOLE_EXPORTS;
 import static feedshift.harness.history.Promise.WRITES_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -351,6 +352,42 @@ class CheckerTest {
         Call.get(WEST, POSTS).asFinal(),
         reply(200, ModelCluster.read(POSTS, List.of(P), "s").body()));
     expect(SAME_IN_THE_END, RIGHT_ENTRIES, NEVER_LOST);
+  }
+
+  @Test
+  void exportsThatFitTogether() {
+    save(EAST, P);
+    save(WEST, Q);
+    export("?scope=local", "a", P);
+    export("?since=a", "b", Q);
+    export("", "b", Q, P);
+    expect();
+  }
+
+  @Test
+  void anExportThatLacksAnEventOfTheOtherDataCenter() {
+    save(WEST, Q);
+    export("", "a");
+    expect(WHOLE_EXPORTS);
+  }
+
+  @Test
+  void anExportThatRepeatsAnEventOfTheOneBefore() {
+    save(EAST, P);
+    export("", "a", P);
+    export("?since=a", "b", P);
+    expect(WHOLE_EXPORTS);
+  }
+
+  @Test
+  void anExportWithContentThatWasNeverSaved() {
+    save(EAST, P);
+    export("", "a", P, RIVAL);
+    expect(WHOLE_EXPORTS);
+  }
+
+  private void export(String query, String position, Event... events) {
+    add(Call.get(EAST, Call.EXPORT_PATH + query), ModelCluster.export(position, List.of(events)));
   }
 
   private void expect(Promise... broken) {

@@ -29,6 +29,9 @@ final class ModelCluster {
     if (call.isWrite()) {
       return write(call, now);
     }
+    if (call.isExport()) {
+      return export("", log.stream().map(Saved::event).distinct().toList());
+    }
     if (call.needsAdminToken()) {
       return reply(200, "{\"shards\":[{\"shard\":0,\"epoch\":1,\"serving\":\"list\"}]}", "0");
     }
@@ -52,6 +55,13 @@ final class ModelCluster {
             .distinct()
             .toList();
     return read(call.path(), visible, Long.toString(now));
+  }
+
+  static Reply export(String position, List<Event> events) {
+    return new Reply(
+        200,
+        Map.of(ExportCheck.POSITION_HEADER, position),
+        String.join("\n", events.stream().map(event -> event.toJson(true)).toList()));
   }
 
   private Reply write(Call call, long now) {

@@ -1,0 +1,67 @@
+package feedshift.gateway;
+
+import feedshift.core.Event;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.Loop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's events that are dated more than 24 hours ahead of this gateway's clock. Another clock
+ * may have let them be saved, and a repeat is always valid, so the log has the last word.
+ */
+final class FutureEvents {
+  private final Layout layout;
+  private final EventBatch events;
+
+  /** Each event's position in the request, and its line. */
+  private final IntArrayList positions = new IntArrayList();
+
+  private final IntArrayList lines = new IntArrayList();
+
+  FutureEvents(Layout layout) {
+    this.layout = layout;
+    events = new EventBatch(layout);
+  }
+
+  void add(Event event, int position, int line) {
+    events.add(event);
+    positions.add(position);
+    lines.add(line);
+  }
+
+  /** Gives the callback null if every one of them is saved already, or else the problem. */
+  void check(GatewayNode node, Loop loop, Consumer<@Nullable Problem> onDone) {
+    BitSet saved = new BitSet();
+    LogPoll poll = new LogPoll(layout, loop);
+    for (EventBatch.Part part : events.parts()) {
+      poll.add(
+          node.dc(),
+          part.partition(),
+          LogApi.KNOWN,
+          new LogApi.KnownQuery(part.partition(), part.events().toArray()),
+          known -> {
+            for (int i = 0; i < known.saved().length; i++) {
+              if (known.saved()[i] != 0) {
+                saved.set(part.positions().getInt(i));
+              }
+            }
+          });
+    }
+    poll.run(
+        () ->
+            onDone.accept(
+                saved.cardinality() == events.size() ? null : refusalOf(saved.nextClearBit(0))),
+        silent ->
+            onDone.accept(new Problem(503, silent + " did not answer: send the request again")));
+  }
+
+  private Problem refusalOf(int index) {
+    int position = positions.getInt(index);
+    String detail = "event " + position + ": time " + EventParser.TOO_FAR_AHEAD;
+    return new Problem(400, detail, position, "time", lines.getInt(index));
+  }
+}

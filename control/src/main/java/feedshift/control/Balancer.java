@@ -17,31 +17,37 @@ import java.util.stream.IntStream;
 final class Balancer {
   private Balancer() {}
 
-  /** For each shard its nodes, copy by copy, given the same from before the change. */
-  static List<List<Integer>> spread(List<List<Integer>> before, int[] rowNodes) {
-    List<List<Integer>> teams = teams(before, IntStream.of(rowNodes).boxed().toList());
+  /** For each shard its nodes, team by team, given the same from before the change. */
+  static List<List<Integer>> spread(List<List<Integer>> before, int[] rowNodes, int teamCount) {
+    List<List<Integer>> teams = teams(before, IntStream.of(rowNodes).boxed().toList(), teamCount);
     List<int[]> copies =
         IntStream.range(0, teams.size())
-            .mapToObj(copy ->
-                divide(
-                    before.stream().mapToInt(nodes -> nodes.get(copy)).toArray(), teams.get(copy)))
+            .mapToObj(copy -> divide(owners(before, copy), teams.get(copy)))
             .toList();
     return IntStream.range(0, before.size())
         .mapToObj(shard -> copies.stream().map(owners -> owners[shard]).toList())
         .toList();
   }
 
+  /** Each shard's node in one team, or -1 if the team is new. */
+  private static int[] owners(List<List<Integer>> placement, int team) {
+    return placement.stream()
+        .mapToInt(nodes -> team < nodes.size() ? nodes.get(team) : -1)
+        .toArray();
+  }
+
   /**
    * Nodes stay in their team as far as equal sizes allow. Each team is in the order of its members'
    * first shards.
    */
-  private static List<List<Integer>> teams(List<List<Integer>> before, List<Integer> rowNodes) {
+  private static List<List<Integer>> teams(
+      List<List<Integer>> before, List<Integer> rowNodes, int count) {
     List<List<Integer>> teams = new ArrayList<>();
-    for (int copy : IntStream.range(0, before.getFirst().size()).toArray()) {
+    for (int copy = 0; copy < count; copy++) {
       teams.add(
           new ArrayList<>(
-              before.stream()
-                  .map(nodes -> nodes.get(copy))
+              IntStream.of(owners(before, copy))
+                  .boxed()
                   .distinct()
                   .filter(rowNodes::contains)
                   .toList()));

@@ -12,12 +12,14 @@ import feedshift.core.ControlApi.Status;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.core.Sharding;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class Controller {
   private static final long TRAILING_LAG_MILLIS = 100;
   private static final long LONGEST_CUT_GAP_MILLIS = 400;
 
+  private final Layout layout;
+  private final Dc dc;
   private final Ledger ledger;
   private final CutTimes times;
   private final Fleet fleet;
@@ -44,6 +48,8 @@ final class Controller {
   private @Nullable Plan plan;
 
   Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
+    this.layout = layout;
+    this.dc = dc;
     this.ledger = ledger;
     lastCutAt = now;
     times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
@@ -131,7 +137,9 @@ final class Controller {
       Shard[] wished = next.clone();
       move.beginRound(ledger, wished, visibleCut, lagMillis);
       shownCut = visibleCut;
-      for (int number = 0; number < next.length; number++) {
+      for (int turn = 0; turn < next.length; turn++) {
+        // Content shards take most of the calls, so they get the first and smallest waves.
+        int number = (layout.sharding().feedShards() + turn) % next.length;
         NextStep step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
@@ -153,16 +161,24 @@ final class Controller {
   }
 
   private void rebalance(Shard[] shards, long version) {
+    int feedShards = layout.sharding().feedShards();
+    rebalance(Arrays.asList(shards).subList(0, feedShards), Sharding.Kind.FEEDS, version);
+    if (layout.sharding().isSplit()) {
+      rebalance(
+          Arrays.asList(shards).subList(feedShards, shards.length), Sharding.Kind.CONTENT, version);
+    }
+  }
+
+  private void rebalance(List<Shard> shards, Sharding.Kind kind, long version) {
     List<List<Integer>> targets =
         Balancer.spread(
-            Arrays.stream(shards).map(shard -> shard.seats().target()).toList(), fleet.rowNodes());
-    Arrays.setAll(
-        shards,
-        number ->
-            stamp(
-                shards[number],
-                shards[number].with(new Seats(shards[number].seats().nodes(), targets.get(number))),
-                version));
+            shards.stream().map(shard -> shard.seats().target()).toList(),
+            layout.storeNodes(dc, Role.ROW, kind),
+            layout.copies(dc, Role.ROW, kind));
+    for (int i = 0; i < shards.size(); i++) {
+      Shard shard = shards.get(i);
+      shards.set(i, stamp(shard, shard.with(shard.seats().aimedAt(targets.get(i))), version));
+    }
   }
 
   /**
@@ -226,18 +242,18 @@ final class Controller {
   }
 
   /** Whether some shard that the row store serves has no readable copy among those given. */
-  private boolean lacksRowCopies(IntUnaryOperator copies) {
+  private boolean lacksRowCopies(IntToLongFunction copies) {
     return IntStream.range(0, waitsFor.length)
         .filter(number -> ledger.shard(number).isOnRowStore())
         .anyMatch(number ->
-            (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsInt(number)) == 0);
+            (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsLong(number)) == 0);
   }
 
   private boolean hasFault(int number) {
     Shard shard = ledger.shard(number);
-    int serving = shard.holders() & Shard.storeOf(shard.epoch());
-    return (shard.holders() & ~fleet.reporting(number)) != 0
-        || (serving & ~fleet.live(number)) != 0;
+    long serving = shard.holders() & Shard.storeOf(shard.epoch());
+    return (shard.holders() & fleet.placed(number) & ~fleet.reporting(number)) != 0
+        || (serving & fleet.placed(number) & ~fleet.live(number)) != 0;
   }
 
   private BackfillPace.Work work() {
@@ -250,9 +266,9 @@ final class Controller {
 
   private BackfillPace.Work work(int number) {
     Shard shard = ledger.shard(number);
-    int working = shard.holders() & fleet.reporting(number);
-    int replaying = working & ~fleet.built(number);
-    int serving = working & Shard.storeOf(shard.epoch());
+    long working = shard.holders() & fleet.reporting(number);
+    long replaying = working & ~fleet.built(number);
+    long serving = working & Shard.storeOf(shard.epoch());
     if (serving != 0 && (serving & ~replaying) == 0) {
       return BackfillPace.Work.FLAT_OUT; // its reads fail until the replay ends
     }
@@ -332,7 +348,7 @@ final class Controller {
         progress(number, shard),
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.readable() & fleet.live(number)),
-        fleet.nodes(number, fleet.all() & Shard.ROWS),
+        fleet.nodes(number, fleet.all(number) & Shard.ROWS),
         !shard.seats().isSettled(),
         shard.check().entries(),
         shard.check().fault(),
@@ -343,15 +359,15 @@ final class Controller {
     return switch (shard.phase()) {
       case IDLE, CLEARING, CHECKING -> 0;
       case BACKFILLING -> replayed(number, Shard.ROWS & fleet.reachable(number));
-      case ROLLING_BACK -> replayed(number, Shard.LIST);
+      case ROLLING_BACK -> replayed(number, Shard.LIST & fleet.all(number));
       default -> {
-        int newcomers = shard.holders() & ~fleet.all();
+        long newcomers = shard.holders() & Shard.ROWS & ~fleet.all(number);
         yield newcomers == 0 ? 1 : replayed(number, newcomers);
       }
     };
   }
 
-  private double replayed(int number, int copies) {
+  private double replayed(int number, long copies) {
     return Shard.each(copies)
         .mapToDouble(copy -> replayed(fleet.report(number, copy)))
         .average()

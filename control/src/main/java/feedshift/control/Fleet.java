@@ -4,13 +4,13 @@ import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
-import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +43,17 @@ final class Fleet {
 
   private static final class Copy {
     final Member member;
+    final int bit;
     @Nullable CopyReport report;
     long recoversUntil = Long.MIN_VALUE;
 
-    Copy(Member member) {
+    Copy(Member member, int bit) {
       this.member = member;
+      this.bit = bit;
+    }
+
+    boolean isIn(long set) {
+      return (set >> bit & 1) != 0;
     }
 
     long applied() {
@@ -60,6 +66,7 @@ final class Fleet {
   private final CutTimes times;
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
+  private final long[] seated;
   private long followedPlan = -1;
   private long posts;
   private long now;
@@ -70,6 +77,7 @@ final class Fleet {
     this.now = now;
     this.dc = dc;
     copies = new Copy[layout.shards()][0];
+    seated = new long[layout.shards()];
   }
 
   /**
@@ -83,13 +91,18 @@ final class Fleet {
     followedPlan = ledger.planVersion();
     members.values().forEach(member -> member.copies.clear());
     for (int shard = 0; shard < copies.length; shard++) {
-      Copy[] before = copies[shard];
-      copies[shard] =
-          IntStream.concat(
-                  IntStream.of(layout.listNode(dc, shard)),
-                  seats(shard, ledger.shard(shard)).nodes().stream().mapToInt(node -> node))
-              .mapToObj(node -> addCopy(node, before))
-              .toArray(Copy[]::new);
+      Seats seats = seats(shard, ledger.shard(shard));
+      int[] lists = layout.listNodes(dc, shard);
+      List<Copy> placed = new ArrayList<>();
+      seated[shard] = seats.copiesOn(seats.seated());
+      for (int team = 0; team < lists.length; team++) {
+        placed.add(addCopy(lists[team], Shard.listCopy(team), copies[shard]));
+        seated[shard] |= 1L << Shard.listCopy(team);
+      }
+      for (int seat = 0; seat < seats.nodes().size(); seat++) {
+        placed.add(addCopy(seats.nodes().get(seat), seat + 1, copies[shard]));
+      }
+      copies[shard] = placed.toArray(Copy[]::new);
     }
   }
 
@@ -100,18 +113,15 @@ final class Fleet {
         : shard.seats();
   }
 
-  /** The row nodes that should hold copies, by this node's cluster file. */
-  int[] rowNodes() {
-    return layout.nodes(dc, Role.ROW);
-  }
-
-  private Copy addCopy(int node, Copy[] before) {
+  private Copy addCopy(int node, int bit, Copy[] before) {
     Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
-    Copy copy =
-        Arrays.stream(before)
-            .filter(known -> known.member.node == node)
-            .findFirst()
-            .orElseGet(() -> new Copy(member));
+    Copy copy = new Copy(member, bit);
+    for (Copy known : before) {
+      if (known.member == member) {
+        copy.report = known.report;
+        copy.recoversUntil = known.recoversUntil;
+      }
+    }
     member.copies.add(copy);
     return copy;
   }
@@ -155,78 +165,100 @@ final class Fleet {
     }
   }
 
-  /** The list copy and the seated row copies. */
-  int all() {
-    return (2 << layout.config().rowCopies()) - 1;
+  /** Every copy that has a node. */
+  long placed(int shard) {
+    return where(shard, _ -> true);
+  }
+
+  /** The list copies and the seated row copies. */
+  long all(int shard) {
+    return seated[shard];
+  }
+
+  /**
+   * How many of a store's copies carry a shard's load. A store is sized to lose a third of them.
+   */
+  int enough(int shard, long store) {
+    return Math.ceilDiv(2 * Long.bitCount(all(shard) & store), 3);
   }
 
   int node(int shard, int copy) {
-    return copies[shard][copy].member.node;
+    return copy(shard, copy).member.node;
   }
 
-  int[] nodes(int shard, int set) {
-    return Shard.each(set).map(copy -> node(shard, copy)).toArray();
+  /** The list copies' nodes come first. */
+  int[] nodes(int shard, long set) {
+    return among(shard, set).mapToInt(copy -> copy.member.node).toArray();
   }
 
-  String names(int shard, int set) {
-    return String.join(
-        ", ", Shard.each(set).mapToObj(copy -> layout.nameOf(node(shard, copy))).toList());
+  String names(int shard, long set) {
+    return String.join(", ", IntStream.of(nodes(shard, set)).mapToObj(layout::nameOf).toList());
   }
 
   @Nullable CopyReport report(int shard, int copy) {
-    return copies[shard][copy].report;
+    return copy(shard, copy).report;
   }
 
   /** The copies that keep up with the cuts. */
-  int live(int shard) {
+  long live(int shard) {
     return where(shard, this::isLive);
   }
 
   /** The copies whose node has not been silent for seconds. */
-  int reachable(int shard) {
+  long reachable(int shard) {
     return where(shard, copy -> now - copy.member.heardAt <= DEAD_MILLIS);
   }
 
+  /** The copies whose node has been silent for longer than this. */
+  long silent(int shard, long millis) {
+    return where(shard, copy -> now - copy.member.heardAt > millis);
+  }
+
   /** The copies whose node has reported just now. */
-  int reporting(int shard) {
+  long reporting(int shard) {
     return where(shard, copy -> isReporting(copy.member));
   }
 
   /**
    * The copies whose node has not reported to this leader yet, and has been silent this briefly.
    */
-  int awaited(int shard, long millis) {
+  long awaited(int shard, long millis) {
     return where(shard, copy -> !copy.member.heard && now - copy.member.heardAt <= millis);
   }
 
   /** The copies that had ended their replay when last heard of. */
-  int built(int shard) {
+  long built(int shard) {
     return where(shard, copy -> copy.applied() >= 0);
   }
 
   /** The copies whose node has reported since it got a plan. */
-  int following(int shard, long plan) {
+  long following(int shard, long plan) {
     return where(shard, copy -> copy.member.knownPlan >= plan);
   }
 
   /** The copies whose node has got a plan and reports no copy. */
-  int freed(int shard, long plan) {
+  long freed(int shard, long plan) {
     return following(shard, plan) & where(shard, copy -> copy.report == null);
   }
 
   /** The copies whose node has got a plan, and still says that they have passed no verification. */
-  int unvouched(int shard, long plan) {
+  long unvouched(int shard, long plan) {
     return following(shard, plan)
         & where(shard, copy -> copy.report != null && !copy.report.isVouched());
   }
 
+  /** Whether each of a shard's list copies is on a dead node or being rebuilt. */
+  boolean hasLostListCopies(int shard) {
+    return (Shard.LIST & reachable(shard) & ~(reporting(shard) & ~built(shard))) == 0;
+  }
+
   long freeDisk(int shard, int copy) {
-    return copies[shard][copy].member.freeDisk;
+    return copy(shard, copy).member.freeDisk;
   }
 
   /** The posts that a copy's node knows. */
   long posts(int shard, int copy) {
-    return copies[shard][copy].member.posts;
+    return copy(shard, copy).member.posts;
   }
 
   /** What a copy took when last heard of, or 0. */
@@ -235,25 +267,25 @@ final class Fleet {
     return report == null ? 0 : report.bytes();
   }
 
-  int shortOfDisk(int shard) {
+  long shortOfDisk(int shard) {
     return Shard.ROWS
         & where(shard, copy -> isReporting(copy.member) && copy.member.freeDisk < LEAST_FREE_DISK);
   }
 
   /** The highest cut that one of some copies has applied, or -1. */
-  long mostApplied(int shard, int set) {
+  long mostApplied(int shard, long set) {
     long most = -1;
-    for (int rest = set; rest != 0; rest &= rest - 1) {
-      most = Math.max(most, copies[shard][Integer.numberOfTrailingZeros(rest)].applied());
+    for (Copy copy : copies[shard]) {
+      most = copy.isIn(set) ? Math.max(most, copy.applied()) : most;
     }
     return most;
   }
 
   /** The highest cut that all of some copies have applied. */
-  long leastApplied(int shard, int set) {
+  long leastApplied(int shard, long set) {
     long least = Long.MAX_VALUE;
-    for (int rest = set; rest != 0; rest &= rest - 1) {
-      least = Math.min(least, copies[shard][Integer.numberOfTrailingZeros(rest)].applied());
+    for (Copy copy : copies[shard]) {
+      least = copy.isIn(set) ? Math.min(least, copy.applied()) : least;
     }
     return least;
   }
@@ -266,11 +298,13 @@ final class Fleet {
     long[] lags = new long[copies.length];
     int count = 0;
     for (int shard = 0; shard < copies.length; shard++) {
-      int serving = ledger.shard(shard).holders() & Shard.storeOf(ledger.shard(shard).epoch());
+      long serving = ledger.shard(shard).holders() & Shard.storeOf(ledger.shard(shard).epoch());
       long best = Long.MAX_VALUE;
-      for (int rest = serving; rest != 0; rest &= rest - 1) {
-        Copy copy = copies[shard][Integer.numberOfTrailingZeros(rest)];
-        if (isReporting(copy.member) && copy.applied() >= 0 && now > copy.recoversUntil) {
+      for (Copy copy : copies[shard]) {
+        if (copy.isIn(serving)
+            && isReporting(copy.member)
+            && copy.applied() >= 0
+            && now > copy.recoversUntil) {
           best = Math.min(best, times.lag(copy.applied(), copy.member.heardAt));
         }
       }
@@ -296,10 +330,18 @@ final class Fleet {
         && times.lag(copy.applied(), now) <= LIVE_LAG_MILLIS + slackMillis();
   }
 
-  private int where(int shard, Predicate<Copy> test) {
-    int set = 0;
-    for (int copy = 0; copy < copies[shard].length; copy++) {
-      set |= test.test(copies[shard][copy]) ? 1 << copy : 0;
+  private Copy copy(int shard, int bit) {
+    return among(shard, 1L << bit).findFirst().orElseThrow();
+  }
+
+  private Stream<Copy> among(int shard, long set) {
+    return Arrays.stream(copies[shard]).filter(copy -> copy.isIn(set));
+  }
+
+  private long where(int shard, Predicate<Copy> test) {
+    long set = 0;
+    for (Copy copy : copies[shard]) {
+      set |= test.test(copy) ? 1L << copy.bit : 0;
     }
     return set;
   }

@@ -13,16 +13,20 @@ import java.util.stream.IntStream;
  */
 record Health(long visibleLagMillis, int unserved, int degraded, int differing, int relocating) {
   static Health of(Ledger ledger, Fleet fleet, long visibleLagMillis) {
-    int seated = fleet.all() & Shard.ROWS;
     return new Health(
         visibleLagMillis,
         count(ledger, fleet, (shard, live) -> (live & Shard.storeOf(shard.epoch())) == 0),
-        count(ledger, fleet, (shard, live) -> shard.isOnRowStore() && (live & seated) != seated),
+        count(
+            ledger,
+            fleet,
+            (shard, live) ->
+                shard.isOnRowStore()
+                    && (shard.seats().copiesOn(shard.seats().seated()) & ~live) != 0),
         count(ledger, fleet, (shard, _) -> !shard.check().fault().isEmpty()),
         count(ledger, fleet, (shard, _) -> !shard.seats().isSettled()));
   }
 
-  private static int count(Ledger ledger, Fleet fleet, BiPredicate<Shard, Integer> test) {
+  private static int count(Ledger ledger, Fleet fleet, BiPredicate<Shard, Long> test) {
     return (int)
         IntStream.range(0, ledger.shards().size())
             .filter(number ->

@@ -11,13 +11,14 @@ import feedshift.control.Shard.Phase;
  * <pre>
  * IDLE          -> CHECKING      * start
  * CHECKING      -> BACKFILLING   {@link Preflight} passes; the row nodes become holders
- * BACKFILLING   -> VERIFYING     every reachable row copy is live, and at least two
+ * BACKFILLING   -> VERIFYING     two row copies are live, and no other is worth waiting for
  * VERIFYING     -> READY         the digests agree
  * VERIFYING     -> FAILED        they do not
  * FAILED        -> CLEARING      * start; the row copies are freed
  * CLEARING      -> CHECKING      every reachable row node reports none
  * READY, FAILED -> VERIFYING     * verify
- * READY         -> VERIFYING     a row copy that missed the verification, or was rebuilt, is live
+ * READY         -> VERIFYING     a row copy that missed the verification, or was rebuilt, is live,
+ *                                unless cutover is wished and the verified ones are enough
  * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
  *                                wished, one is live, and the list copy is lost. Epoch + 1
  * MOVED         -> FINISHED      wished, the epoch is visible, no mismatch is open, and pages
@@ -76,8 +77,9 @@ final class Move {
   }
 
   NextStep step(int number, Shard shard) {
+    verifier.watch(number, shard);
     int verified = shard.check().verified();
-    int rebuilt = verified & fleet.unvouched(number, shard.version());
+    long rebuilt = Shard.ROWS & verified & fleet.unvouched(number, shard.version());
     if (rebuilt != 0) {
       return NextStep.to(shard.with(shard.check().withVerified(verified & ~rebuilt)));
     }
@@ -100,7 +102,7 @@ final class Move {
   }
 
   private NextStep clear(int number, Shard shard) {
-    int holding = Shard.ROWS & fleet.reachable(number) & ~fleet.freed(number, shard.version());
+    long holding = Shard.ROWS & fleet.reachable(number) & ~fleet.freed(number, shard.version());
     return holding != 0
         ? new NextStep(
             shard, "waiting for " + fleet.names(number, holding) + " to free the failed copy")
@@ -109,7 +111,7 @@ final class Move {
 
   private NextStep check(int number, Shard shard) {
     return new NextStep(
-        preflight.passes(number) ? shard.in(Phase.BACKFILLING).heldBy(fleet.all()) : shard,
+        preflight.passes(number) ? shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)) : shard,
         preflight.shortages(number, ""));
   }
 
@@ -121,21 +123,23 @@ final class Move {
   }
 
   private NextStep cutOver(int number, Shard shard) {
-    int fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
+    long fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
     Shard moved = shard.in(Phase.MOVED).onOtherStoreFrom(nextCut);
     // A stop is not worth an outage: this shard's own row copies are verified.
     if ((shard.wish().wantsRow() || shard.wish().isStopped())
         && fit != 0
-        && hasLostListCopy(number)) {
+        && fleet.hasLostListCopies(number)) {
       return NextStep.to(moved.aimedAt(Goal.ROW));
     }
-    if (hasUnverifiedCopy(number, shard)) {
+    boolean canGoWithout =
+        shard.wish().wantsRow() && Long.bitCount(fit) >= fleet.enough(number, Shard.ROWS);
+    if (hasUnverifiedCopy(number, shard) && !canGoWithout) {
       return NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
     }
     if (!shard.wish().wantsRow()) {
       return new NextStep(shard, Brake.whyStopped(shard));
     }
-    if (Integer.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
+    if (Long.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
       return new NextStep(
           shard,
           "cutover needs two live row copies; waiting for "
@@ -160,21 +164,27 @@ final class Move {
         return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
       }
     }
-    int toRefill =
-        Shard.ROWS & fleet.all() & ~shard.holders() & fleet.freed(number, shard.version());
+    long toRefill =
+        Shard.ROWS & fleet.all(number) & ~shard.holders() & fleet.freed(number, shard.version());
     if (toRefill != 0) {
       return NextStep.to(shard.heldBy(shard.holders() | toRefill));
     }
     if (shard.check().wanted()) {
       return verifier.step(number, shard, nextCut + 1);
     }
-    return NextStep.to(hasUnverifiedCopy(number, shard) ? shard.with(shard.check().at(0)) : shard);
+    // Row copies that took over from a lost list copy are compared with it once it is back.
+    boolean hasNewWitness =
+        (shard.check().verified() & 1) == 0 && (Shard.LIST & surelyLive(number, shard)) != 0;
+    return NextStep.to(
+        hasNewWitness || hasUnverifiedCopy(number, shard)
+            ? shard.with(shard.check().at(0))
+            : shard);
   }
 
   private NextStep retreat(int number, Shard shard) {
     if (shard.isOnRowStore()) {
       Shard staying = shard.wish().wantsRow() ? shard : shard.aimedAt(Goal.ROW);
-      return hasLostListCopy(number)
+      return fleet.hasLostListCopies(number)
           ? NextStep.to(staying.in(Phase.MOVED))
           : handToListCopy(number, shard);
     }
@@ -196,7 +206,7 @@ final class Move {
       return NextStep.to(
           shard.wish().goal() == Goal.LIST
               ? shard.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
-              : shard.in(Phase.BACKFILLING).heldBy(fleet.all()));
+              : shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)));
     }
     if (shard.wish().wantsRow()) {
       return NextStep.to(shard.in(Phase.MOVED));
@@ -212,19 +222,17 @@ final class Move {
   }
 
   private NextStep handToListCopy(int number, Shard shard) {
-    if ((Shard.LIST & surelyLive(number, shard)) == 0) {
-      return new NextStep(shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST));
+    long live = Shard.LIST & surelyLive(number, shard);
+    boolean areMoreComing = (Shard.LIST & fleet.reachable(number) & ~live) != 0;
+    if (live == 0 || (areMoreComing && Long.bitCount(live) < fleet.enough(number, Shard.LIST))) {
+      return new NextStep(
+          shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST & ~live));
     }
     return NextStep.to(visibleCut >= shard.epochCut() ? shard.onOtherStoreFrom(nextCut) : shard);
   }
 
-  private int surelyLive(int number, Shard shard) {
+  private long surelyLive(int number, Shard shard) {
     return shard.holders() & fleet.live(number) & fleet.following(number, shard.version());
-  }
-
-  private boolean hasLostListCopy(int number) {
-    int rebuilding = fleet.reporting(number) & ~fleet.built(number);
-    return (Shard.LIST & (rebuilding | ~fleet.reachable(number))) != 0;
   }
 
   private boolean hasUnverifiedCopy(int number, Shard shard) {

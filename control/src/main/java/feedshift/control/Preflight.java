@@ -21,8 +21,6 @@ final class Preflight {
   /** A list store that never catches up is a reason to move, so this wait has an end. */
   private static final long LONGEST_LAG_WAIT_MILLIS = 10_000;
 
-  private static final int LIST_COPY = 0;
-
   /** A row node's part in the backfills: what they will come to, and what is there already. */
   private record Share(double finalBytes, double heldBytes) {
     Share plus(Share other) {
@@ -87,13 +85,13 @@ final class Preflight {
                 "disk is %s on %s: %d MiB free, for about %d MiB more, and %d MiB at the peak"
                     .formatted(
                         free < share.toFinish() ? "short" : "tight",
-                        fleet.names(number, 1 << copy),
+                        fleet.names(number, 1L << copy),
                         free >> 20,
                         share.toFinish() >> 20,
                         share.toPeak() >> 20));
           }
         });
-    int silent = fleet.all() & ~fleet.reporting(number);
+    long silent = fleet.all(number) & ~fleet.reporting(number);
     if (silent != 0) {
       found.add("replicas are short: no word from " + fleet.names(number, silent));
     }
@@ -107,7 +105,12 @@ final class Preflight {
   }
 
   private void addShares(int number) {
-    Shard.each(fleet.all() & Shard.ROWS)
+    long listBytes =
+        Shard.each(fleet.all(number) & Shard.LIST)
+            .mapToLong(copy -> fleet.bytes(number, copy))
+            .max()
+            .orElseThrow();
+    Shard.each(fleet.all(number) & Shard.ROWS)
         .forEach(copy -> {
           int node = fleet.node(number, copy);
           shares.putIfAbsent(
@@ -117,15 +120,13 @@ final class Preflight {
                   (double) (DIRECTORY_BYTES_PER_POST * fleet.posts(number, copy))));
           shares.merge(
               node,
-              new Share(
-                  ROW_BYTES_PER_LIST_BYTE * fleet.bytes(number, LIST_COPY),
-                  (double) fleet.bytes(number, copy)),
+              new Share(ROW_BYTES_PER_LIST_BYTE * listBytes, (double) fleet.bytes(number, copy)),
               Share::plus);
         });
   }
 
-  private int reportingRows(int number) {
-    return fleet.all() & Shard.ROWS & fleet.reporting(number);
+  private long reportingRows(int number) {
+    return fleet.all(number) & Shard.ROWS & fleet.reporting(number);
   }
 
   private Share share(int number, int copy) {

@@ -4,7 +4,6 @@ import feedshift.control.Shard.Phase;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Brings a shard's row copies to their target nodes, with the move's own means. The epoch stays,
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
 final class Relocation {
   private static final long LINGER_MILLIS = 2000;
 
-  /** A set of copies is an int, whose first bit is the list copy's. */
+  /** A recorded set of copies is an int, whose first bit is the list copy's. */
   private static final int MOST_ROW_COPIES = Integer.SIZE - 1;
 
   private final Fleet fleet;
@@ -54,19 +53,19 @@ final class Relocation {
   private NextStep join(int number, Shard shard) {
     Seats seats = shard.seats();
     List<Integer> together =
-        union(seats.seated(), seats.target()).stream().limit(MOST_ROW_COPIES).toList();
+        Seats.union(seats.seated(), seats.target()).stream().limit(MOST_ROW_COPIES).toList();
     if (!seats.nodes().equals(together)) {
       return NextStep.to(shard.on(together));
     }
-    int newcomers = seats.copiesOn(together.subList(seats.target().size(), together.size()));
-    int empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
+    long newcomers = seats.copiesOn(together.subList(seats.target().size(), together.size()));
+    long empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
     if (empty != 0) {
       return NextStep.to(
           shard
               .heldBy(shard.holders() | empty)
               .with(shard.check().withVerified(shard.check().verified() & ~empty)));
     }
-    int unfit = newcomers & ~(shard.holders() & shard.check().verified() & fleet.live(number));
+    long unfit = newcomers & ~(shard.holders() & shard.check().verified() & fleet.live(number));
     if (unfit != 0) {
       String why =
           (unfit & ~fleet.reachable(number)) != 0
@@ -79,15 +78,15 @@ final class Relocation {
     }
     // With more target nodes than fit at once, old ones keep some seats until the next round.
     List<Integer> arrived = seats.target().stream().filter(together::contains).toList();
-    return NextStep.to(shard.on(union(arrived, together)));
+    return NextStep.to(shard.on(Seats.union(arrived, together)));
   }
 
   private NextStep leave(int number, Shard shard) {
     Seats seats = shard.seats();
-    int seated = seats.copiesOn(seats.target());
-    int live = shard.readable() & fleet.live(number);
-    int leaving = shard.holders() & Shard.ROWS & ~seated;
-    if (Integer.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
+    long seated = seats.copiesOn(seats.target());
+    long live = shard.readable() & fleet.live(number);
+    long leaving = shard.holders() & Shard.ROWS & ~seated;
+    if (Long.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
       return new NextStep(
           shard,
           "keeping the copy on " + fleet.names(number, leaving) + " until two others are live");
@@ -95,9 +94,5 @@ final class Relocation {
     return fleet.now() - seatedAt.computeIfAbsent(number, _ -> fleet.now()) < LINGER_MILLIS
         ? new NextStep(shard, "leaving " + fleet.names(number, leaving))
         : NextStep.to(shard.on(seats.target()));
-  }
-
-  private static List<Integer> union(List<Integer> first, List<Integer> then) {
-    return Stream.concat(first.stream(), then.stream()).distinct().toList();
   }
 }

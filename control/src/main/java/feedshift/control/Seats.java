@@ -1,6 +1,7 @@
 package feedshift.control;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a shard's row copies are, and where they are meant to be.
@@ -17,6 +18,16 @@ public record Seats(List<Integer> nodes, List<Integer> target) {
     return new Seats(nodes, nodes);
   }
 
+  /** With another target. If that has more seats, nodes that hold nothing yet fill them. */
+  Seats aimedAt(List<Integer> next) {
+    return new Seats(
+        union(nodes, next).stream().limit(Math.max(nodes.size(), next.size())).toList(), next);
+  }
+
+  static List<Integer> union(List<Integer> first, List<Integer> then) {
+    return Stream.concat(first.stream(), then.stream()).distinct().toList();
+  }
+
   boolean isSettled() {
     return nodes.equals(target);
   }
@@ -26,12 +37,12 @@ public record Seats(List<Integer> nodes, List<Integer> target) {
   }
 
   /** The copies, as in {@link Shard}, on those of some nodes that have one. */
-  int copiesOn(List<Integer> some) {
-    return some.stream().filter(nodes::contains).mapToInt(node -> 2 << nodes.indexOf(node)).sum();
+  long copiesOn(List<Integer> some) {
+    return some.stream().filter(nodes::contains).mapToLong(node -> 2L << nodes.indexOf(node)).sum();
   }
 
   /** The nodes of the row copies in a set. */
-  List<Integer> nodesOf(int copies) {
+  List<Integer> nodesOf(long copies) {
     return Shard.each(copies & Shard.ROWS).mapToObj(copy -> nodes.get(copy - 1)).toList();
   }
 }

@@ -10,26 +10,34 @@ import java.util.stream.IntStream;
  * One shard's place in the move, as the control log records it.
  *
  * <p>A set of copies is a bit mask: bit 0 is the list copy, and bit k + 1 is the row copy on node k
- * of its {@link Seats}.
+ * of its {@link Seats}. A content shard may have further list copies, from bit 32 on. They come and
+ * go together, so a recorded set has only bit 0 for all of them.
  *
  * @param version the record that last changed it, which is also the first plan that shows this
- * @param holders the copies that should exist
+ * @param held the copies that should exist, as recorded; see {@link #holders}
  * @param epochCut the first cut with this epoch
  */
 public record Shard(
     long version,
     Phase phase,
     Wish wish,
-    int holders,
+    int held,
     Check check,
     int epoch,
     long epochCut,
     Seats seats) {
-  static final int LIST = 1;
-  static final int ROWS = ~LIST;
+  static final long ROWS = 0xffff_fffeL;
+  static final long LIST = ~ROWS;
   static final Shard FIRST =
       new Shard(
-          0, Phase.IDLE, new Wish(Goal.LIST, false, true), LIST, Check.NONE, 1, 0, Seats.NONE);
+          0,
+          Phase.IDLE,
+          new Wish(Goal.LIST, false, true),
+          recorded(LIST),
+          Check.NONE,
+          1,
+          0,
+          Seats.NONE);
 
   /** See {@link Move} for the transitions. The log stores ordinals, so add only at the end. */
   public enum Phase {
@@ -88,7 +96,7 @@ public record Shard(
    * @param wanted a verification is due or under way
    * @param cut the cut that the copies digest, or 0 until one is picked. It stays once they have
    *     passed
-   * @param verified the copies that agreed last time
+   * @param verified the copies that have agreed since they were built, as a recorded set
    * @param fault the last mismatch, or empty
    */
   public record Check(boolean wanted, long cut, int verified, long entries, String fault) {
@@ -103,8 +111,8 @@ public record Shard(
       return new Check(true, 0, verified, entries, "");
     }
 
-    Check withVerified(int copies) {
-      return new Check(wanted, cut, copies, entries, fault);
+    Check withVerified(long copies) {
+      return new Check(wanted, cut, (int) copies, entries, fault);
     }
 
     Check calledOff() {
@@ -113,14 +121,29 @@ public record Shard(
   }
 
   /** The copies of the store that owns a shard in an epoch. */
-  static int storeOf(int epoch) {
+  static long storeOf(int epoch) {
     return Role.servingIn(epoch) == Role.LIST ? LIST : ROWS;
   }
 
   /** The numbers of the bits in a set of copies. */
-  static IntStream each(int copies) {
-    return IntStream.range(0, Integer.SIZE - Integer.numberOfLeadingZeros(copies))
-        .filter(copy -> (copies & (1 << copy)) != 0);
+  static IntStream each(long copies) {
+    return IntStream.range(0, Long.SIZE - Long.numberOfLeadingZeros(copies))
+        .filter(copy -> (copies & (1L << copy)) != 0);
+  }
+
+  /** The bit of a shard's list copy in the given team. */
+  static int listCopy(int team) {
+    return team == 0 ? 0 : Integer.SIZE - 1 + team;
+  }
+
+  /** A set of copies as the control log has it. */
+  static int recorded(long copies) {
+    return (int) (copies & ROWS) | ((copies & LIST) == 0 ? 0 : 1);
+  }
+
+  /** The copies that should exist. It has every list bit or none, whichever copies there are. */
+  long holders() {
+    return (held & ROWS) | ((held & 1) == 0 ? 0 : LIST);
   }
 
   boolean isOnRowStore() {
@@ -128,8 +151,8 @@ public record Shard(
   }
 
   /** The row copies that must answer no reads until a verification has passed them. */
-  int barred() {
-    return rowsAreRead() ? holders & ROWS & ~check.verified() : 0;
+  long barred() {
+    return rowsAreRead() ? held & ROWS & ~check.verified() : 0;
   }
 
   boolean rowsAreRead() {
@@ -141,8 +164,8 @@ public record Shard(
     return wish.paused() && phase != Phase.RETREATING && barred() == 0;
   }
 
-  int readable() {
-    return holders & ~barred();
+  long readable() {
+    return holders() & ~barred();
   }
 
   /** The state that operators see, which never runs ahead of the visible cut. */
@@ -160,11 +183,11 @@ public record Shard(
   }
 
   Shard in(Phase next) {
-    return new Shard(version, next, wish, holders, check, epoch, epochCut, seats);
+    return new Shard(version, next, wish, held, check, epoch, epochCut, seats);
   }
 
   Shard with(Wish next) {
-    return new Shard(version, phase, next, holders, check, epoch, epochCut, seats);
+    return new Shard(version, phase, next, held, check, epoch, epochCut, seats);
   }
 
   Shard aimedAt(Goal goal) {
@@ -172,15 +195,15 @@ public record Shard(
   }
 
   Shard with(Check next) {
-    return new Shard(version, phase, wish, holders, next, epoch, epochCut, seats);
+    return new Shard(version, phase, wish, held, next, epoch, epochCut, seats);
   }
 
-  Shard heldBy(int copies) {
-    return new Shard(version, phase, wish, copies, check, epoch, epochCut, seats);
+  Shard heldBy(long copies) {
+    return new Shard(version, phase, wish, recorded(copies), check, epoch, epochCut, seats);
   }
 
   Shard with(Seats next) {
-    return new Shard(version, phase, wish, holders, check, epoch, epochCut, next);
+    return new Shard(version, phase, wish, held, check, epoch, epochCut, next);
   }
 
   /**
@@ -189,16 +212,16 @@ public record Shard(
    */
   Shard on(List<Integer> nodes) {
     Seats next = new Seats(nodes, seats.target());
-    int held = (holders & LIST) | next.copiesOn(seats.nodesOf(holders));
-    int verified = (check.verified() & LIST) | next.copiesOn(seats.nodesOf(check.verified()));
-    return with(next).heldBy(held).with(check.withVerified(verified));
+    long holders = (holders() & LIST) | next.copiesOn(seats.nodesOf(held));
+    long verified = (check.verified() & 1) | next.copiesOn(seats.nodesOf(check.verified()));
+    return with(next).heldBy(holders).with(check.withVerified(verified));
   }
 
   Shard onOtherStoreFrom(long cut) {
-    return new Shard(version, phase, wish, holders, check, epoch + 1, cut, seats);
+    return new Shard(version, phase, wish, held, check, epoch + 1, cut, seats);
   }
 
   Shard changedIn(long record) {
-    return new Shard(record, phase, wish, holders, check, epoch, epochCut, seats);
+    return new Shard(record, phase, wish, held, check, epoch, epochCut, seats);
   }
 }

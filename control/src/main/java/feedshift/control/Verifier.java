@@ -23,53 +23,61 @@ final class Verifier {
 
   private final Fleet fleet;
   private final Inspector inspector;
+  private final Participants participants;
 
   Verifier(Fleet fleet, Inspector inspector) {
     this.fleet = fleet;
     this.inspector = inspector;
+    participants = new Participants(fleet);
+  }
+
+  /** Call in every round, for every shard, before the other methods. */
+  void watch(int number, Shard shard) {
+    participants.watch(number, shard);
   }
 
   /** What keeps the row copies from being ready to compare, or empty. */
   String rowShortage(int number, Shard shard) {
-    int rows = shard.holders() & Shard.ROWS;
-    int live = rows & fleet.live(number);
-    int behind = takingPart(number, shard) & rows & ~live;
-    if (behind == 0 && Integer.bitCount(live) >= LEAST_ROW_COPIES) {
+    long rows = shard.holders() & Shard.ROWS;
+    long live = rows & fleet.live(number);
+    long behind = participants.of(number, shard) & rows & ~live;
+    if (behind == 0 && Long.bitCount(live) >= LEAST_ROW_COPIES) {
       return "";
     }
-    int shortOfDisk = rows & ~live & fleet.shortOfDisk(number);
+    long shortOfDisk = rows & ~live & fleet.shortOfDisk(number);
     if (shortOfDisk != 0) {
       return "too little free disk on " + fleet.names(number, shortOfDisk);
     }
     return behind != 0
         ? "waiting for " + fleet.names(number, behind) + " to catch up"
         : "needs two live row copies; none on "
-            + fleet.names(number, fleet.all() & Shard.ROWS & ~live);
+            + fleet.names(number, fleet.all(number) & Shard.ROWS & ~live);
   }
 
   /** Takes a wanted verification one step on. {@code freshCut} is yet to be made. */
   NextStep step(int number, Shard shard, long freshCut) {
-    int copies = takingPart(number, shard);
-    int rebuilding = copies & ~fleet.built(number);
+    long copies = participants.of(number, shard);
+    long rebuilding = copies & ~fleet.built(number);
     Check check = shard.check();
     if (check.cut() == 0) {
       String shortage = rowShortage(number, shard);
       if (!shortage.isEmpty()) {
         return new NextStep(shard, shortage);
       }
-      return rebuilding != 0
-          ? new NextStep(shard, "waiting for " + fleet.names(number, rebuilding) + " to rebuild")
+      long absent = rebuilding | (copies & Shard.LIST & ~fleet.reachable(number));
+      return absent != 0
+          ? new NextStep(shard, "waiting for " + fleet.names(number, absent) + " to rebuild")
           : new NextStep(shard.with(check.at(freshCut)), "verifying");
     }
     boolean spoiled =
         (rebuilding & fleet.reporting(number)) != 0
-            || Integer.bitCount(copies & Shard.ROWS) < LEAST_ROW_COPIES;
+            || Long.bitCount(copies & Shard.ROWS) < LEAST_ROW_COPIES;
     NavigableMap<Integer, CopyReport> digests = new TreeMap<>();
-    int missing = 0;
+    long missing = 0;
     for (int copy : Shard.each(copies).toArray()) {
       CopyReport report = fleet.report(number, copy);
       if (report == null || report.digestCut() != check.cut()) {
-        missing |= 1 << copy;
+        missing |= 1L << copy;
       } else {
         spoiled |= report.digest().length == 0;
         digests.put(copy, report);
@@ -84,31 +92,23 @@ final class Verifier {
         : judge(number, shard, copies, digests);
   }
 
-  /** A dead node does not hold up the move, and nor does one that has no room to catch up. */
-  private int takingPart(int number, Shard shard) {
-    return shard.holders()
-        & fleet.reachable(number)
-        & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
-  }
-
   private NextStep judge(
-      int number, Shard shard, int copies, NavigableMap<Integer, CopyReport> digests) {
+      int number, Shard shard, long copies, NavigableMap<Integer, CopyReport> digests) {
     CopyReport common = digests.firstEntry().getValue();
     for (CopyReport report : digests.values()) {
-      if (Integer.bitCount(agreeing(digests, report))
-          > Integer.bitCount(agreeing(digests, common))) {
+      if (votes(agreeing(digests, report)) > votes(agreeing(digests, common))) {
         common = report;
       }
     }
-    int agreed = agreeing(digests, common);
-    int odd = copies & ~agreed;
+    long agreed = agreeing(digests, common);
+    long odd = copies & ~agreed;
     if (odd == 0) {
-      int verified = shard.check().verified() | agreed;
+      int verified = shard.check().verified() | Shard.recorded(agreed);
       Shard passed =
           shard.with(new Check(false, shard.check().cut(), verified, common.entries(), ""));
       return NextStep.to(shard.isOnRowStore() ? passed : passed.in(Phase.READY));
     }
-    int oddCopy = Integer.numberOfTrailingZeros(odd);
+    int oddCopy = Long.numberOfTrailingZeros(odd);
     long cut = shard.check().cut();
     int bucket =
         Arrays.mismatch(common.digest(), Objects.requireNonNull(digests.get(oddCopy)).digest());
@@ -116,7 +116,7 @@ final class Verifier {
         inspector.describe(
             new StoreApi.BucketQuery(number, cut, bucket),
             fleet.node(number, oddCopy),
-            fleet.node(number, Integer.numberOfTrailingZeros(agreed)));
+            fleet.node(number, Long.numberOfTrailingZeros(agreed)));
     if (rows == null) {
       return new NextStep(shard, "verifying: looking into a mismatch");
     }
@@ -127,24 +127,29 @@ final class Verifier {
       return NextStep.to(
           shard.in(Phase.FAILED).with(new Check(false, 0, 0, common.entries(), fault)));
     }
-    boolean hasMajority = Integer.bitCount(agreed) > Integer.bitCount(odd);
-    int freed = hasMajority ? odd & Shard.ROWS : 0;
+    boolean hasMajority = votes(agreed) > votes(odd);
+    long freed = hasMajority ? odd & Shard.ROWS : 0;
     // An outvoted list copy stays, since a fault of the row store would be in all of its copies.
     // Without a majority any copy may be wrong, so none is read, and they are compared again.
     int verified =
         hasMajority
-            ? (shard.check().verified() | copies) & ~freed
-            : shard.check().verified() & ~copies;
+            ? (shard.check().verified() | Shard.recorded(copies)) & ~Shard.recorded(freed)
+            : shard.check().verified() & ~Shard.recorded(copies);
     return NextStep.to(
         shard
             .heldBy(shard.holders() & ~freed)
             .with(new Check(false, hasMajority ? cut : 0, verified, common.entries(), fault)));
   }
 
-  private static int agreeing(NavigableMap<Integer, CopyReport> digests, CopyReport with) {
+  /** The list copies share one vote, so that they can never have every serving copy freed. */
+  private static int votes(long copies) {
+    return Integer.bitCount(Shard.recorded(copies));
+  }
+
+  private static long agreeing(NavigableMap<Integer, CopyReport> digests, CopyReport with) {
     return digests.entrySet().stream()
         .filter(entry -> Arrays.equals(entry.getValue().digest(), with.digest()))
-        .mapToInt(entry -> 1 << entry.getKey())
+        .mapToLong(entry -> 1L << entry.getKey())
         .sum();
   }
 }

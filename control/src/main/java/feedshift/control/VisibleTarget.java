@@ -41,8 +41,8 @@ final class VisibleTarget {
     return passedOver[shard];
   }
 
-  private long limit(int shard, int serving, long overdue) {
-    int live = serving & fleet.live(shard);
+  private long limit(int shard, long serving, long overdue) {
+    long live = serving & fleet.live(shard);
     long best = fleet.mostApplied(shard, serving);
     if (live != 0) {
       passedOver[shard] = false;

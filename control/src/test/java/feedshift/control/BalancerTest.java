@@ -21,7 +21,7 @@ class BalancerTest {
   void growingByWholeTeamsMovesOnlyToNewNodesAndKeepsOneRouteForEachMember() {
     List<List<Integer>> before = ON_THREE;
     for (int nodes = 6; nodes <= 24; nodes += 3) {
-      List<List<Integer>> after = Balancer.spread(before, IntStream.range(0, nodes).toArray());
+      List<List<Integer>> after = Balancer.spread(before, IntStream.range(0, nodes).toArray(), 3);
       assertThat(Set.copyOf(after)).hasSize(nodes / 3);
       for (int shard = 0; shard < SHARDS; shard++) {
         assertThat(after.get(shard))
@@ -37,7 +37,7 @@ class BalancerTest {
     List<List<Integer>> placement = ON_THREE;
     for (int change = 0; change < 5; change++) {
       int[] nodes = random.ints(0, 16).distinct().limit(3 + random.nextInt(10)).sorted().toArray();
-      placement = Balancer.spread(placement, nodes);
+      placement = Balancer.spread(placement, nodes, 3);
 
       assertThat(placement)
           .allSatisfy(copies -> assertThat(copies).hasSize(3).doesNotHaveDuplicates());
@@ -56,7 +56,7 @@ class BalancerTest {
                 .values();
         assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
       }
-      assertThat(Balancer.spread(placement, nodes)).isEqualTo(placement);
+      assertThat(Balancer.spread(placement, nodes, 3)).isEqualTo(placement);
     }
   }
 }

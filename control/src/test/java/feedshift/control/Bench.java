@@ -16,6 +16,7 @@ import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A controller and its stores, stepped by hand under steady traffic. Each step checks the rules.
@@ -33,11 +35,11 @@ import java.util.stream.LongStream;
 final class Bench {
   private static final long STEP_MILLIS = 50;
 
-  final Layout layout = new Layout(Layouts.SMALL.config());
-  final Ledger ledger = new Ledger(layout, Dc.EAST, Checkpoint.first(layout));
+  final Layout layout;
+  final Ledger ledger;
   final TreeMap<Integer, FakeStore> stores = new TreeMap<>();
   final Set<Integer> frozen = new HashSet<>();
-  Controller controller = newLeader();
+  Controller controller;
   long now;
   long visible;
   int pageMicros = 5000;
@@ -57,9 +59,15 @@ final class Bench {
   private long listCutAt;
 
   Bench() {
-    for (int node = Layouts.LIST; node <= Layouts.ROW_C; node++) {
-      restart(node);
-    }
+    this(Layouts.SMALL);
+  }
+
+  Bench(Layout start) {
+    layout = new Layout(start.config());
+    ledger = new Ledger(layout, Dc.EAST, Checkpoint.first(layout));
+    controller = newLeader();
+    Arrays.stream(layout.nodes(Dc.EAST, Role.LIST)).forEach(this::restart);
+    Arrays.stream(layout.nodes(Dc.EAST, Role.ROW)).forEach(this::restart);
     run(1500);
   }
 
@@ -72,15 +80,19 @@ final class Bench {
   }
 
   void restart(int node) {
-    stores.put(node, new FakeStore(node));
+    stores.put(node, new FakeStore(node, layout.node(node).roles().contains(Role.LIST)));
   }
 
   int addRowNode() {
+    return addRowNode(null);
+  }
+
+  int addRowNode(Sharding.@Nullable Kind holds) {
     List<ClusterConfig.Node> nodes = new ArrayList<>(layout.config().nodes());
     int number = nodes.size();
     nodes.add(
         new ClusterConfig.Node(
-            "row-" + number, Dc.EAST, List.of(Role.ROW), "", 0, 0, null, "", 1, 1, 0));
+            "row-" + number, Dc.EAST, List.of(Role.ROW), "", 0, 0, null, "", 1, 1, 0, holds));
     layout.update(layout.config().withNodes(nodes));
     restart(number);
     return number;

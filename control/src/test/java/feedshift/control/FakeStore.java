@@ -31,11 +31,24 @@ final class FakeStore {
   long freeDisk = 1L << 40;
   long copyBytes;
   long posts;
+  long replayMillis = REPLAY_MILLIS;
+  boolean holdsDigests;
+
+  /** The log replicas that it replays from, as bits. */
+  int sources;
+
+  private final boolean isList;
   private final TreeMap<Integer, Copy> copies = new TreeMap<>();
   private Plan plan = new Plan(-1, List.of());
   private long knownCut = -1;
 
   FakeStore(int node) {
+    this(node, node == Layouts.LIST);
+  }
+
+  FakeStore(int node, boolean isList) {
+    this.isList = isList;
+    sources = node % 2 == 0 ? 0b100 : 0b010;
     this.node = node;
   }
 
@@ -50,7 +63,7 @@ final class FakeStore {
         .values()
         .forEach(copy -> {
           copy.applied = -1;
-          copy.builtAt = now + REPLAY_MILLIS;
+          copy.builtAt = now + replayMillis;
         });
   }
 
@@ -75,11 +88,12 @@ final class FakeStore {
                 shard,
                 copy.applied,
                 0.5,
-                copy.digestCut,
+                holdsDigests ? 0 : copy.digestCut,
                 copy.digest,
                 77,
                 copyBytes,
-                copy.vouched || node == Layouts.LIST)));
+                copy.vouched || isList,
+                new byte[] {(byte) sources, (byte) sources})));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, posts);
   }
 
@@ -101,7 +115,7 @@ final class FakeStore {
       Copy copy = copies.computeIfAbsent(shard, _ -> new Copy());
       copy.vouched |= copy.digest.length > 0 && copy.digestCut == wanted.passedCut();
       if (copy.builtAt == 0 || wanted.paused()) {
-        copy.builtAt = now + REPLAY_MILLIS;
+        copy.builtAt = now + replayMillis;
       }
       if (copy.applied >= 0 || now >= copy.builtAt) {
         advance(copy, wanted.verifyCut());

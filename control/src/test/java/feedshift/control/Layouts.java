@@ -4,6 +4,7 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +24,21 @@ final class Layouts {
 
   static int[] allShards() {
     return IntStream.range(0, SHARDS).toArray();
+  }
+
+  /** Its last two shards hold the content, in three teams of two nodes in each store. */
+  static Layout split() {
+    List<ClusterConfig.Node> nodes = new ArrayList<>();
+    SMALL.config().nodes().forEach(node -> nodes.add(node.holding(Sharding.Kind.FEEDS)));
+    for (Role store : List.of(Role.LIST, Role.ROW)) {
+      for (int i = 0; i < 6; i++) {
+        nodes.add(
+            ClusterConfig.Node.unplaced(store + "-" + nodes.size(), Dc.EAST, List.of(store), 1, 1)
+                .holding(Sharding.Kind.CONTENT));
+      }
+    }
+    return new Layout(
+        new ClusterConfig(1, "", "", "", PARTITIONS, new Sharding(SHARDS, 2), 3, 50, 0, 0, nodes));
   }
 
   private static Layout small() {

@@ -73,6 +73,8 @@ public final class ControlApi {
    * @param entries its home-feed entries, counted with the digest
    * @param bytes the memory and disk that it takes
    * @param isVouched false for a row copy that has passed no verification since it was built
+   * @param sources for each partition, a bit for each log replica that its replay may have read
+   *     from; empty if that is not known
    */
   public record CopyReport(
       int shard,
@@ -82,7 +84,21 @@ public final class ControlApi {
       long[] digest,
       long entries,
       long bytes,
-      boolean isVouched) {}
+      boolean isVouched,
+      byte[] sources) {
+    /** For a copy whose sources are not known. */
+    public CopyReport(
+        int shard,
+        long appliedCut,
+        double progress,
+        long digestCut,
+        long[] digest,
+        long entries,
+        long bytes,
+        boolean isVouched) {
+      this(shard, appliedCut, progress, digestCut, digest, entries, bytes, isVouched, new byte[0]);
+    }
+  }
 
   /**
    * News for a store node.

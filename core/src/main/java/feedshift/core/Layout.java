@@ -140,10 +140,16 @@ public final class Layout {
    */
   public int copies(Dc dc, Role store, Sharding.Kind kind) {
     int least = store == Role.LIST ? 1 : config.rowCopies();
-    return kind == Sharding.Kind.FEEDS
-        ? least
-        : Math.clamp(
-            storeNodes(dc, store, kind).length / sharding.contentShards(), least, MOST_COPIES);
+    if (kind == Sharding.Kind.FEEDS) {
+      return least;
+    }
+    // A row team outlives the draining of a few nodes. List nodes have no memory for a second
+    // shard.
+    int slack = store == Role.LIST ? 0 : sharding.contentShards() / 4;
+    return Math.clamp(
+        (storeNodes(dc, store, kind).length + slack) / sharding.contentShards(),
+        least,
+        MOST_COPIES);
   }
 
   /** The node of a shard's first list copy. Only a content shard can have more. */

@@ -27,14 +27,16 @@ final class StoreRoutes {
     byStore[Role.LIST.ordinal()] = onList;
     byStore[Role.ROW.ordinal()] = onRow;
     for (int shard = 0; shard < layout.shards(); shard++) {
-      int[] rows = status == null ? layout.rowNodes(dc, shard) : status.shards().get(shard).rows();
-      onList[shard] = intern(Route.withDetour(layout.listNode(dc, shard)));
+      ControlApi.ShardStatus state = status == null ? null : status.shards().get(shard);
+      int[] lists = layout.listNodes(dc, shard);
+      onList[shard] = intern(lists.length == 1 ? Route.withDetour(lists[0]) : route(lists, state));
       onRow[shard] =
-          intern(
-              status == null
-                  ? new Route(rows)
-                  : new Route(rows, liveMask(rows, status.shards().get(shard).live())));
+          intern(route(state == null ? layout.rowNodes(dc, shard) : state.rows(), state));
     }
+  }
+
+  private static Route route(int[] nodes, ControlApi.@Nullable ShardStatus state) {
+    return state == null ? new Route(nodes) : new Route(nodes, liveMask(nodes, state.live()));
   }
 
   int count() {

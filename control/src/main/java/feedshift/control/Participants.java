@@ -1,0 +1,166 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Phase;
+import feedshift.core.ControlApi.CopyReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the copies that a verification waits for. A row copy that is left out answers no reads
+ * until a later verification has passed it.
+ *
+ * <ul>
+ *   <li>A dead node is left out, and so is one that has no room to catch up.
+ *   <li>Before a cutover, slow row copies are left out once the others can carry the load. They get
+ *       a little time first, since a second verification would be work for copies that serve.
+ *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
+ *       other.
+ * </ul>
+ */
+final class Participants {
+  private static final long LEAST_PATIENCE_MILLIS = 3000;
+  private static final int REPLAY_TIME_PER_PATIENCE = 10;
+
+  /** After this silence no list copy is expected, and any row copies that agree end the outage. */
+  private static final long ABANDONED_MILLIS = 30_000;
+
+  /** Times a piece of work that all row copies do. */
+  private static final class Race {
+    final long began;
+    long enoughSince = Long.MAX_VALUE;
+
+    Race(long began) {
+      this.began = began;
+    }
+
+    void note(boolean areEnoughDone, long now) {
+      enoughSince = areEnoughDone ? Math.min(enoughSince, now) : Long.MAX_VALUE;
+    }
+
+    /** Whether the rest have had their part of the time that the first ones took. */
+    boolean isOver(long now, int divisor) {
+      return now >= enoughSince
+          && now - enoughSince >= Math.max(LEAST_PATIENCE_MILLIS, (enoughSince - began) / divisor);
+    }
+  }
+
+  private final Fleet fleet;
+  private final Map<Integer, Race> replays = new HashMap<>();
+  private final Map<Integer, Race> digests = new HashMap<>();
+
+  Participants(Fleet fleet) {
+    this.fleet = fleet;
+  }
+
+  void watch(int number, Shard shard) {
+    boolean isVerifying = shard.phase() == Phase.VERIFYING;
+    boolean hasCut = isVerifying && shard.check().cut() > 0;
+    time(replays, number, isVerifying || shard.phase() == Phase.BACKFILLING, live(number, shard));
+    time(digests, number, hasCut, hasCut ? digested(number, shard) : 0);
+  }
+
+  private void time(Map<Integer, Race> races, int number, boolean isOn, long done) {
+    if (isOn) {
+      races
+          .computeIfAbsent(number, _ -> new Race(fleet.now()))
+          .note(Long.bitCount(done) >= fleet.enough(number, Shard.ROWS), fleet.now());
+    } else {
+      races.remove(number);
+    }
+  }
+
+  long of(int number, Shard shard) {
+    long copies =
+        shard.holders()
+            & fleet.reachable(number)
+            & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
+    long rows = copies & Shard.ROWS;
+    long prompt = prompt(number, shard, rows);
+    if (!fleet.hasLostListCopies(number)) {
+      long built = copies & Shard.LIST & fleet.built(number);
+      return prompt | (built != 0 ? built : copies & Shard.LIST);
+    }
+    if (shard.isOnRowStore()) {
+      // A barred copy is needed for reads, so it does not wait for the list store.
+      return shard.barred() != 0 ? rows : copies;
+    }
+    boolean mayTakeOver = shard.wish().wantsRow() || shard.wish().isStopped();
+    if (!mayTakeOver && copies != rows) {
+      return prompt | (copies & Shard.LIST);
+    }
+    // Reads fail meanwhile, so there is no patience with a slow copy.
+    long first = mayTakeOver ? live(number, shard) : prompt;
+    if (canVouch(number, shard, first)) {
+      return first;
+    }
+    long lists = Shard.LIST & fleet.all(number) & ~fleet.silent(number, ABANDONED_MILLIS);
+    return prompt | ((copies & Shard.LIST) != 0 ? copies & Shard.LIST : lists);
+  }
+
+  /** The row copies, less those that have had their time. */
+  private long prompt(int number, Shard shard, long rows) {
+    // A shard that is held at ready verifies again for each latecomer, and must then wait for it.
+    boolean isHurried = shard.wish().wantsRow() || (shard.check().verified() & Shard.ROWS) == 0;
+    if (isHurried && isOver(digests, number, 1)) {
+      return rows & digested(number, shard);
+    }
+    return isOver(replays, number, REPLAY_TIME_PER_PATIENCE) ? live(number, shard) : rows;
+  }
+
+  private boolean isOver(Map<Integer, Race> races, int number, int divisor) {
+    Race race = races.get(number);
+    return race != null && race.isOver(fleet.now(), divisor);
+  }
+
+  /**
+   * Whether the agreement of some row copies would be evidence: one has been verified before, or
+   * two of them replayed each partition from different log replicas.
+   */
+  private boolean canVouch(int number, Shard shard, long rows) {
+    if (Long.bitCount(rows) < Verifier.LEAST_ROW_COPIES) {
+      return false;
+    }
+    List<byte[]> sources =
+        Shard.each(rows)
+            .mapToObj(copy -> fleet.report(number, copy))
+            .filter(Objects::nonNull)
+            .map(CopyReport::sources)
+            .filter(known -> known.length > 0)
+            .toList();
+    return (rows & shard.check().verified()) != 0
+        || (sources.size() >= Verifier.LEAST_ROW_COPIES
+            && IntStream.range(0, sources.getFirst().length)
+                .allMatch(partition -> areApart(sources, partition)));
+  }
+
+  private static boolean areApart(List<byte[]> sources, int partition) {
+    for (int one = 0; one < sources.size(); one++) {
+      for (int other = 0; other < one; other++) {
+        if ((sources.get(one)[partition] & sources.get(other)[partition]) == 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long live(int number, Shard shard) {
+    return shard.holders() & Shard.ROWS & fleet.live(number);
+  }
+
+  private long digested(int number, Shard shard) {
+    long done = 0;
+    for (int copy : Shard.each(shard.holders() & Shard.ROWS & fleet.reachable(number)).toArray()) {
+      CopyReport report = fleet.report(number, copy);
+      if (report != null
+          && report.digestCut() == shard.check().cut()
+          && report.digest().length > 0) {
+        done |= 1L << copy;
+      }
+    }
+    return done;
+  }
+}

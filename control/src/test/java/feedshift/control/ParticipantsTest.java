@@ -1,0 +1,102 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.ShardState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which copies a move waits for. */
+class ParticipantsTest {
+  private static final long SLOW_MILLIS = 20_000;
+
+  private final Bench bench = new Bench();
+
+  @Test
+  void aSlowReplayDoesNotHoldTheMoveAndIsNotReadUntilVerified() {
+    bench.store(ROW_C).replayMillis = SLOW_MILLIS;
+    bench.command(Action.START);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(SLOW_MILLIS / 2);
+    assertThat(bench.controller.plan().shards().getFirst().barred()).containsExactly(ROW_C);
+    bench.runUntil(() -> bench.shard(0).live().length == 4);
+  }
+
+  @Test
+  void aSlowDigestDoesNotHoldTheMove() {
+    bench.store(ROW_C).holdsDigests = true;
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    assertThat(bench.shard(0).live()).containsExactly(LIST, ROW_A, ROW_B);
+    bench.store(ROW_C).holdsDigests = false;
+    bench.runUntil(() -> bench.shard(0).live().length == 4);
+  }
+
+  @Test
+  void aCopyThatIsNearlyDoneIsWaitedFor() {
+    bench.store(ROW_C).replayMillis = 3000;
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0);
+    assertThat(bench.ledger.shard(0).check().verified()).isEqualTo(0b1111);
+  }
+
+  @Test
+  void oneQuickCopyCannotCarryTheLoad() {
+    bench.store(ROW_B).replayMillis = SLOW_MILLIS;
+    bench.store(ROW_C).replayMillis = SLOW_MILLIS;
+    bench.command(Action.START);
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0)).isGreaterThan(SLOW_MILLIS);
+  }
+
+  @Test
+  void separateBuildsTakeOverFromALostListCopyAndAreComparedWithItLater() {
+    startAndLoseTheListCopy();
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(1500);
+    assertThat(bench.store(LIST).serves(0)).isFalse();
+    bench.store(LIST).damage(0);
+    bench.runUntil(() -> bench.shard(0).mismatch().contains("list-4"));
+  }
+
+  @Test
+  void buildsFromOneLogReplicaWaitForTheListCopy() {
+    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> bench.store(node).sources = 0b010);
+    startAndLoseTheListCopy();
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0);
+    assertThat(bench.store(LIST).serves(0)).isTrue();
+  }
+
+  @Test
+  void aBuildThatFailedOverToTheOthersReplicaIsNotSeparate() {
+    bench.store(ROW_B).sources = 0b110;
+    startAndLoseTheListCopy();
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0);
+    assertThat(bench.store(LIST).serves(0)).isTrue();
+  }
+
+  @Test
+  void buildsThatDifferDoNotTakeOver() {
+    startAndLoseTheListCopy();
+    bench.store(ROW_B).damage(3);
+    bench.runUntil(() -> bench.shard(3).state() == ShardState.FAILED);
+    assertThat(bench.shard(3).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void buildsFromOneLogReplicaEndAnOutageOnceTheListNodeIsGivenUp() {
+    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> bench.store(node).sources = 0b010);
+    bench.frozen.add(LIST);
+    bench.command(Action.START);
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0, 60_000))
+        .isBetween(29_000L, 32_000L);
+  }
+
+  private void startAndLoseTheListCopy() {
+    bench.command(Action.START);
+    bench.restart(LIST);
+    bench.store(LIST).replayMillis = SLOW_MILLIS;
+  }
+}

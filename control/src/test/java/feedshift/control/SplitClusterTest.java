@@ -1,0 +1,97 @@
+package feedshift.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.ControlApi.ShardStatus;
+import feedshift.core.Dc;
+import feedshift.core.Sharding;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** A content shard, which has a copy for each team in both stores. */
+class SplitClusterTest {
+  private static final int CONTENT = Layouts.SHARDS - 2;
+
+  private final Bench bench = new Bench(Layouts.split());
+  private final int[] lists = bench.layout.listNodes(Dc.EAST, CONTENT);
+  private final int[] rows = bench.layout.rowNodes(Dc.EAST, CONTENT);
+
+  @Test
+  void contentMovesFirstAndEveryListCopyIsFreedAndRebuilt() {
+    assertThat(bench.shard(CONTENT).live()).hasSize(3).containsExactly(lists);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() == 1);
+    assertThat(bench.ledger.shard(CONTENT).isOnRowStore()).isTrue();
+    finish();
+    assertThat(bench.shard(CONTENT).holders()).containsExactly(rows);
+    assertThat(Arrays.stream(lists)).noneMatch(node -> bench.store(node).holds(CONTENT));
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+    assertThat(bench.shard(CONTENT).live()).containsExactly(lists);
+  }
+
+  @Test
+  void oneLostListCopyIsNotMissed() {
+    bench.frozen.add(lists[0]);
+    bench.run(700);
+    assertThat(bench.visible).isEqualTo(bench.ledger.newest().number());
+    bench.command(Action.START);
+    finish();
+  }
+
+  @Test
+  void aWrongSecondListCopyFailsTheVerification() {
+    bench.store(lists[2]).damage(CONTENT);
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shard(CONTENT).state() == ShardState.FAILED);
+    assertThat(bench.shard(CONTENT).mismatch()).contains("the copy on list-" + lists[2]);
+  }
+
+  @Test
+  void listCopiesCannotOutvoteTheServingCopies() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    Arrays.stream(lists).forEach(node -> bench.store(node).damage(CONTENT));
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.shard(CONTENT).mismatch().isEmpty());
+    assertThat(bench.shard(CONTENT).live()).contains(rows);
+  }
+
+  @Test
+  void aRollbackWaitsForEnoughListTeamsButNotForAll() {
+    bench.command(Action.START);
+    finish();
+    bench.store(lists[1]).replayMillis = 5000;
+    bench.store(lists[2]).replayMillis = 20_000;
+    bench.command(Action.ROLLBACK);
+    assertThat(bench.runUntil(() -> bench.shard(CONTENT).epoch() == 3)).isBetween(5000L, 6000L);
+  }
+
+  @Test
+  void addedContentNodesFormAFurtherTeamAndDrainingThemEndsIt() {
+    bench.command(Action.START);
+    finish();
+    int first = bench.addRowNode(Sharding.Kind.CONTENT);
+    int second = bench.addRowNode(Sharding.Kind.CONTENT);
+    bench.command(Action.REBALANCE);
+    bench.runUntil(() -> bench.shard(CONTENT + 1).live().length == 4);
+    assertThat(bench.shard(CONTENT).rows()).startsWith(rows).endsWith(first);
+    assertThat(bench.shard(CONTENT + 1).rows()).endsWith(second);
+    assertThat(bench.store(first).holds(0)).isFalse();
+
+    bench.drain(first);
+    bench.drain(second);
+    bench.command(Action.REBALANCE);
+    bench.runUntil(() -> bench.status().shards().stream().noneMatch(ShardStatus::relocating));
+    assertThat(bench.shard(CONTENT).holders()).containsExactly(rows);
+  }
+
+  private void finish() {
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.run(100);
+  }
+}

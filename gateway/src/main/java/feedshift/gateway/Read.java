@@ -1,5 +1,7 @@
 package feedshift.gateway;
 
+import feedshift.gateway.read.ReadTimes;
+import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -30,6 +32,7 @@ final class Read {
   final Query query;
   final long viewer;
   final Session session;
+  final ReadTimes times;
   private final Exchange exchange;
   private final ReadAdmission.Ticket ticket;
   private Loop.Timer deadline = () -> {};
@@ -48,6 +51,7 @@ final class Read {
     this.query = query;
     this.viewer = viewer;
     session = exchange.session();
+    times = new ReadTimes(reads.node.host()::nanoTime);
     ticket =
         reads.admission.ticket(
             query.slots(), isEager, () -> refuse("reads", "too many reads are in flight"));
@@ -57,7 +61,7 @@ final class Read {
     if (!holdPosts(reads.largeGathers.expectedBytes(query))) {
       return;
     }
-    ticket.enter(() -> {
+    whenAdmitted(() -> {
       startNanos = reads.node.host().nanoTime();
       deadline =
           reads.loop.schedule(
@@ -84,13 +88,20 @@ final class Read {
   /** Runs the task once the read holds its slot, unless the read ends first. */
   void whenAdmitted(Runnable task) {
     if (!over) {
-      ticket.enter(task);
+      ticket.enter(() -> {
+        times.waitedFor(Stage.QUEUE);
+        task.run();
+      });
     }
   }
 
   /** Gives up the slot, once reserved memory and another queue bound the rest of its work. */
   void leaveSlot() {
     ticket.leave();
+  }
+
+  void gotCut() {
+    times.waitedFor(waitedForCut ? Stage.LATER_CUT : Stage.CUT);
   }
 
   /** Notes that the read needs a later cut. It may end the read. */
@@ -123,7 +134,12 @@ final class Read {
     }
     detour("restart");
     pause();
-    reads.loop.schedule(Duration.ofMillis(pauseMillis), () -> whenAdmitted(this::attempt));
+    reads.loop.schedule(
+        Duration.ofMillis(pauseMillis),
+        () -> {
+          times.waitedFor(Stage.RETRY);
+          whenAdmitted(this::attempt);
+        });
     pauseMillis = Math.min(2 * pauseMillis + 2, MAX_PAUSE_MILLIS);
   }
 
@@ -158,6 +174,10 @@ final class Read {
     }
     over = true;
     deadline.cancel();
+    String timing = times.finish();
+    if (timing != null) {
+      response.with(ReadTimes.HEADER, timing);
+    }
     if (hasPaused) {
       reads.pausedReadEnded();
     }

@@ -7,6 +7,7 @@ import feedshift.core.LogApi.OwnWrites;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.FeedRow;
+import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.runtime.Refused;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   @Override
   public void offer(Cut offered) {
+    read.gotCut();
     if (!read.session.isMetBy(offered, node.dc(), read.viewer)) {
       waitFor("what this session has written or seen");
       return;
@@ -96,6 +98,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
           if (isOver() || !read.holdOwnWrites(bytesOf(answers))) {
             return;
           }
+          read.times.waitedFor(Stage.OWN_WRITES);
           if (OwnWrites.areConclusive(answers)) {
             ownWrites = answers;
             advance();
@@ -141,6 +144,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
         answer -> {
           node.metrics().storeAnswered(store, node.host().nanoTime() - askedAt);
           if (awaitsRowAt(at)) {
+            read.times.waitedFor(Stage.ROW);
             row = answer;
             advance();
           }
@@ -253,6 +257,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     if (isOver()) {
       return;
     }
+    read.times.waitedFor(Stage.GATHER);
     if (answer.values().lacksStates()) {
       read.detour("large_gather");
       reads.largeGathers.fetch(
@@ -263,6 +268,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     } else if (answer instanceof PostAnswer post && post.addRestaurant()) {
       new Gather(reads, post.restaurant(), at, turn, refusal -> abandon("the counters", refusal))
           .batched(() -> {
+            read.times.waitedFor(Stage.GATHER);
             overlay.layOver(post.restaurant());
             show(answer, at, overlay);
           });
@@ -280,6 +286,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
         this,
         at,
         () -> {
+          read.times.waitedFor(Stage.CUT);
           read.session.saw(at);
           if (overlay.homePosition() > 0) {
             read.session.wrote(read.viewer, node.dc(), overlay.homePosition());

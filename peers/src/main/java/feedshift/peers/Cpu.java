@@ -9,8 +9,17 @@ final class Cpu {
 
   /** Starts counting. */
   Cpu(List<ProcessHandle> processes) {
+    this(processes, total(processes));
+  }
+
+  private Cpu(List<ProcessHandle> processes, double start) {
     this.processes = processes;
-    start = total(processes);
+    this.start = start;
+  }
+
+  /** Counts all that the processes have used since they began. */
+  static Cpu sinceStart(List<ProcessHandle> processes) {
+    return new Cpu(processes, 0);
   }
 
   static Cpu of(ProcessHandle process) {

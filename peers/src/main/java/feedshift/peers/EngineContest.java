@@ -42,17 +42,17 @@ final class EngineContest {
     Map<String, Double> ratios = new LinkedHashMap<>();
     for (String measure : List.of("bulk", "fanout", "pages")) {
       String name = "_" + measure + "_per_cpu_s";
-      ratios.put(measure, figures.median(OURS + name) / Collections.max(theirs(name)));
+      ratios.put(measure, figures.overall(OURS + name) / Collections.max(theirs(name)));
     }
     ratios.put(
         "bytes",
-        Collections.min(theirs("_bytes_per_entry")) / figures.median(OURS + "_bytes_per_entry"));
+        Collections.min(theirs("_bytes_per_entry")) / figures.overall(OURS + "_bytes_per_entry"));
     return ratios;
   }
 
   private List<Double> theirs(String name) {
     return Arrays.stream(RocksTuning.values())
-        .map(tuning -> figures.median(tuning.label() + name))
+        .map(tuning -> figures.overall(tuning.label() + name))
         .toList();
   }
 
@@ -68,10 +68,9 @@ final class EngineContest {
       figures.add(
           side + "_bytes_per_entry",
           (double) Folders.bytes(folder) / (bulk.entries() + Batch.entries(live)));
-      readers.readAllOnce(engine);
       Cpu cpu = Cpu.ofThisProcess();
-      figures.add(
-          side + "_pages_per_cpu_s", readers.read(List.of(engine), READ_FOR) / cpu.seconds());
+      long pages = readers.readAllOnce(engine) + readers.read(List.of(engine), READ_FOR);
+      figures.add(side + "_pages_per_cpu_s", pages / cpu.seconds());
     }
     Folders.delete(folder);
   }

@@ -46,12 +46,10 @@ final class FeedshiftRun {
     int node = cluster.layout().nodes(Dc.EAST, Role.ROW)[0];
     pages.measure(
         "feedshift",
-        Duration.ofSeconds(15),
         List.of(cluster.process(node)),
         () -> new RowNodeClient(cluster.layout(), node));
     pages.measure(
         "feedshift_with_gateway",
-        Duration.ofSeconds(25),
         cluster.processes(Role.GATEWAY, Role.LOG, Role.CONTROL, Role.ROW),
         () -> new GatewayClient(cluster));
   }
@@ -110,15 +108,18 @@ final class FeedshiftRun {
     Cpu logs = new Cpu(cluster.processes(Role.LOG, Role.CONTROL));
     Cpu rows = new Cpu(cluster.processes(Role.ROW));
     Cpu lists = new Cpu(cluster.processes(Role.LIST));
+    // Row nodes hold nothing before a move, so all that they did until now was to get ready for it.
+    double warmUp = Cpu.sinceStart(cluster.processes(Role.ROW)).seconds();
+    figures.add("move_warm_up_cpu_s", warmUp);
     command("start", "moved");
     figures.add("move_s", (System.nanoTime() - start) / 1e9);
     Tasks.sleep(Duration.ofSeconds(2)); // for merges that the move left running
     figures.add("move_log_cpu_s", logs.seconds());
     figures.add("move_row_cpu_s", rows.seconds());
     figures.add("move_list_cpu_s", lists.seconds());
-    figures.add(
-        "feedshift_backfill_per_cpu_s",
-        entries * replicas / (logs.seconds() + rows.seconds() + lists.seconds()));
+    double seconds = logs.seconds() + rows.seconds() + lists.seconds();
+    figures.add("feedshift_warm_backfill_per_cpu_s", entries * replicas / seconds);
+    figures.add("feedshift_backfill_per_cpu_s", entries * replicas / (warmUp + seconds));
     long moved =
         status()
             .path("shards")

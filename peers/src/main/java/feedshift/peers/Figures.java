@@ -22,6 +22,12 @@ final class Figures {
     return (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2;
   }
 
+  /** The rate of all runs together, if each did the same work. A slow first run counts in full. */
+  double overall(String name) {
+    List<Double> rates = Objects.requireNonNull(runs.get(name), name);
+    return rates.size() / rates.stream().mapToDouble(rate -> 1 / rate).sum();
+  }
+
   Map<String, List<BigDecimal>> all() {
     Map<String, List<BigDecimal>> all = new LinkedHashMap<>();
     runs.forEach((name, values) -> all.put(name, values.stream().map(Figures::rounded).toList()));

@@ -1,6 +1,5 @@
 package feedshift.peers;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -44,13 +43,11 @@ final class PeerRun {
     List<Batch> live = Batch.split(data, firstLive, data.posts.length, POSTS_PER_BATCH);
     fanOut("redis", live, redis.process(), redis::newClient, () -> {});
     fanOut("cassandra", live, server.process(), cassandra::newClient, server::settle);
-    pages.measure("redis", Duration.ofSeconds(2), List.of(redis.process()), redis::newClient);
+    pages.measure("redis", List.of(redis.process()), redis::newClient);
     server.compactFully();
-    pages.measure(
-        "cassandra", Duration.ofSeconds(25), List.of(server.process()), cassandra::newClient);
+    pages.measure("cassandra", List.of(server.process()), cassandra::newClient);
     pages.measure(
         "cassandra_posts_only",
-        Duration.ofSeconds(2),
         List.of(server.process()),
         () -> new PostsOnly(cassandra.newClient()));
   }

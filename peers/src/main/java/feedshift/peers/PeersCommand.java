@@ -1,6 +1,7 @@
 package feedshift.peers;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -102,6 +103,7 @@ public final class PeersCommand implements Callable<Integer> {
       compare("fanout", "cassandra");
       compare("pages", "cassandra");
       compare("pages", "redis");
+      result.put("without_warm_ups", warmRatios());
     }
     result.put("fraction", fraction);
     result.put("seed", seed);
@@ -144,8 +146,24 @@ public final class PeersCommand implements Callable<Integer> {
 
   private void compare(String measure, String peer) {
     String name = "_" + measure + "_per_cpu_s";
-    result.put(
-        measure + "_vs_" + peer,
-        Figures.rounded(figures.median("feedshift" + name) / figures.median(peer + name)));
+    result.put(measure + "_vs_" + peer, ratio("feedshift" + name, peer + name));
+  }
+
+  /** The ratios that a warm-up changes, as they are if it is left out. */
+  private Map<String, BigDecimal> warmRatios() {
+    Map<String, BigDecimal> ratios = new LinkedHashMap<>();
+    ratios.put(
+        "backfill_vs_cassandra",
+        ratio("feedshift_warm_backfill_per_cpu_s", "cassandra_backfill_per_cpu_s"));
+    for (String peer : List.of("cassandra", "redis")) {
+      ratios.put(
+          "pages_vs_" + peer,
+          ratio("feedshift_warm_pages_per_cpu_s", peer + "_warm_pages_per_cpu_s"));
+    }
+    return ratios;
+  }
+
+  private BigDecimal ratio(String ours, String theirs) {
+    return Figures.rounded(figures.median(ours) / figures.median(theirs));
   }
 }

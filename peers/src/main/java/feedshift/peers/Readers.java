@@ -36,9 +36,10 @@ final class Readers {
     return checked.sum() - before;
   }
 
-  /** Checks every reader's page, which also fills the store's caches. */
-  void readAllOnce(Engine client) {
+  /** Checks every reader's page, which also fills the store's caches, and gives how many. */
+  long readAllOnce(Engine client) {
     IntStream.range(0, users.length).parallel().forEach(reader -> check(client, reader));
+    return users.length;
   }
 
   private void check(PageReader client, int reader) {

@@ -19,7 +19,12 @@ final class Growth {
   private static final List<Integer> MULTIPLES = List.of(1, 2, 4, 7, 10);
   private static final int LONGEST_PAUSE_S = 30;
   private static final Duration POLL = Duration.ofSeconds(1);
-  private static final Duration STALL = Duration.ofMinutes(2);
+
+  /** Merges shrink the files for a while, so their size does not rise steadily. */
+  private static final Duration STALL = Duration.ofMinutes(3);
+
+  private static final Duration OUTAGE = Duration.ofSeconds(30);
+  private static final long MOST_LAG_MS = 10_000;
   private static final Duration RESTART_PATIENCE = Duration.ofMinutes(10);
   private static final String STARTED = "feedshift_node_start_time_seconds";
 
@@ -73,33 +78,45 @@ final class Growth {
     addPoint("restarted");
   }
 
+  /**
+   * A cluster whose row nodes are dead or stuck may take events without limit, and never show the
+   * size that would end the import. So the import runs only while all of them keep up.
+   */
   private void growTo(int times) {
-    senders.demand(true);
-    long saved = senders.savedEvents();
     double most = 0;
-    long movedAt = System.nanoTime();
-    long grewAt = movedAt;
-    for (double now; (now = timesMemory(admin.nodesIfAny())) < times; ) {
-      if (senders.savedEvents() > saved) {
-        saved = senders.savedEvents();
-        movedAt = System.nanoTime();
+    long grewAt = System.nanoTime();
+    long allUpAt = grewAt;
+    while (true) {
+      Map<String, JsonNode> nodes = admin.nodesIfAny();
+      List<String> down = rowNodesDown(nodes);
+      double now = timesMemory(nodes);
+      if (down.isEmpty() && now >= times) {
+        senders.demand(false);
+        return;
       }
-      if (now > most) {
-        most = now;
-        grewAt = System.nanoTime();
-      }
-      figures.put("reached_times_memory", Report.round(most)).put("imported_events", saved);
-      // Merges shrink the files for a while, so their size gets longer to rise than the import.
-      if (isPast(movedAt, STALL) || isPast(grewAt, STALL.multipliedBy(3))) {
+      allUpAt = down.isEmpty() ? System.nanoTime() : allUpAt;
+      grewAt = now > most ? System.nanoTime() : grewAt;
+      most = Math.max(most, now);
+      senders.demand(sampleLag() < MOST_LAG_MS && down.isEmpty());
+      figures.put("reached_times_memory", Report.round(most));
+      figures.put("imported_events", senders.savedEvents());
+      if (isPast(allUpAt, OUTAGE) || isPast(grewAt, STALL)) {
         throw new RunFailed(
-            "the data stopped growing at %.2f times the row nodes' memory".formatted(most));
+            "the data stopped growing at %.2f times the row nodes' memory%s"
+                .formatted(most, down.isEmpty() ? "" : ", with " + down + " down"));
       }
       rowNodes.checkDiskSpace();
-      sampleLag();
-      script.watch("%.2f times the memory, %,d events imported; ".formatted(now, saved));
+      script.watch(
+          "%.2f times the memory, %,d events imported; ".formatted(now, senders.savedEvents()));
       Threads.sleep(POLL);
     }
-    senders.demand(false);
+  }
+
+  private List<String> rowNodesDown(Map<String, JsonNode> nodes) {
+    return rig.cluster().withRole("row").stream()
+        .map(ClusterFile.Node::name)
+        .filter(name -> !nodes.containsKey(name) || !Usage.isUp(nodes.get(name)))
+        .toList();
   }
 
   private void pause() {
@@ -132,10 +149,14 @@ final class Growth {
     figures.put("restart_s", Report.round((System.nanoTime() - began) / 1e9));
   }
 
-  private void sampleLag() {
-    for (JsonNode status : admin.statusesIfAny()) {
-      mostLagMs = Math.max(mostLagMs, status.path("lag_ms").asLong(0));
-    }
+  private long sampleLag() {
+    long lagMs =
+        admin.statusesIfAny().stream()
+            .mapToLong(status -> status.path("lag_ms").asLong(0))
+            .max()
+            .orElse(0);
+    mostLagMs = Math.max(mostLagMs, lagMs);
+    return lagMs;
   }
 
   private void addPoint(String phase) {

@@ -219,6 +219,9 @@ final class LiveReads {
           long finished = lane.now();
           long took = answer.isOk() ? finished - due : Measurements.FAILED_NANOS;
           metrics.forEach(metric -> lane.record(metric, due, took));
+          if (metrics.contains(Measurements.Metric.PAGE)) {
+            lane.rig().reasons().record(lane.dc(), due, began, finished, answer);
+          }
           if (!answer.isOk()) {
             findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
           }

@@ -18,7 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
 final class Report {
   private static final int WINDOW_S = 10;
 
+  /** One data center's seconds from {@code from} to just before {@code to}. */
+  record Window(int dc, int from, int to, double p99Ms) {}
+
   private final Measurements measurements;
+  private final Reasons reasons;
   private final List<Phase> phases;
   private final long startMs;
   private final ObjectNode json = Json.MAPPER.createObjectNode();
@@ -32,6 +36,7 @@ final class Report {
       Script.@Nullable Outcome outcome) {
     this.startMs = startMs;
     measurements = rig.measurements();
+    reasons = rig.reasons();
     phases = outcome == null ? List.of() : outcome.phases();
     if (outcome != null && phases.size() > 1) {
       addFigures(outcome);
@@ -60,6 +65,11 @@ final class Report {
   /** Notes why the run could not end. Its figures then cover only what went before. */
   void fail(String reason) {
     json.put("failed", reason);
+  }
+
+  /** Where the slowest pages' time went, in words. */
+  Optional<String> worstWindow() {
+    return json.optional("worst_window").map(window -> Reasons.sentence((ObjectNode) window));
   }
 
   int exitCode() {
@@ -157,7 +167,8 @@ final class Report {
     to.put("events_per_s", round(all.apply(Metric.EVENT).count() / seconds));
     to.put("pages_per_s", round((pages.count() - pages.failed()) / seconds));
     to.put("counter_reads_per_s", round((counters.count() - counters.failed()) / seconds));
-    to.put("page_p99_worst_ms", worstWindowP99(measurements, from, end));
+    Window worst = worstWindow(measurements, from, end);
+    to.put("page_p99_worst_ms", worst.p99Ms()).set("worst_window", reasons.describe(worst));
     to.put("page_p50_ms", pages.ms(50))
         .put("page_p99_ms", pages.ms(99))
         .put("page_p999_ms", pages.ms(99.9));
@@ -175,12 +186,15 @@ final class Report {
   }
 
   /** Slides a window of 10 s, or of the whole stretch if that is shorter, over each data center. */
-  static double worstWindowP99(Measurements measurements, int from, int to) {
+  static Window worstWindow(Measurements measurements, int from, int to) {
     int window = Math.min(WINDOW_S, to - from);
-    double worst = 0;
+    Window worst = new Window(0, from, from + window, 0);
     for (int start = from; start + window <= to; start++) {
       for (int dc = 0; dc < 2; dc++) {
-        worst = Math.max(worst, measurements.spread(Metric.PAGE, dc, start, start + window).ms(99));
+        double p99 = measurements.spread(Metric.PAGE, dc, start, start + window).ms(99);
+        if (p99 > worst.p99Ms()) {
+          worst = new Window(dc, start, start + window, p99);
+        }
       }
     }
     return worst;

@@ -13,6 +13,7 @@ record Rig(
     Progress progress,
     Findings findings,
     Measurements measurements,
+    Reasons reasons,
     EventLoopGroup loops)
     implements AutoCloseable {
   static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -23,6 +24,7 @@ record Rig(
         progress,
         new Findings(progress),
         new Measurements(),
+        new Reasons(),
         new MultiThreadIoEventLoopGroup(
             CORES, new DefaultThreadFactory("load", true), NioIoHandler.newFactory()));
   }

@@ -21,6 +21,7 @@ final class Run {
   private record Results(
       Findings.Summary findings,
       List<Measurements.Packed> histograms,
+      List<Reasons.Sums> reasons,
       List<Probes.Outcome> unjudged) {}
 
   /** How far the main stream and each side stream got. */
@@ -102,6 +103,7 @@ final class Run {
     Report report =
         new Report(
             rig, plan, state, team.leads() ? loadMachinesMerged : team.size(), startMs, outcome);
+    report.worstWindow().ifPresent(rig.progress()::say);
     if (failure != null) {
       rig.progress().say("The run failed: " + failure);
       report.fail(failure);
@@ -138,10 +140,12 @@ final class Run {
         new Results(
             rig.findings().summary(),
             team.leads() ? List.of() : rig.measurements().pack(),
+            team.leads() ? List.of() : rig.reasons().all(),
             traffic == null ? List.of() : traffic.unjudged());
     for (Results other : team.collect(Results.class, mine).stream().skip(1).toList()) {
       rig.findings().merge(other.findings());
       rig.measurements().merge(other.histograms());
+      other.reasons().forEach(rig.reasons()::add);
       unjudged.addAll(other.unjudged());
       loadMachinesMerged++;
     }

@@ -21,8 +21,8 @@
  *   <li>Checks: {@link PageRules}, {@link OwnWrites}, {@link Partitions}, {@link Floors} and {@link
  *       EpochWatch} judge live answers, and the {@link FinalCheck} compares a {@link Sample} with
  *       the {@link Model}. All count in {@link Findings}.
- *   <li>Figures: {@link Measurements}, {@link NodeWatch} and {@link Usage} become the {@link
- *       Report} and the {@link Timeline}.
+ *   <li>Figures: {@link Measurements}, {@link Reasons}, {@link NodeWatch} and {@link Usage} become
+ *       the {@link Report} and the {@link Timeline}.
  *   <li>Several load machines form a {@link Team}, and several rounds share a {@link RunState}.
  * </ul>
  */

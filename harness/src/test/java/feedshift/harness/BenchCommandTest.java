@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,8 +67,9 @@ class BenchCommandTest {
               "rollback_s");
       assertThat(json.path("checked").asLong())
           .isGreaterThan(west.join().json().path("checked").asLong());
+      assertThat(json.at("/worst_window/slow_pages").asLong()).isPositive();
       assertThat(json.path("refused_writes").asLong()).isPositive();
-      assertThat(json.at("/phases/move/roles/gateway+row/disk_mb").asDouble()).isEqualTo(5);
+      assertThat(json.at("/phases/move/roles/gateway+row/disk_mb").asDouble()).isEqualTo(10);
       assertThat(cluster.commands)
           .containsSubsequence("start", "finish", "east-list/stop", "east-main/evict")
           .doesNotContain("east-main/stop");
@@ -125,19 +127,30 @@ class BenchCommandTest {
   void growthMeasuresAtEachSizeAndRestartsARowNode() throws IOException {
     try (MockCluster cluster = new MockCluster()) {
       cluster.describeIn(dir);
-      int full = 32_000;
+      // The row nodes are down for a while after `finish`, and the import must wait for them.
+      AtomicInteger looks = new AtomicInteger();
+      cluster.rowsAreUp =
+          () -> !cluster.commands.contains("west-main/evict") || looks.incrementAndGet() > 50;
+      int full = 31_000;
       cluster.diskBytes = () -> cluster.store.size() < full ? 1 << 19 : 1 << 20;
       // The import is held back from then until the restart, to keep the final check short.
+      AtomicInteger looksAtImport = new AtomicInteger();
       cluster.refuses =
-          body ->
-              cluster.store.size() >= full
-                  && body.length() > 20_000
-                  && !cluster.commands.contains("west-main/stop");
+          body -> {
+            boolean isImport = body.length() > 20_000 && cluster.commands.contains("finish");
+            if (isImport) {
+              looksAtImport.compareAndSet(0, looks.get());
+            }
+            return isImport
+                && cluster.store.size() >= full
+                && !cluster.commands.contains("west-main/stop");
+          };
       Result result =
           bench(
               "--config " + dir.resolve("cluster.json"),
               "--shape growth --row-memory-mb 1 --grow-to 1 --rate-factor 10 --page-factor 10");
       assertThat(result.exit()).isZero();
+      assertThat(looksAtImport.get()).isGreaterThan(50);
       JsonNode points = result.json().at("/growth/points");
       assertThat(points.findValuesAsString("phase")).containsExactly("after", "at_1x", "restarted");
       assertThat(points.at("/1/nodes/east-main/heap_mb").asInt()).isEqualTo(3);

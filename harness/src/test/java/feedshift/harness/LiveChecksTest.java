@@ -4,11 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class LiveChecksTest {
   private static final long MS = 1_000_000;
+
+  @Test
+  void theSlowestPagesOfAWindowAreGivenTheirReasons() {
+    Reasons reasons = new Reasons();
+    long ms = 1_000_000;
+    reasons.record(0, 0, ms, 3 * ms, timed(""));
+    reasons.record(0, 0, 2 * ms, 50 * ms, timed("row;dur=4.0, gather;dur=40.0"));
+    reasons.record(0, 0, 0, 70 * ms, timed("row;dur=66.0"));
+    reasons.record(1, 0, 0, 90 * ms, timed("cut;dur=90.0"));
+    reasons.record(0, 10_000 * ms, 10_000 * ms, 10_090 * ms, timed("cut;dur=90.0"));
+    JsonNode window = reasons.describe(new Report.Window(0, 0, 10, 50));
+    assertThat(window.path("mean_ms").toString())
+        .isEqualTo("{\"row\":35.0,\"gather\":20.0,\"outside\":4.0,\"generator\":1.0}");
+    assertThat(window.path("longest_stage").toString()).isEqualTo("{\"gather\":1,\"row\":1}");
+  }
 
   @Test
   void aCounterMayNotFallBelowAnEarlierFinishedRead() {
@@ -59,13 +76,13 @@ class LiveChecksTest {
     for (int second = 0; second < 100; second++) {
       here.record(Measurements.Metric.PAGE, 1, second, 5 * MS, 100);
     }
-    assertThat(Report.worstWindowP99(here, 0, 100)).isCloseTo(5, within(0.1));
+    assertThat(Report.worstWindow(here, 0, 100).p99Ms()).isCloseTo(5, within(0.1));
     there.record(Measurements.Metric.PAGE, 1, 49, Measurements.FAILED_NANOS, 8);
     there.record(Measurements.Metric.PAGE, 1, 50, Measurements.FAILED_NANOS, 8);
     here.merge(there.pack());
     assertThat(here.spread(Measurements.Metric.PAGE, Measurements.BOTH, 0, 100).ms(99))
         .isCloseTo(5, within(0.1));
-    assertThat(Report.worstWindowP99(here, 0, 100)).isEqualTo(Measurements.FAILED_MS);
+    assertThat(Report.worstWindow(here, 0, 100).p99Ms()).isEqualTo(Measurements.FAILED_MS);
   }
 
   private static long[] all(long value) {
@@ -80,5 +97,9 @@ class LiveChecksTest {
         "{\"id\":\"3\",\"author\":\"1\",\"time\":30}, {\"time\":20,\"id\":\"2\",\"author\":\"1\"}";
     page.read(Answer.none(200, "{\"entries\":[" + entries + "],\"next\":" + next + "}"), false);
     return page;
+  }
+
+  private static Answer timed(String timing) {
+    return new Answer(200, new DefaultHttpHeaders().add("Server-Timing", timing), new byte[0], 0);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,6 +37,7 @@ final class MockCluster implements AutoCloseable {
   /** Plants a fault in an answer. */
   volatile Consumer<ObjectNode> tamper = _ -> {};
 
+  volatile BooleanSupplier rowsAreUp = () -> true;
   volatile LongSupplier diskBytes = () -> 5_000_000;
 
   /** Writes whose body matches are refused, with nothing saved. */
@@ -191,12 +193,14 @@ final class MockCluster implements AutoCloseable {
         .put("serving", serving())
         .put("state", state)
         .put("entries", 7);
-    answer
-        .putArray("nodes")
-        .addObject()
-        .put("name", "east-main")
-        .put("up", true)
-        .put("disk_bytes", diskBytes.getAsLong());
+    ArrayNode nodes = answer.putArray("nodes");
+    for (String dc : Share.DC_NAMES) {
+      nodes
+          .addObject()
+          .put("name", dc + "-main")
+          .put("up", rowsAreUp.getAsBoolean())
+          .put("disk_bytes", diskBytes.getAsLong());
+    }
   }
 
   private String serving() {

@@ -7,6 +7,7 @@ import feedshift.host.NettyLoop;
 import feedshift.host.RealHost;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -18,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -124,6 +126,15 @@ public final class GatewayRole {
       next = (next + 1) % servers.size();
       secure.accept((SocketChannel) accepted);
       servers.get(next).adopt((SocketChannel) accepted);
+      long pause = servers.get(next).acceptPauseNanos();
+      ChannelConfig listener = context.channel().config();
+      if (pause > 0 && listener.isAutoRead()) {
+        listener.setAutoRead(false);
+        var _ =
+            context
+                .executor()
+                .schedule(() -> listener.setAutoRead(true), pause, TimeUnit.NANOSECONDS);
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -53,7 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long RETRY_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Estimates of the heap that a connection's objects take. */
-  private static final int PLAIN_BYTES = 3 * 1024;
+  private static final int PLAIN_BYTES = 2800;
 
   private static final int TLS_BYTES = 32 * 1024;
   private static final int BYTES_PER_HEADER = 160;
@@ -110,6 +111,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int undecodedBytes;
 
   private boolean isChunked;
+  private @Nullable HttpHeaders lastHeaders;
 
   /** The codec's line buffer never shrinks, so its largest size counts for good. */
   private int longestHeadBytes;
@@ -145,6 +147,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   boolean isSlowToDownload(long now) {
     return isDownloading && unsentBytes > 0 && now - sinceNanos > SLOW_NANOS;
+  }
+
+  /** Whether it belongs to a client that is sending requests or waiting for an answer. */
+  boolean isInUse(long now) {
+    return hasShownToken && (busy || now - sinceNanos < RETRY_AFTER_NANOS);
   }
 
   /** Ranks connections for closing: the memory held, times how long its client has let it wait. */
@@ -260,6 +267,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     closeStream();
     if (!busy) {
       body.release();
+    } else if (lastHeaders != null) {
+      // The request may wait in a queue for a while, and no longer counts against any connection.
+      lastHeaders.clear();
     }
   }
 
@@ -327,6 +337,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             client);
     receiving = request;
     requestBytes = sizeOf(head);
+    lastHeaders = head.headers();
     unreadRequests--;
     keepAlive = HttpUtil.isKeepAlive(head) && !(overflowed && unreadRequests == 0);
     headOnly = request.method().equals("HEAD");
@@ -376,6 +387,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     body.release();
     bodyBytes = 0;
     requestBytes = 0;
+    lastHeaders = null;
     boolean asksToWait = response.status() == 503 || response.status() == 429;
     allow(limits.download());
     eagerUntilNanos = sinceNanos + (asksToWait ? RETRY_AFTER_NANOS : EAGER_GAP_NANOS);

@@ -20,6 +20,9 @@ final class HttpConnections {
   /** Closing several at once spreads the cost of ranking them. */
   private static final double SHARE_KEPT = 0.95;
 
+  /** A client whose busy connection is closed opens another at once, so accepting slows down. */
+  private static final long PAUSE_NANOS_PER_CLIENT = 2_000_000;
+
   final Host host;
   final Gateway gateway;
   final HttpLimits limits;
@@ -32,6 +35,7 @@ final class HttpConnections {
   private long bodyRefusals;
   private long answerRefusals;
   private boolean isEvicting;
+  private volatile long acceptAfterNanos;
 
   HttpConnections(
       NettyLoop loop,
@@ -47,6 +51,7 @@ final class HttpConnections {
     this.mostBytes = mostBytes;
     this.mostConnections = mostConnections;
     host = node.host();
+    acceptAfterNanos = host.nanoTime();
     loop.execute(() -> loop.every(SWEEP, this::sweep));
   }
 
@@ -67,6 +72,11 @@ final class HttpConnections {
             connection.weigh();
           }
         });
+  }
+
+  /** How long new connections should be left waiting, if at all. Thread-safe. */
+  long acceptPauseNanos() {
+    return acceptAfterNanos - host.nanoTime();
   }
 
   /** Records a change in what one connection holds. It may close any of them. */
@@ -90,6 +100,9 @@ final class HttpConnections {
     for (Ranked ranked : worstFirst) {
       if (bytes <= SHARE_KEPT * mostBytes && connections.size() <= SHARE_KEPT * mostConnections) {
         return;
+      }
+      if (ranked.connection.isInUse(now)) {
+        acceptAfterNanos = now + Math.max(0, acceptAfterNanos - now) + PAUSE_NANOS_PER_CLIENT;
       }
       connections.remove(ranked.connection);
       close(ranked.connection, "connections");

@@ -14,7 +14,7 @@ import java.time.Duration;
 record HttpLimits(
     ByteBudget bodies, long connectionBytes, Duration head, Duration upload, Duration download) {
   static HttpLimits forHeap(long heapBytes) {
-    long connectionBytes = Math.max(heapBytes / 4, 16 << 20);
+    long connectionBytes = Math.max(heapBytes / 3, 16 << 20);
     return new HttpLimits(
         new ByteBudget(
             ByteBudget.limitForHeap(heapBytes), ByteBudget.SMALL_BYTES, 2 * connectionBytes),

@@ -6,6 +6,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.function.Consumer;
 
 /**
  * One read's life: attempts until one gives the right answer, or until the deadline gives 503. It
@@ -34,6 +35,7 @@ final class Read {
   final Session session;
   final ReadTimes times;
   private final Exchange exchange;
+  private final boolean isEager;
   private final ReadAdmission.Ticket ticket;
   private Loop.Timer deadline = () -> {};
   private String obstacle = "control, the log or a store did not answer in time";
@@ -50,11 +52,15 @@ final class Read {
     this.exchange = exchange;
     this.query = query;
     this.viewer = viewer;
+    this.isEager = isEager;
     session = exchange.session();
     times = new ReadTimes(reads.node.host()::nanoTime);
     ticket =
         reads.admission.ticket(
-            query.slots(), isEager, () -> refuse("reads", "too many reads are in flight"));
+            query.slots(),
+            requestBytes(),
+            isEager,
+            () -> refuse("reads", "too many reads are in flight"));
   }
 
   void start() {
@@ -169,9 +175,13 @@ final class Read {
 
   /** A streamed response keeps the read's memory reserved until it is closed. */
   void finish(Response response) {
-    if (over) {
-      return;
+    if (!over) {
+      reads.admission.refusals.readServed();
+      end(response, exchange::send);
     }
+  }
+
+  private void end(Response response, Consumer<Response> send) {
     over = true;
     deadline.cancel();
     String timing = times.finish();
@@ -184,12 +194,12 @@ final class Read {
     long held = ownBytes + postBytes;
     ByteBudget budget = reads.node.largeAnswers();
     if (response.stream() != null) {
-      exchange.send(response.onClose(() -> budget.giveBack(held)));
+      send.accept(response.onClose(() -> budget.giveBack(held)));
     } else {
       if (held > 0) {
         budget.giveBack(held);
       }
-      exchange.send(response);
+      send.accept(response);
     }
     // Last, because the next read may reuse the buffer that holds this response.
     ticket.leave();
@@ -226,10 +236,23 @@ final class Read {
 
   private void refuse(String limit, String detail) {
     reads.node.metrics().overLimit.labelValues(limit).inc();
-    fail(detail);
+
+    if (!isEager) {
+      fail(detail);
+    } else if (!over) {
+      end(
+          new Problem(503, detail).toResponse(),
+          response -> reads.admission.refusals.send(requestBytes(), () -> exchange.send(response)));
+    }
+  }
+
+  private int requestBytes() {
+    return 768 + 2 * exchange.request().uri().length();
   }
 
   private void fail(String detail) {
-    finish(new Problem(503, detail).toResponse());
+    if (!over) {
+      end(new Problem(503, detail).toResponse(), exchange::send);
+    }
   }
 }

@@ -4,7 +4,6 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rest queue. A queue that empties within a second was a burst or a stall, and is served in
  * order. One that stands for longer is an overload: then the newest reads are served and the others
- * refused after 50 ms. Reads from eager clients go last, and leave some slots free.
+ * refused within a tenth of a second. Reads from eager clients go last, and leave some slots free.
  */
 final class ReadAdmission {
   /** In default pages. Each may hold about 100 KB of posts. */
@@ -20,7 +19,7 @@ final class ReadAdmission {
 
   private static final int FEWEST_SLOTS = 32;
   private static final double EAGER_SHARE = 0.8;
-  private static final int MOST_QUEUED = 16 * 1024;
+  private static final int MOST_QUEUED_BYTES = 8 << 20;
 
   /** Slower reads shrink the limit, before calls time out and their work is wasted. */
   private static final long SLOW_NANOS = HedgedCall.TIMEOUT.toNanos() / 2;
@@ -29,15 +28,10 @@ final class ReadAdmission {
   private static final long OVERLOADED_WAIT_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration TICK = Duration.ofMillis(10);
 
-  /**
-   * Refusing costs time too, and an eager client asks again at once. Beyond this many refusals in a
-   * tick its reads therefore wait longer, which slows it down.
-   */
-  private static final int EAGER_REFUSALS_PER_TICK = 30;
-
   /** One read's claim on slots. It may enter and leave several times. */
   final class Ticket {
     private final int slots;
+    private final int bytes;
     private final Runnable onRefused;
     private boolean isEager;
     private boolean isAdmitted;
@@ -45,8 +39,9 @@ final class ReadAdmission {
     private int usedWhenAdmitted;
     private @Nullable Runnable onAdmitted;
 
-    private Ticket(int slots, boolean isEager, Runnable onRefused) {
+    private Ticket(int slots, int bytes, boolean isEager, Runnable onRefused) {
       this.slots = slots;
+      this.bytes = bytes;
       this.isEager = isEager;
       this.onRefused = onRefused;
     }
@@ -67,7 +62,7 @@ final class ReadAdmission {
       }
       if (patient.isEmpty() && (!isEager || eager.isEmpty()) && hasRoom(isEager)) {
         admit(this, task);
-      } else if (queued() < MOST_QUEUED) {
+      } else if (queuedBytes < MOST_QUEUED_BYTES) {
         onAdmitted = task;
         enqueue(this);
       } else {
@@ -87,12 +82,14 @@ final class ReadAdmission {
     }
   }
 
+  final RefusalPace refusals;
   private final Host host;
   private final Loop loop;
   private final ArrayDeque<Ticket> patient = new ArrayDeque<>();
   private final ArrayDeque<Ticket> eager = new ArrayDeque<>();
   private double limit = MOST_SLOTS;
   private int used;
+  private long queuedBytes;
 
   private long queueingSinceNanos;
   private long shedNanos;
@@ -102,16 +99,18 @@ final class ReadAdmission {
   ReadAdmission(Host host, Loop loop) {
     this.host = host;
     this.loop = loop;
+    refusals = new RefusalPace(host, loop);
     shedNanos = host.nanoTime() - LONGEST_WAIT_NANOS;
   }
 
   /**
    * Makes a read's ticket.
    *
+   * @param bytes what its request holds while it waits
    * @param isEager its client left no pause after its last answer, or ignored a {@code Retry-After}
    */
-  Ticket ticket(int slots, boolean isEager, Runnable onRefused) {
-    return new Ticket(slots, isEager, onRefused);
+  Ticket ticket(int slots, int bytes, boolean isEager, Runnable onRefused) {
+    return new Ticket(slots, bytes, isEager, onRefused);
   }
 
   private boolean hasRoom(boolean forEager) {
@@ -124,7 +123,7 @@ final class ReadAdmission {
 
   private boolean isOverloaded(long now) {
     return now - queueingSinceNanos > LONGEST_WAIT_NANOS
-        || now - shedNanos < 2 * OVERLOADED_WAIT_NANOS;
+        || now - shedNanos < 5 * OVERLOADED_WAIT_NANOS;
   }
 
   private void admit(Ticket ticket, Runnable task) {
@@ -143,6 +142,7 @@ final class ReadAdmission {
       queueingSinceNanos = ticket.sinceNanos;
     }
     (ticket.isEager ? eager : patient).add(ticket);
+    queuedBytes += ticket.bytes;
     if (!isTicking) {
       isTicking = true;
       loop.schedule(TICK, this::tick);
@@ -157,6 +157,7 @@ final class ReadAdmission {
     while (queued() > 0 && hasRoom(patient.isEmpty())) {
       ArrayDeque<Ticket> queue = patient.isEmpty() ? eager : patient;
       Ticket next = isOverloaded(host.nanoTime()) ? queue.removeLast() : queue.removeFirst();
+      queuedBytes -= next.bytes;
       if (next.onAdmitted != null) {
         admit(next, next.onAdmitted);
       }
@@ -178,25 +179,19 @@ final class ReadAdmission {
 
   private void tick() {
     long now = host.nanoTime();
-    if (isOverloaded(now)) {
-      shed(patient, now - OVERLOADED_WAIT_NANOS, Integer.MAX_VALUE);
-      shed(eager, now - OVERLOADED_WAIT_NANOS, EAGER_REFUSALS_PER_TICK);
-    }
-    for (ArrayDeque<Ticket> queue : List.of(patient, eager)) {
-      shed(queue, now - LONGEST_WAIT_NANOS, Integer.MAX_VALUE);
-    }
+    long longestWait = isOverloaded(now) ? OVERLOADED_WAIT_NANOS : LONGEST_WAIT_NANOS;
+    shed(patient, now - Math.max(longestWait, 2 * OVERLOADED_WAIT_NANOS));
+    shed(eager, now - longestWait);
     isTicking = queued() > 0;
     if (isTicking) {
       loop.schedule(TICK, this::tick);
     }
   }
 
-  private void shed(ArrayDeque<Ticket> queue, long queuedBefore, int most) {
-    for (int i = 0; i < most && !queue.isEmpty(); i++) {
-      if (queue.element().sinceNanos - queuedBefore > 0) {
-        return;
-      }
+  private void shed(ArrayDeque<Ticket> queue, long queuedBefore) {
+    while (!queue.isEmpty() && queue.element().sinceNanos - queuedBefore <= 0) {
       Ticket oldest = queue.remove();
+      queuedBytes -= oldest.bytes;
       if (oldest.onAdmitted != null) {
         oldest.onAdmitted = null;
         shedNanos = host.nanoTime();

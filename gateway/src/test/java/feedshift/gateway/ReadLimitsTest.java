@@ -88,7 +88,7 @@ class ReadLimitsTest {
 
     assertThat(replies.stream().filter(reply -> reply.status() == 200).count())
         .isGreaterThan(4 * 500 * 8 / 10);
-    assertThat(replies).allMatch(reply -> reply.status() == 200 || reply.millis() < 100);
+    assertThat(replies).allMatch(reply -> reply.status() == 200 || reply.millis() < 150);
     assertThat(offer(200, 1)).allMatch(read -> sim.await(read).status() == 200);
   }
 

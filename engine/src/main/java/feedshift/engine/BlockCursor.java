@@ -3,10 +3,9 @@ package feedshift.engine;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** Reads blocks: in place if they are in memory, and else through a verified copy from a file. */
-final class BlockCursor implements Cells {
+/** Reads the cells of blocks. Its subclasses find the blocks. */
+abstract sealed class BlockCursor implements Cells permits MemoryCursor, FileCursor {
   private static final byte[] NO_BYTES = {};
 
   /** By a field's width in bytes. */
@@ -16,13 +15,8 @@ final class BlockCursor implements Cells {
     Arrays.setAll(MASKS, width -> width >= Long.BYTES ? -1L : (1L << (8 * width)) - 1);
   }
 
-  private final @Nullable RunTable table;
-  private final @Nullable FileWindow file;
   private final ByteReader value = new ByteReader(NO_BYTES);
   private byte[] bytes = NO_BYTES;
-  private int segmentIndex;
-  private int blockIndex = -1;
-  private boolean loaded;
   private long blockRow;
   private int blockStart;
   private int blockEnd;
@@ -31,22 +25,18 @@ final class BlockCursor implements Cells {
   private long row;
   private long column;
 
-  /** A null table has no cells, and a null file means that the blocks are in memory. */
-  BlockCursor(@Nullable RunTable table, @Nullable FileWindow file) {
-    this.table = table;
-    this.file = file;
-  }
+  /** Enters the block that can hold the key, unless the cursor is in it. False if there is none. */
+  abstract boolean enterBlockOf(long wantedRow, long wantedColumn);
+
+  /** False at the table's end. */
+  abstract boolean enterNextBlock();
 
   @Override
-  public boolean seek(long wantedRow, long wantedColumn) {
-    if (table == null) {
+  public final boolean seek(long wantedRow, long wantedColumn) {
+    if (!enterBlockOf(wantedRow, wantedColumn)) {
       return false;
     }
-    int segment = table.segmentOf(wantedRow, wantedColumn);
-    int block = table.segment(segment).keys().floor(wantedRow, wantedColumn);
-    if (!loaded || segment != segmentIndex || block != blockIndex) {
-      load(table, segment, block);
-    } else if (!isBefore(wantedRow, wantedColumn)) {
+    if (!isBefore(wantedRow, wantedColumn)) {
       rewind();
     }
     while (next()) {
@@ -62,8 +52,8 @@ final class BlockCursor implements Cells {
   }
 
   @Override
-  public boolean next() {
-    if (nextCell >= blockEnd && !loadNextBlock()) {
+  public final boolean next() {
+    if (nextCell >= blockEnd && !enterNextBlock()) {
       return false;
     }
     byte[] in = bytes;
@@ -84,41 +74,21 @@ final class BlockCursor implements Cells {
     return true;
   }
 
-  private boolean loadNextBlock() {
-    if (table == null) {
-      return false;
-    }
-    if (blockIndex + 1 < table.segment(segmentIndex).blocks()) {
-      load(table, segmentIndex, blockIndex + 1);
-    } else if (segmentIndex + 1 < table.size()) {
-      load(table, segmentIndex + 1, 0);
-    } else {
-      return false;
-    }
-    return true;
+  /** Stands before the first cell of a sealed block. */
+  final void enterBlock(byte[] array, int start, int length, long firstRow) {
+    bytes = array;
+    blockStart = start;
+    blockEnd = start + length - Integer.BYTES;
+    blockRow = firstRow;
+    rewind();
   }
 
-  private void load(RunTable from, int segmentNumber, int block) {
-    Segment segment = from.segment(segmentNumber);
-    int offset = segment.offsets()[block];
-    int length = segment.offsets()[block + 1] - offset;
-    byte[] memory = segment.memory();
-    if (file == null || memory.length > 0) {
-      bytes = memory;
-      blockStart = offset;
-    } else {
-      // If the read fails, nothing of the buffer may be used again.
-      loaded = false;
-      blockEnd = 0;
-      blockStart = file.load(segment, block);
-      bytes = file.bytes();
-    }
-    blockEnd = blockStart + length - Integer.BYTES;
-    blockRow = segment.keys().row(block);
-    segmentIndex = segmentNumber;
-    blockIndex = block;
-    loaded = true;
-    rewind();
+  final void leaveBlock() {
+    blockEnd = 0;
+  }
+
+  final int blockStart() {
+    return blockStart;
   }
 
   private void rewind() {
@@ -128,17 +98,17 @@ final class BlockCursor implements Cells {
   }
 
   @Override
-  public long row() {
+  public final long row() {
     return row;
   }
 
   @Override
-  public long column() {
+  public final long column() {
     return column;
   }
 
   @Override
-  public ByteReader value() {
+  public final ByteReader value() {
     return value.wrap(bytes, valueStart, nextCell - valueStart);
   }
 }

@@ -1,10 +1,6 @@
 package feedshift.engine;
 
 import feedshift.runtime.Pacer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +8,15 @@ import org.jspecify.annotations.Nullable;
 final class BlockRunBuilder implements RunBuilder, CellSink {
   /** Where the blocks go. */
   interface Output {
-    /** A segment ends once its blocks take this much. */
-    int segmentBytes();
+    /** Whether the segment ends before another block. */
+    boolean isFull(SegmentDraft segment);
 
     void addBlock(byte[] block, int length);
 
-    Segment endSegment(KeyIndex keys, int[] offsets, long[] filter);
+    void endSegment(Table table, SegmentDraft segment);
 
-    /** Takes each table's segments, by table id. There is at least one segment. */
-    Run finish(List<List<Segment>> tables);
+    /** There is at least one segment. */
+    Run finish();
 
     void discard();
   }
@@ -29,21 +25,16 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private static final int CELL_BLOCK_CELLS = 24;
   private static final int ROW_BLOCK_BYTES = 1024;
   private static final int WHOLE_ROW_BLOCK_BYTES = 2560;
-  private static final int SEGMENT_KEYS = 120_000;
 
   private final Output output;
   private final WorkMeter meter;
   private final BlockWriter block = new BlockWriter();
-  private final List<List<Segment>> tables = new ArrayList<>();
-  private final LongArrayList blockRows = new LongArrayList();
-  private final LongArrayList blockColumns = new LongArrayList();
-  private final IntArrayList blockOffsets = new IntArrayList();
-  private final LongArrayList hashes = new LongArrayList();
+  private final SegmentDraft segment = new SegmentDraft();
   private @Nullable Table table;
   private int blockBytes;
   private int blockCells;
   private int cellsInBlock;
-  private int segmentSize;
+  private int lastTableId = -1;
   private long lastRow;
   private long lastColumn;
   private boolean hasCells;
@@ -56,13 +47,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
 
   @Override
   public CellSink table(Table next) {
-    if (ended || next.id() < tables.size()) {
+    if (ended || next.id() <= lastTableId) {
       throw new IllegalStateException("table " + next.name() + " is out of order");
     }
     endTable();
-    while (tables.size() <= next.id()) {
-      tables.add(new ArrayList<>());
-    }
+    lastTableId = next.id();
     table = next;
     // A point read copies and walks a whole block, while a row read uses most of what it copies.
     int rowBytes =
@@ -83,20 +72,19 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     }
     if (cellsInBlock > 0 && (cellsInBlock == blockCells || block.size() + length > blockBytes)) {
       endBlock();
-      if (segmentSize >= output.segmentBytes() || hashes.size() >= SEGMENT_KEYS) {
-        endSegment();
+      if (output.isFull(segment)) {
+        endSegment(current);
       }
     }
     if (cellsInBlock++ == 0) {
-      blockRows.add(row);
-      blockColumns.add(newRow ? 0 : column);
-      blockOffsets.add(segmentSize);
+      segment.rows.add(row);
+      segment.columns.add(newRow ? 0 : column);
       block.add(0, column, value, offset, length);
     } else {
       block.add(row - lastRow, newRow ? column : column - lastColumn, value, offset, length);
     }
-    if (newRow || !current.readByRow() || hashes.isEmpty()) {
-      hashes.add(Filter.hash(current, row, column));
+    if (newRow || !current.readByRow() || segment.hashes.isEmpty()) {
+      segment.hashes.add(Filter.hash(current, row, column));
     }
     lastRow = row;
     lastColumn = column;
@@ -106,26 +94,20 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private void endBlock() {
     int length = block.seal();
     output.addBlock(block.array(), length);
-    segmentSize += length;
+    segment.offsets.add(segment.blockBytes() + length);
     cellsInBlock = 0;
   }
 
-  private void endSegment() {
-    blockOffsets.add(segmentSize);
-    KeyIndex keys = new KeyIndex(blockRows.toLongArray(), blockColumns.toLongArray());
-    tables.getLast().add(output.endSegment(keys, blockOffsets.toIntArray(), Filter.build(hashes)));
-    blockRows.clear();
-    blockColumns.clear();
-    blockOffsets.clear();
-    hashes.clear();
-    segmentSize = 0;
+  private void endSegment(Table of) {
+    output.endSegment(of, segment);
+    segment.clear();
     hasCells = true;
   }
 
   private void endTable() {
-    if (cellsInBlock > 0) {
+    if (table != null && cellsInBlock > 0) {
       endBlock();
-      endSegment();
+      endSegment(table);
     }
     table = null;
   }
@@ -136,7 +118,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       throw new IllegalStateException("the run has ended");
     }
     endTable();
-    Run run = hasCells ? output.finish(tables) : MemoryRun.EMPTY;
+    Run run = hasCells ? output.finish() : MemoryRun.EMPTY;
     ended = true;
     return run;
   }

@@ -3,7 +3,6 @@ package feedshift.engine;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's blocks to a new row file, which is created at the first write. */
@@ -13,10 +12,13 @@ final class FileOutput implements BlockRunBuilder.Output {
   /** Another role's sync waits for all that is on its way to the disk. */
   private static final int WRITE_BACK_BYTES = 2 * SLICE_BYTES;
 
+  private static final int MOST_SEGMENT_BYTES = 16 << 20;
+
   private final StoreFolder folder;
   private final String name;
   private final ByteWriter slice = new ByteWriter();
-  private final IntArrayList summaryLengths = new IntArrayList();
+  private final IntArrayList segmentsOfTable = new IntArrayList();
+  private final ByteWriter directory = new ByteWriter();
   private @Nullable DiskFile file;
   private long written;
   private long writtenBack;
@@ -27,10 +29,10 @@ final class FileOutput implements BlockRunBuilder.Output {
     RowFile.writeHeader(slice);
   }
 
-  /** Small enough for the collector to pack cached segments. It rounds large arrays up to 2 MiB. */
   @Override
-  public int segmentBytes() {
-    return 1 << 20;
+  public boolean isFull(SegmentDraft segment) {
+    return Summary.bytes(segment.filterLines(), segment.blocks()) >= Summary.USUAL_BYTES
+        || segment.blockBytes() >= MOST_SEGMENT_BYTES;
   }
 
   @Override
@@ -42,22 +44,20 @@ final class FileOutput implements BlockRunBuilder.Output {
   }
 
   @Override
-  public Segment endSegment(KeyIndex keys, int[] offsets, long[] filter) {
-    int start = slice.size();
-    long position = written + start - offsets[keys.size()];
-    Segment segment = new Segment(keys, offsets, filter, RowFile.NO_MEMORY, position);
-    RowFile.writeSummary(segment, slice);
-    summaryLengths.add(slice.size() - start);
-    return segment;
+  public void endSegment(Table table, SegmentDraft segment) {
+    Directory.writeEntry(segment, written + slice.size() - segment.blockBytes(), directory);
+    Summary.write(segment, slice);
+    segmentsOfTable.size(table.id() + 1);
+    segmentsOfTable.set(table.id(), segmentsOfTable.getInt(table.id()) + 1);
   }
 
   @Override
-  public Run finish(List<List<Segment>> tables) {
-    RowFile.writeDirectory(tables, summaryLengths, slice);
+  public Run finish() {
+    RowFile.writeDirectory(segmentsOfTable, directory, slice);
     DiskFile complete = writeSlice();
     complete.sync();
     folder.sync();
-    FileRun run = new FileRun(folder, name, complete, tables);
+    FileRun run = new FileRun(folder, name, complete);
     folder.holdUntilClaimed(run);
     return run;
   }

@@ -1,36 +1,47 @@
 package feedshift.engine;
 
-import feedshift.runtime.Bytes;
+import feedshift.engine.cache.ReadCache;
+import feedshift.runtime.AsyncReads;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A run in a mapped row file. It starts with one reference, and the last release disposes of it.
- */
-final class FileRun extends BlockRun {
+/** A run in a row file. It starts with one reference, and the last release disposes of it. */
+final class FileRun implements Run {
   private final StoreFolder folder;
   private final String name;
   private final DiskFile file;
-  private final MemorySegment mapped;
+  private final long bytes;
+  private final ReadCache cache;
+  private final long owner;
+  private final @Nullable FileTable[] tables;
+  private final AsyncReads reads;
   private final AtomicInteger references = new AtomicInteger(1);
 
-  FileRun(StoreFolder folder, String name, DiskFile file, List<List<Segment>> tables) {
-    super(tables);
+  /** Reads the directory of a complete file. */
+  FileRun(StoreFolder folder, String name, DiskFile file) {
     this.folder = folder;
     this.name = name;
     this.file = file;
-    mapped = file.map(0, file.size());
+    bytes = file.size();
+    cache = folder.cache();
+    owner = cache.newOwners(1);
+    @Nullable Directory[] directories = RowFile.readDirectories(name, file);
+    tables = new FileTable[directories.length];
+    for (int id = 0; id < tables.length; id++) {
+      Directory directory = directories[id];
+      tables[id] = directory == null ? null : new FileTable(this, directory);
+    }
+    reads = file.asyncReads();
   }
 
   static FileRun open(StoreFolder folder, String name) {
     DiskFile file = folder.open(name);
     try {
-      return new FileRun(folder, name, file, RowFile.readSegments(name, file));
+      return new FileRun(folder, name, file);
     } catch (RuntimeException e) {
       file.close();
       throw e;
@@ -45,42 +56,72 @@ final class FileRun extends BlockRun {
     return name;
   }
 
+  ReadCache cache() {
+    return cache;
+  }
+
+  /** The file's name in the cache. */
+  long owner() {
+    return owner;
+  }
+
+  @Nullable FileTable content(Table table) {
+    return table.id() < tables.length ? tables[table.id()] : null;
+  }
+
+  @Override
+  public boolean mayContain(Table table, long row, long column) {
+    FileTable content = content(table);
+    return content != null
+        && content.probe(row, Filter.column(table, column), Filter.hash(table, row, column), true)
+            != 0;
+  }
+
+  @Override
+  public Cells cells(Table table) {
+    FileTable content = content(table);
+    return content == null ? MemoryRun.EMPTY.cells(table) : new FileCursor(content);
+  }
+
   @Override
   public long bytes() {
-    return mapped.byteSize();
+    return bytes;
   }
 
   /**
-   * Copies a block from the mapping, which takes no system call, and verifies it.
-   *
-   * <p>At a page that the disk cannot supply, compiled code copies nothing and carries on. The JVM
-   * throws at its next safepoint, which taking a stack trace is sure to reach.
+   * Fills the start of the array. If the bytes must come from the disk and the caller may not wait,
+   * this only starts their read and returns false.
    */
-  void copyBlock(long position, byte[] into, int length) {
-    Bytes.setInt(into, length - Integer.BYTES, 0); // or the last block could pass for this one
-    Throwable fault;
+  boolean read(long position, byte[] into, int length, boolean mayWait) {
     try {
-      MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, position, into, 0, length);
-      if (RowFile.isIntact(into, 0, length)) {
-        return;
+      if (reads.tryRead(position, into, 0, length)) {
+        return true;
       }
-      fault = new DamagedData("a block fails its checksum");
-    } catch (InternalError unreadable) {
-      fault = unreadable;
-    }
-    throw damaged(position, String.valueOf(fault.getMessage()));
-  }
-
-  /** Reads past the mapping, so that a scan takes no page faults. */
-  void read(long position, byte[] into, int offset, int length) {
-    try {
-      file.read(position, into, offset, length);
+      cache.coldReads.increment();
+      ColdRead.throwIfForbidden();
+      if (mayWait) {
+        file.read(position, into, 0, length);
+      }
+      return mayWait;
     } catch (DamagedData | UncheckedIOException fault) {
       throw damaged(position, fault.toString());
     }
   }
 
-  DamagedData damaged(long position, String how) {
+  void prefetch(long position, int length) {
+    if (position < bytes) {
+      reads.prefetch(position, (int) Math.min(length, bytes - position));
+    }
+  }
+
+  /** Checks a sealed part that was read from this position. */
+  void verify(long position, byte[] part, int offset, int length) {
+    if (!RowFile.isIntact(part, offset, length)) {
+      throw damaged(position, "a block fails its checksum");
+    }
+  }
+
+  private DamagedData damaged(long position, String how) {
     return folder.report(new DamagedData(name + " at byte " + position + ": " + how));
   }
 

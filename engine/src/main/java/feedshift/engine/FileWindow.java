@@ -1,61 +1,117 @@
 package feedshift.engine;
 
+import feedshift.engine.cache.Partition;
+import feedshift.engine.cache.ReadCache;
+import feedshift.engine.cache.Ring;
+import feedshift.engine.cache.Values;
+
 /**
- * A cursor's own copy of part of a file. It holds one block for a point read, and many once the
- * cursor is scanning. Checksums are verified on the copy, which cannot change afterwards.
+ * A cursor's own copy of part of a file. It holds one block for a point read, and more the longer
+ * the cursor reads in order. Checksums are verified on the copy, which cannot change afterwards.
  */
 final class FileWindow {
-  private static final byte[] NO_BYTES = {};
-  private static final int SCAN_AFTER_BLOCKS = 16;
+  /** What {@link #load} gives for a block that is on its way from the disk. */
+  static final int COLD = -1;
+
   private static final int SCAN_BYTES = 64 << 10;
 
-  private final FileRun file;
-  private byte[] bytes = NO_BYTES;
-  private long start;
-  private int size;
-  private long lastBlockEnd;
-  private int blocksInOrder;
+  /** How far a scan keeps the disk ahead of itself. */
+  private static final int READ_AHEAD_BYTES = 8 * SCAN_BYTES;
 
-  FileWindow(FileRun file) {
-    this.file = file;
+  private final FileTable table;
+  private final FileRun file;
+  private final Values copy = new Values(0);
+  private long start;
+  private long lastBlockEnd;
+  private long bytesInOrder;
+  private long prefetchedTo;
+
+  FileWindow(FileTable table) {
+    this.table = table;
+    file = table.file;
   }
 
   byte[] bytes() {
-    return bytes;
+    return copy.array();
   }
 
-  /** Gives the place in {@link #bytes} of a verified block. */
-  int load(Segment segment, int block) {
-    int[] offsets = segment.offsets();
-    long position = segment.position() + offsets[block];
-    int length = offsets[block + 1] - offsets[block];
-    blocksInOrder = position == lastBlockEnd ? blocksInOrder + 1 : 0;
-    lastBlockEnd = position + length;
-    if (position < start || position + length > start + size) {
-      if (blocksInOrder < SCAN_AFTER_BLOCKS) {
-        file.copyBlock(position, emptied(length), length);
-        start = position;
-        size = length;
+  /** Whether the cursor has read so much in order that it is likely to go on. */
+  boolean isScanning() {
+    return bytesInOrder >= SCAN_BYTES;
+  }
+
+  /** Gives the place in {@link #bytes} of a verified block, or COLD. */
+  int load(Summary.Block block, boolean mayWait) {
+    long position = block.position;
+    // A segment's summary lies between its blocks and those of the next.
+    boolean follows =
+        position == lastBlockEnd
+            || (block.number == 0 && Math.abs(position - lastBlockEnd) < Summary.MOST_BYTES);
+    bytesInOrder = follows ? bytesInOrder + block.length : 0;
+    lastBlockEnd = position + block.length;
+    if (position < start || position + block.length > start + copy.size()) {
+      start = position;
+      copy.truncate(0);
+      if (table.preloadedBytes > 0 && !isScanning() && copyPreloaded(position)) {
         return 0;
       }
-      int ahead =
-          Math.max(length, Math.min(SCAN_BYTES, offsets[segment.blocks()] - offsets[block]));
-      file.read(position, emptied(ahead), 0, ahead);
-      start = position;
-      size = ahead;
+      if (!read(block, mayWait)) {
+        return COLD;
+      }
     }
     int at = (int) (position - start);
-    if (!RowFile.isIntact(bytes, at, length)) {
-      throw file.damaged(position, "a block fails its checksum");
-    }
+    file.verify(position, copy.array(), at, block.length);
     return at;
   }
 
-  private byte[] emptied(int capacity) {
-    size = 0;
-    if (bytes.length < capacity + BlockWriter.SLACK) {
-      bytes = new byte[capacity + capacity / 8 + BlockWriter.SLACK];
+  private boolean read(Summary.Block block, boolean mayWait) {
+    if (isScanning()) {
+      readAhead();
     }
-    return bytes;
+    int length =
+        (int)
+            Math.max(
+                block.length, Math.min(Math.min(bytesInOrder, SCAN_BYTES), file.bytes() - start));
+    copy.extend(length);
+    // If the read fails, nothing of the buffer may be used again.
+    copy.truncate(0);
+    if (!file.read(start, copy.array(), length, mayWait)) {
+      return false;
+    }
+    copy.truncate(length);
+    return true;
+  }
+
+  private void readAhead() {
+    if (prefetchedTo < start || prefetchedTo > start + 2 * READ_AHEAD_BYTES) {
+      prefetchedTo = start;
+    }
+    for (; prefetchedTo < start + READ_AHEAD_BYTES; prefetchedTo += 2 * SCAN_BYTES) {
+      file.prefetch(prefetchedTo, 2 * SCAN_BYTES);
+    }
+  }
+
+  private boolean copyPreloaded(long position) {
+    long hash = ReadCache.hash(file.owner(), position, 0);
+    Partition partition = file.cache().partitionOf(hash);
+    return partition.read(partition.find(hash, file.owner(), position, 0), 0, copy) > 0;
+  }
+
+  /** Puts a block that was loaded at this place into the node's cache. */
+  void preload(Summary.Block block, int at) {
+    long owner = file.owner();
+    long hash = ReadCache.hash(owner, block.position, 0);
+    Partition partition = file.cache().partitionOf(hash);
+    if (partition.ring().tryLock()) {
+      try {
+        long known = partition.find(hash, owner, block.position, 0);
+        long written =
+            partition.write(
+                owner, block.position, 0, 0, Ring.NOWHERE, copy.array(), at, block.length);
+        partition.publish(hash, known, written);
+      } finally {
+        partition.ring().unlock();
+      }
+    }
   }
 }

@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /**
  * Names the files that a restart resumes from. It holds a reference to every file that the copy on
- * disk may name. The store's lock guards all but {@link #write}.
+ * disk may name. The store's lock guards all but {@link #write} and {@link #saved}.
  */
 final class Manifest {
   /** Files, oldest first, and the position of the last run they hold. */
@@ -31,7 +31,7 @@ final class Manifest {
   private final StoreFolder folder;
   private final SmallFile<Stored> file;
   private final List<FileRun> held = new ArrayList<>();
-  private State saved = new State(List.of(), new byte[0]);
+  private volatile State saved = new State(List.of(), new byte[0]);
 
   Manifest(StoreFolder folder) {
     this.folder = folder;

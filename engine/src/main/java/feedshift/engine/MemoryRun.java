@@ -2,16 +2,30 @@ package feedshift.engine;
 
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A run on the heap. It needs no closing. */
-public final class MemoryRun extends BlockRun {
+/** A run on the heap, with the same blocks as a file. It needs no closing. */
+public final class MemoryRun implements Run {
   /** What every builder gives when it got no cells. */
   public static final MemoryRun EMPTY = new MemoryRun(List.of());
 
+  private final @Nullable MemoryTable[] tables;
+  private final long bytes;
+
+  /** Takes each table's segments, by table id. */
   private MemoryRun(List<List<Segment>> segments) {
-    super(segments);
+    tables = new MemoryTable[segments.size()];
+    long sum = 0;
+    for (int id = 0; id < tables.length; id++) {
+      if (!segments.get(id).isEmpty()) {
+        MemoryTable table = new MemoryTable(segments.get(id));
+        tables[id] = table;
+        sum += table.heapBytes();
+      }
+    }
+    bytes = sum;
   }
 
   /** A builder for a run of any size, of any tables. */
@@ -24,18 +38,37 @@ public final class MemoryRun extends BlockRun {
     return new BlockRunBuilder(new HeapOutput(), pacer);
   }
 
+  @Nullable MemoryTable content(Table table) {
+    return table.id() < tables.length ? tables[table.id()] : null;
+  }
+
+  @Override
+  public boolean mayContain(Table table, long row, long column) {
+    MemoryTable content = content(table);
+    return content != null
+        && content.probe(row, Filter.column(table, column), Filter.hash(table, row, column)) != 0;
+  }
+
+  @Override
+  public Cells cells(Table table) {
+    return new MemoryCursor(content(table));
+  }
+
   @Override
   public long bytes() {
-    return heapBytes();
+    return bytes;
   }
 
   private static final class HeapOutput implements BlockRunBuilder.Output {
-    private final ByteWriter blocks = new ByteWriter();
-
     /** Small enough that the garbage collector treats a segment as an ordinary object. */
+    private static final int SEGMENT_BYTES = 240 << 10;
+
+    private final ByteWriter blocks = new ByteWriter();
+    private final List<List<Segment>> tables = new ArrayList<>();
+
     @Override
-    public int segmentBytes() {
-      return 240 << 10;
+    public boolean isFull(SegmentDraft segment) {
+      return segment.blockBytes() >= SEGMENT_BYTES;
     }
 
     @Override
@@ -44,14 +77,16 @@ public final class MemoryRun extends BlockRun {
     }
 
     @Override
-    public Segment endSegment(KeyIndex keys, int[] offsets, long[] filter) {
-      byte[] memory = Arrays.copyOf(blocks.array(), blocks.size() + BlockWriter.SLACK);
+    public void endSegment(Table table, SegmentDraft segment) {
+      while (tables.size() <= table.id()) {
+        tables.add(new ArrayList<>());
+      }
+      tables.getLast().add(new Segment(segment, blocks.array()));
       blocks.clear();
-      return new Segment(keys, offsets, filter, memory, 0);
     }
 
     @Override
-    public Run finish(List<List<Segment>> tables) {
+    public Run finish() {
       return new MemoryRun(tables);
     }
 

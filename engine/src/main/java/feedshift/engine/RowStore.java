@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.engine.cache.ReadCache;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -26,12 +27,24 @@ public final class RowStore implements Store {
    * @param flushEvery the longest time between flushes
    * @param pacers gives a pacer for each flush and compaction, on the thread that runs it
    * @param onDamage called once, on whichever thread first finds a damaged block
+   * @param cachesCells whether point reads keep merged cells in the node's cache, which pays if
+   *     the same keys are read again
    */
   public record Options(
       long memoryBytes,
       Duration flushEvery,
       Supplier<Pacer> pacers,
-      Consumer<DamagedData> onDamage) {
+      Consumer<DamagedData> onDamage,
+      boolean cachesCells) {
+    /** A store that caches no cells. */
+    public Options(
+        long memoryBytes,
+        Duration flushEvery,
+        Supplier<Pacer> pacers,
+        Consumer<DamagedData> onDamage) {
+      this(memoryBytes, flushEvery, pacers, onDamage, false);
+    }
+
     public Options {
       if (memoryBytes < 0 || !flushEvery.isPositive()) {
         throw new IllegalArgumentException("a store needs a memory budget and a flush period");
@@ -40,6 +53,8 @@ public final class RowStore implements Store {
   }
 
   private final StoreFolder folder;
+  private final Manifest manifest;
+  private final List<Table> tables;
   private final long memoryBytes;
   private final Versions versions;
   private final Upkeep upkeep;
@@ -48,22 +63,27 @@ public final class RowStore implements Store {
   private RowStore(
       Host host, StoreFolder folder, Manifest manifest, List<Table> tables, Options options) {
     this.folder = folder;
+    this.manifest = manifest;
+    this.tables = List.copyOf(tables);
     memoryBytes = options.memoryBytes();
     position = manifest.saved().position();
     RunStack stack = new RunStack(manifest.saved());
     versions = stack.versions();
-    upkeep = new Upkeep(host, List.copyOf(tables), options, folder, manifest, stack);
+    if (options.cachesCells()) {
+      versions.setCells(new CellCache(folder.cache(), this.tables, 0));
+    }
+    upkeep = new Upkeep(host, this.tables, options, folder, manifest, stack);
   }
 
   /**
-   * Opens the store in a folder of its own, which may be empty. Indexes and filters are verified
-   * now, and each block when it is read.
+   * Opens the store in a folder of its own, which may be empty. Only the files' directories are
+   * read now. Every other part is verified when it is read.
    *
-   * @throws DamagedData if a file is missing or damaged; wipe the folder and replay
+   * @throws DamagedData if a file is missing, damaged or in an earlier format; wipe the folder and replay
    * @throws NewerFormat if a later release wrote the folder, which is left untouched
    */
   public static RowStore open(Host host, Disk folder, List<Table> tables, Options options) {
-    StoreFolder own = new StoreFolder(folder, host.background(), options.onDamage());
+    StoreFolder own = new StoreFolder(folder, ReadCache.of(host), host.background(), options.onDamage());
     Manifest manifest = new Manifest(own);
     try {
       manifest.load();
@@ -89,7 +109,7 @@ public final class RowStore implements Store {
 
   /** The position that a restart would find. Safe on any thread. */
   public byte[] savedPosition() {
-    return upkeep.savedPosition();
+    return manifest.saved().position().clone();
   }
 
   @Override
@@ -107,8 +127,25 @@ public final class RowStore implements Store {
   @Override
   public void appendTogether(List<Run> runs, byte[] position) {
     byte[] mark = position.clone();
-    upkeep.append(runs, mark);
+    CellCache cells = versions.cells();
+    try {
+      if (cells != null && runs.stream().allMatch(MemoryRun.class::isInstance)) {
+        cells.append(runs);
+      } else {
+        forgetCells(version() + 1);
+      }
+      upkeep.append(runs, mark);
+    } catch (RuntimeException e) {
+      forgetCells(version());
+      throw e;
+    }
     this.position = mark;
+  }
+
+  private void forgetCells(long fromVersion) {
+    if (versions.cells() != null) {
+      versions.setCells(new CellCache(folder.cache(), tables, fromVersion));
+    }
   }
 
   @Override
@@ -124,6 +161,10 @@ public final class RowStore implements Store {
   @Override
   public void forgetBefore(long version) {
     upkeep.forgetBefore(version);
+    CellCache cells = versions.cells();
+    if (cells != null) {
+      cells.forgetBefore(version);
+    }
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class RunsSnapshot implements Snapshot {
   private final List<? extends Run> runs;
   private final Runnable onClose;
+  private final @Nullable CellCache cache;
+  private final long version;
   private @Nullable TableReader[] readers = new TableReader[8];
   private boolean closed;
 
@@ -23,6 +25,14 @@ public final class RunsSnapshot implements Snapshot {
 
   /** As above, and runs {@code onClose} at the first close. */
   public RunsSnapshot(List<? extends Run> runs, Runnable onClose) {
+    this(runs, onClose, null, 0);
+  }
+
+  /** A version of a store whose merged cells may be cached. */
+  RunsSnapshot(
+      List<? extends Run> runs, Runnable onClose, @Nullable CellCache cache, long version) {
+    this.cache = cache;
+    this.version = version;
     this.runs = runs;
     this.onClose = onClose;
   }
@@ -65,7 +75,7 @@ public final class RunsSnapshot implements Snapshot {
     }
     TableReader reader = readers[table.id()];
     if (reader == null) {
-      reader = new TableReader(table, runs);
+      reader = new TableReader(table, runs, cache, version);
       readers[table.id()] = reader;
     }
     return reader;

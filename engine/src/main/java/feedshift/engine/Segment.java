@@ -1,22 +1,20 @@
 package feedshift.engine;
 
-/**
- * A stretch of one table's blocks, with an index and a filter of its own. Builders therefore hold
- * one segment's keys at a time, however large the run.
- */
+import java.util.Arrays;
+
+/** A stretch of one table's blocks in a memory run, with an index and a filter of its own. */
 final class Segment {
   private final KeyIndex keys;
   private final int[] offsets;
   private final long[] filter;
-  private final long position;
-  private volatile byte[] memory;
+  private final byte[] memory;
 
-  Segment(KeyIndex keys, int[] offsets, long[] filter, byte[] memory, long position) {
-    this.keys = keys;
-    this.offsets = offsets;
-    this.filter = filter;
-    this.memory = memory;
-    this.position = position;
+  /** Copies the draft, and its blocks from the start of the array. */
+  Segment(SegmentDraft draft, byte[] blocks) {
+    keys = new KeyIndex(draft.rows.toLongArray(), draft.columns.toLongArray());
+    offsets = draft.offsets.toIntArray();
+    filter = Filter.build(draft.hashes);
+    memory = Arrays.copyOf(blocks, draft.blockBytes() + BlockWriter.SLACK);
   }
 
   /** Each block's first row, with its first column if the row began in an earlier block. */
@@ -33,26 +31,12 @@ final class Segment {
     return filter;
   }
 
-  /** The blocks of a memory run, or those of a file run while they are cached; else empty. */
   byte[] memory() {
     return memory;
   }
 
-  void setMemory(byte[] blocks) {
-    memory = blocks;
-  }
-
-  /** Where the blocks start in a file run's file. */
-  long position() {
-    return position;
-  }
-
   int blocks() {
     return offsets.length - 1;
-  }
-
-  int blockBytes() {
-    return offsets[blocks()];
   }
 
   long heapBytes() {

@@ -43,7 +43,8 @@ public interface Store extends AutoCloseable {
   }
 
   /**
-   * What to keep in memory, as far as the bytes reach that the files' indexes and filters leave.
+   * What to preload while the node's cache still has unused room, up to so many bytes. Reads fill
+   * the cache by themselves, so this only spares the first of them the disk.
    *
    * @param whole tables of which every cell is hot, the most wanted first
    * @param newest tables of which recent cells are hot; they get what is left, in this order and
@@ -51,7 +52,7 @@ public interface Store extends AutoCloseable {
    */
   record Cache(List<Table> whole, List<Table> newest, long bytes) {}
 
-  /** Caches from now on, if the store has anything that is not in memory anyway. */
+  /** Preloads from now on, if the store has anything that is not in memory anyway. */
   default void cache(Cache wanted) {}
 
   /** Memory and disk in use. */

@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.engine.cache.ReadCache;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -23,6 +24,7 @@ final class StoreFolder implements Disk {
   private static final String SUFFIX = ".rows";
 
   private final Disk disk;
+  private final ReadCache cache;
   private final Executor background;
   private final Consumer<DamagedData> onDamage;
   private final AtomicLong nextNumber = new AtomicLong();
@@ -35,10 +37,15 @@ final class StoreFolder implements Disk {
 
   private volatile boolean closed;
 
-  StoreFolder(Disk disk, Executor background, Consumer<DamagedData> onDamage) {
+  StoreFolder(Disk disk, ReadCache cache, Executor background, Consumer<DamagedData> onDamage) {
     this.disk = disk;
+    this.cache = cache;
     this.background = background;
     this.onDamage = onDamage;
+  }
+
+  ReadCache cache() {
+    return cache;
   }
 
   String newFileName() {
@@ -72,7 +79,7 @@ final class StoreFolder implements Disk {
     }
   }
 
-  /** Unmapping and deleting a large file is too slow for a reader's or the appender's thread. */
+  /** Deleting a large file is too slow for a reader's or the appender's thread. */
   void disposeLater(String name, DiskFile file) {
     if (closed) {
       dispose(name, file);

@@ -29,11 +29,10 @@ final class Upkeep {
   private final RunStack stack;
   private final MergePlanner planner;
   private final Loop timers;
-  private final SegmentCache segments = new SegmentCache();
   private Store.@Nullable Cache cache;
   private Loop.Timer nextFlush = () -> {}; // only the timers' loop uses it
-  private boolean refitWanted;
-  private boolean refitting;
+  private boolean preloadWanted;
+  private boolean preloading;
   private boolean saveWanted;
   private boolean saveQueued;
   private boolean saving;
@@ -78,17 +77,13 @@ final class Upkeep {
     stack.append(runs, position);
     files.forEach(FileRun::release);
     saveWanted |= !files.isEmpty();
-    refitWanted |= !files.isEmpty();
+    preloadWanted |= !files.isEmpty();
     startWork();
-  }
-
-  synchronized byte[] savedPosition() {
-    return manifest.saved().position().clone();
   }
 
   synchronized void useCache(Store.Cache cache) {
     this.cache = cache;
-    refitWanted = true;
+    preloadWanted = true;
     startWork();
   }
 
@@ -103,7 +98,7 @@ final class Upkeep {
     stack.close();
     manifest.close();
     behind = false;
-    // The timer would keep the store's owner on the heap, and with it a whole post directory.
+    // The timer would keep the store's owner on the heap.
     timers.execute(() -> nextFlush.cancel());
   }
 
@@ -139,24 +134,25 @@ final class Upkeep {
       saveQueued = true;
       host.background().execute(() -> save(true));
     }
-    if (refitWanted && !refitting && cache != null) {
-      startRefit(cache);
+    if (preloadWanted && !preloading && cache != null && folder.cache().hasRoomToPreload()) {
+      startPreload(cache);
     }
     for (MergeJob job = planner.next(!diskResting); job != null; job = planner.next(!diskResting)) {
       launch(job);
     }
   }
 
-  private void startRefit(Store.Cache wanted) {
-    refitWanted = false;
-    refitting = true;
+  private void startPreload(Store.Cache wanted) {
+    preloadWanted = false;
+    preloading = true;
     List<FileRun> files = FileRun.among(stack.runs());
     files.forEach(FileRun::retain);
     host.background()
         .execute(() -> {
           try {
             Pacer pacer = options.pacers().get();
-            segments.fit(
+            Preloader.load(
+                folder.cache(),
                 wanted,
                 files,
                 () -> {
@@ -164,16 +160,16 @@ final class Upkeep {
                   pacer.step();
                 });
           } catch (DamagedData | CancellationException e) {
-            LOG.debug("The cache stays as it is, since the store has failed or closed", e);
+            LOG.debug("Preloading ends, since the store has failed or closed", e);
           } finally {
             files.forEach(FileRun::release);
-            onWorker(true, this::endRefit);
+            onWorker(true, this::endPreload);
           }
         });
   }
 
-  private synchronized void endRefit() {
-    refitting = false;
+  private synchronized void endPreload() {
+    preloading = false;
     startWork();
   }
 
@@ -212,7 +208,7 @@ final class Upkeep {
     if (planner.end(job)) {
       stack.replace(job.inputs, merged);
       saveWanted |= job.kind != Kind.MEMORY;
-      refitWanted |= job.kind != Kind.MEMORY;
+      preloadWanted |= job.kind != Kind.MEMORY;
     }
     if (merged instanceof FileRun file) {
       file.release();

@@ -50,8 +50,19 @@ final class Versions {
 
   private volatile Window window;
 
+  /** It is replaced before a version that it has not seen is added, and read after the version. */
+  private volatile @Nullable CellCache cells;
+
   Versions(List<Run> runs) {
     window = new Window(0, new RunList[] {new RunList(runs)});
+  }
+
+  @Nullable CellCache cells() {
+    return cells;
+  }
+
+  void setCells(CellCache cache) {
+    cells = cache;
   }
 
   long newest() {
@@ -68,7 +79,7 @@ final class Versions {
       // A list is released only after a window without it is published, so a retry gets further.
       RunList list = now.lists[(int) (version - now.first)];
       if (list.tryRetain()) {
-        return new RunsSnapshot(list.runs, list::release);
+        return new RunsSnapshot(list.runs, list::release, cells, version);
       }
     }
   }
@@ -131,7 +142,7 @@ final class Versions {
     for (RunList list : window.lists) {
       for (Run run : list.runs) {
         if (seen.add(run)) {
-          bytes += run.bytes() + (run instanceof FileRun file ? file.heapBytes() : 0);
+          bytes += run.bytes();
         }
       }
     }

@@ -41,7 +41,7 @@ final class Rig {
   /** Opens the store, and cuts the history back to the position that it gives. */
   void open() {
     RowStore.Options options =
-        new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add);
+        new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add, true);
     store = RowStore.open(starvable(world.host(0)), disk.folder("s"), Model.TABLES, options);
     openedAt = store.position().length == 0 ? 0 : Bytes.getInt(store.position(), 0);
     history.subList(openedAt + 1, history.size()).clear();

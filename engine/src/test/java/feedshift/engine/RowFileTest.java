@@ -93,19 +93,31 @@ class RowFileTest {
 
   @Test
   void aNewerFormatIsRefusedAndLeftUntouched() {
-    Rig rig = storeWithOneFile(10);
-    rig.store.close();
+    Rig rig = closedStoreOfVersion(RowFile.VERSION + 1);
     rig.disk.folder("s").open("9.rows").close();
-    try (DiskFile file = rig.disk.folder("s").open("0.rows")) {
-      byte[] header = new byte[12];
-      file.read(0, header, 0, header.length);
-      Bytes.setInt(header, 4, RowFile.VERSION + 1);
-      Bytes.setInt(header, 8, Bytes.checksum(header, 0, 8));
-      file.write(0, header, 0, header.length);
-    }
     List<String> files = rig.disk.files();
     assertThatThrownBy(rig::open).isInstanceOf(NewerFormat.class);
     assertThat(rig.disk.files()).isEqualTo(files);
+  }
+
+  @Test
+  void anEarlierFormatAsksForARebuild() {
+    assertThatThrownBy(closedStoreOfVersion(1)::open)
+        .isInstanceOf(DamagedData.class)
+        .hasMessageContaining("earlier release");
+  }
+
+  private static Rig closedStoreOfVersion(int version) {
+    Rig rig = storeWithOneFile(10);
+    rig.store.close();
+    try (DiskFile file = rig.disk.folder("s").open("0.rows")) {
+      byte[] header = new byte[12];
+      file.read(0, header, 0, header.length);
+      Bytes.setInt(header, 4, version);
+      Bytes.setInt(header, 8, Bytes.checksum(header, 0, 8));
+      file.write(0, header, 0, header.length);
+    }
+    return rig;
   }
 
   @Test

@@ -1,6 +1,7 @@
 package feedshift.host;
 
 import feedshift.core.PrivateFiles;
+import feedshift.runtime.AsyncReads;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import java.lang.foreign.Arena;
@@ -31,6 +32,8 @@ final class ChannelFile implements DiskFile {
   /** Made only when needed, since closing a shared arena stops every thread for a moment. */
   private @Nullable Arena arena;
 
+  private @Nullable PageCacheReads asyncReads;
+
   ChannelFile(Path path, Consumer<ChannelFile> onClose) {
     this.path = path;
     this.onClose = onClose;
@@ -60,6 +63,14 @@ final class ChannelFile implements DiskFile {
         done += count;
       }
     });
+  }
+
+  @Override
+  public synchronized AsyncReads asyncReads() {
+    if (asyncReads == null) {
+      asyncReads = new PageCacheReads(path);
+    }
+    return asyncReads;
   }
 
   @Override
@@ -110,6 +121,9 @@ final class ChannelFile implements DiskFile {
   public synchronized void close() {
     onClose.accept(this);
     mappings.clear();
+    if (asyncReads != null) {
+      asyncReads.close();
+    }
     while (arena != null) {
       try {
         arena.close();

@@ -22,7 +22,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The few system calls that Java does not offer. Only speed and measurements depend on them. */
+/** The few system calls that Java does not offer. */
 final class Linux {
   /** How a thread shares a core. Neither kind takes it from another thread on waking. */
   enum Policy {
@@ -56,6 +56,7 @@ final class Linux {
   private static final int PRIO_PROCESS = 0;
   private static final int PR_SET_TIMERSLACK = 29;
   private static final int MADV_RANDOM = 1;
+  private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
   private static final int MADV_COLLAPSE = 25;
   private static final int PAGE_BYTES = 4096;
@@ -66,6 +67,9 @@ final class Linux {
   private static final int MAP_SHARED_FIXED = 0x11;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final long MAP_FAILED = -1;
+  private static final int RWF_NOWAIT = 8;
+  private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_WILLNEED = 3;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int WAIT_THEN_WRITE = 3;
   private static final Map<String, MethodHandle> FUNCTIONS = new ConcurrentHashMap<>();
@@ -168,6 +172,37 @@ final class Linux {
     call("madvise", mapping.address() - intoPage, mapping.byteSize() + intoPage, MADV_RANDOM);
   }
 
+  /** A descriptor whose reads fetch only what they name, or -1. */
+  static int openForRandomReads(Path file) {
+    int descriptor = open(file, O_RDONLY);
+    call("posix_fadvise", descriptor, 0L, 0L, POSIX_FADV_RANDOM);
+    return descriptor;
+  }
+
+  /** Reads into one iovec as far as the page cache reaches. Returns the count, or -1. */
+  static int readIfCached(int descriptor, MemorySegment vector, long position) {
+    return call("preadv2", descriptor, vector, 1, position, RWF_NOWAIT);
+  }
+
+  /** Starts to read a range into the page cache. */
+  static void prefetch(int descriptor, long position, long length) {
+    call("posix_fadvise", descriptor, position, length, POSIX_FADV_WILLNEED);
+  }
+
+  static void close(int descriptor) {
+    call("close", descriptor);
+  }
+
+  /** Zeroed memory for the life of the process, which gets pages, huge if it can, when first used. */
+  static MemorySegment allocate(long bytes) {
+    long address = wideCall("mmap", 0L, bytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+    if (address == MAP_FAILED) {
+      throw new OutOfMemoryError("the system refused " + bytes + " bytes for the cache");
+    }
+    call("madvise", address, bytes, MADV_HUGEPAGE);
+    return MemorySegment.ofAddress(address).reinterpret(bytes);
+  }
+
   /** Drops the file's pages from the page cache, except mapped ones. A missing file has none. */
   static void dropCachedPages(Path file) {
     withOpen(
@@ -187,7 +222,7 @@ final class Linux {
     int descriptor = open(file, O_RDONLY);
     if (descriptor >= 0) {
       use.accept(descriptor);
-      call("close", descriptor);
+      close(descriptor);
     }
   }
 
@@ -213,7 +248,7 @@ final class Linux {
       }
       call("munmap", room, 2 * HUGE_PAGE_BYTES);
     }
-    call("close", descriptor);
+    close(descriptor);
     return done;
   }
 

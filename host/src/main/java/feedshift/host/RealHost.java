@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +32,7 @@ public final class RealHost implements Host, AutoCloseable {
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
   private static final int LEAST_LARGE_CORES = 8;
+  private static final int DISK_READERS = 32;
 
   /** Nine tenths of a core that one other thread wants. */
   private static final int URGENCY = 10;
@@ -45,6 +47,7 @@ public final class RealHost implements Host, AutoCloseable {
   private final Transport transport;
   private final Server server;
   private final ThreadPoolExecutor workers;
+  private final ThreadPoolExecutor diskReaders;
   private final ThreadPoolExecutor background;
   private final BackgroundPriority backgroundPriority;
   private volatile boolean closed;
@@ -69,6 +72,7 @@ public final class RealHost implements Host, AutoCloseable {
       throw e;
     }
     workers = threads.pool("worker", cores, () -> {});
+    diskReaders = threads.lazyPool("disk-reader", DISK_READERS, () -> {});
     backgroundPriority = new BackgroundPriority(threads, metrics);
     background =
         threads.pool(
@@ -92,6 +96,16 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public long heapBytes() {
     return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public long cacheBytes() {
+    return heapBytes() / 4;
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return Linux.allocate(bytes).asByteBuffer();
   }
 
   @Override
@@ -134,6 +148,11 @@ public final class RealHost implements Host, AutoCloseable {
   @Override
   public Executor workers() {
     return workers;
+  }
+
+  @Override
+  public Executor diskReaders() {
+    return diskReaders;
   }
 
   @Override
@@ -233,6 +252,7 @@ public final class RealHost implements Host, AutoCloseable {
     loops.forEach(NettyLoop::close);
     transport.close();
     Threads.stop(workers);
+    Threads.stop(diskReaders);
     Threads.stop(background);
     backgroundPriority.close();
     disk.closeFiles();

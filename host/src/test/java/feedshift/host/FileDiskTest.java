@@ -3,6 +3,7 @@ package feedshift.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import feedshift.runtime.AsyncReads;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,25 @@ class FileDiskTest {
       assertThat(read).isEqualTo(written);
       assertThatThrownBy(() -> file.read(8, read, 0, read.length)).isInstanceOf(DamagedData.class);
     }
+  }
+
+  @Test
+  void aReadThatDoesNotWaitGivesTheRightBytesOrNone() {
+    byte[] written = new byte[300_000];
+    new Random(1).nextBytes(written);
+    FileDisk disk = new FileDisk(folder);
+    DiskFile file = disk.open("data");
+    file.write(0, written, 0, written.length);
+    AsyncReads reads = file.asyncReads();
+    disk.evict();
+    byte[] read = new byte[200_000];
+    if (!reads.tryRead(5000, read, 0, read.length)) {
+      file.read(5000, read, 0, read.length);
+    }
+    assertThat(read).isEqualTo(Arrays.copyOfRange(written, 5000, 205_000));
+    assertThat(reads.tryRead(200_000, read, 0, read.length)).isFalse();
+    file.close();
+    assertThat(reads.tryRead(0, read, 0, 1)).isFalse();
   }
 
   @Test

@@ -85,7 +85,7 @@ final class RowEngine implements Engine {
         host,
         host.disk().folder("rows"),
         tables.all(),
-        new RowStore.Options(MEMORY_BYTES, FLUSH_EVERY, () -> Pacer.NONE, host::crash));
+        new RowStore.Options(MEMORY_BYTES, FLUSH_EVERY, () -> Pacer.NONE, host::crash, true));
   }
 
   @Override

@@ -9,6 +9,20 @@ public interface DiskFile extends AutoCloseable {
   /** Fills the array's range, or throws {@link DamagedData} if the file ends first. */
   void read(long position, byte[] into, int offset, int length);
 
+  /** Reads that do not wait, until the file is closed. Ask once, while the file has its name. */
+  default AsyncReads asyncReads() {
+    return new AsyncReads() {
+      @Override
+      public boolean tryRead(long position, byte[] into, int offset, int length) {
+        read(position, into, offset, length);
+        return true;
+      }
+
+      @Override
+      public void prefetch(long position, int length) {}
+    };
+  }
+
   /** Writes bytes, which a crash may lose or tear until {@link #sync} returns. */
   void write(long position, byte[] from, int offset, int length);
 

@@ -1,6 +1,7 @@
 package feedshift.runtime;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 
 /**
@@ -16,6 +17,12 @@ public interface Host {
 
   /** The heap that this node may use, for sizing buffers and caches. */
   long heapBytes();
+
+  /** The memory outside the heap for the row engine's cache. */
+  long cacheBytes();
+
+  /** Zeroed memory for that cache, which the node keeps for as long as it lives. */
+  ByteBuffer allocate(int bytes);
 
   /** Whether code gets much faster after some thousands of runs, so that rehearsing it pays. */
   default boolean gainsFromRehearsal() {
@@ -33,6 +40,9 @@ public interface Host {
 
   /** Threads for urgent work that would hold up a loop. */
   Executor workers();
+
+  /** Threads for reads that wait for the disk. There are many, so that their waits overlap. */
+  Executor diskReaders();
 
   /** Threads for replay, compaction and digests, which get a small share of a busy core. */
   Executor background();

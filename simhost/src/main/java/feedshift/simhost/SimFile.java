@@ -1,5 +1,6 @@
 package feedshift.simhost;
 
+import feedshift.runtime.AsyncReads;
 import feedshift.runtime.DiskFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ final class SimFile implements DiskFile {
   @Override
   public void read(long position, byte[] into, int offset, int length) {
     data().read(position, into, offset, length);
+  }
+
+  @Override
+  public AsyncReads asyncReads() {
+    return new SimPageCache(this);
   }
 
   @Override

@@ -6,6 +6,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a node. Once it dies, none of its tasks runs. */
 final class SimHost implements Host {
+  /** So small that every run evicts. */
+  private static final int CACHE_BYTES = 16 << 10;
+
+  private static final long DISK_READ_NANOS = 2_000_000;
 
   private final SimWorld world;
   private final int node;
@@ -56,6 +61,16 @@ final class SimHost implements Host {
   }
 
   @Override
+  public long cacheBytes() {
+    return CACHE_BYTES;
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  @Override
   public long nanoTime() {
     return world.nanoTime();
   }
@@ -73,6 +88,11 @@ final class SimHost implements Host {
   @Override
   public Executor workers() {
     return workers;
+  }
+
+  @Override
+  public Executor diskReaders() {
+    return task -> runSoon(DISK_READ_NANOS, task);
   }
 
   @Override

@@ -103,7 +103,7 @@ final class RowStorage implements Storage {
             new AfterDirectory(folder.folder(SHARD + shard), directoryFile),
             reader.tables().all(),
             new RowStore.Options(
-                memoryPerShard, FLUSH_EVERY, () -> throttle.pacer(() -> false), onDamage));
+                memoryPerShard, FLUSH_EVERY, () -> throttle.pacer(() -> false), onDamage, true));
     if (Mark.of(store, layout).directorySize() > reader.directory().size()) {
       store.close();
       throw new DamagedData("it refers to posts that the directory has lost");

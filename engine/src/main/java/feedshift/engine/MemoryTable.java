@@ -2,8 +2,8 @@ package feedshift.engine;
 
 import java.util.List;
 
-/** One table's segments in one run. There is at least one. */
-final class RunTable {
+/** One table's segments in a memory run. There is at least one. */
+final class MemoryTable {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MOST_TOUCHED_BYTES = 768;
 
@@ -11,7 +11,7 @@ final class RunTable {
   private final long[][] filters;
   private final KeyIndex firstKeys;
 
-  RunTable(List<Segment> inOrder) {
+  MemoryTable(List<Segment> inOrder) {
     segments = inOrder.toArray(new Segment[0]);
     filters = new long[segments.length][];
     long[] rows = new long[segments.length];
@@ -50,7 +50,7 @@ final class RunTable {
     return keys.row(near) + segment.offsets()[near];
   }
 
-  /** Touches the block that may hold the key, if it is in memory. */
+  /** Touches the block that may hold the key. */
   long touchBlock(long row, long column) {
     Segment segment = segments[segmentOf(row, column)];
     int block = segment.keys().floor(row, column);

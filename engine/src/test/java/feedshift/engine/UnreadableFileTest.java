@@ -8,16 +8,14 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MappedReadTest {
+class UnreadableFileTest {
   private static final int ROWS = 100_000;
 
-  /** Cutting the file short gives the same signal as a sector that cannot be read. */
   @Test
-  void aPageThatCannotBeSuppliedIsDamageEvenInCompiledCode(@TempDir Path folder) {
+  void aRealFileThatIsCutShortWhileOpenIsDamage(@TempDir Path folder) {
     try (ThreadedStore threaded = new ThreadedStore(folder, Model.TABLES, 0)) {
       try (RunBuilder run = threaded.store.newRun(1 << 30, Pacer.NONE)) {
         CellSink cells = run.table(Model.JOINED);
@@ -28,10 +26,7 @@ class MappedReadTest {
       }
       threaded.settle();
       try (Snapshot snapshot = threaded.store.read(threaded.store.version())) {
-        long end = System.nanoTime() + Duration.ofSeconds(2).toNanos();
-        while (System.nanoTime() - end < 0) {
-          assertThat(readScattered(snapshot)).isEqualTo(1000);
-        }
+        assertThat(readScattered(snapshot)).isEqualTo(1000);
         try (DiskFile file = new FileDisk(folder).open("0.rows")) {
           file.truncate(0);
         }

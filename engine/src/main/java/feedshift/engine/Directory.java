@@ -1,0 +1,79 @@
+package feedshift.engine;
+
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * The segments of one table in a row file. This is all that stays in memory of an open file: 40
+ * bytes outside the heap for each segment, which is about a ten-thousandth of the data.
+ */
+final class Directory {
+  static final int STORED_BYTES = 32;
+
+  private static final int POSITION = 16;
+  private static final int BLOCK_BYTES = 24;
+  private static final int BLOCKS = 28;
+  private static final int FILTER_LINES = 30;
+
+  /** Where the cache has the segment's summary. It is not stored. */
+  private static final int CACHED_AT = 32;
+
+  private static final int WIDTH = 40;
+
+  private final ByteBuffer entries;
+  private final int size;
+
+  /** Reads the stored entries of at least one segment. */
+  Directory(ByteReader in, int size) {
+    this.size = size;
+    entries = ByteBuffer.allocateDirect(size * WIDTH).order(ByteOrder.LITTLE_ENDIAN);
+    for (int segment = 0; segment < size; segment++) {
+      entries.put(segment * WIDTH, in.array(), in.skip(STORED_BYTES), STORED_BYTES);
+    }
+  }
+
+  static void writeEntry(SegmentDraft segment, long position, ByteWriter out) {
+    out.putLong(segment.rows.getLong(0)).putLong(segment.columns.getLong(0)).putLong(position);
+    out.putInt(segment.blockBytes()).putInt(segment.blocks() | segment.filterLines() << Short.SIZE);
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** The only segment that can hold the key. */
+  int segmentOf(long row, long column) {
+    return size == 1 ? 0 : StoredKeys.floor(entries, 0, WIDTH, size, row, column);
+  }
+
+  /** Where the segment's blocks start in the file. Its summary follows them. */
+  long position(int segment) {
+    return entries.getLong(segment * WIDTH + POSITION);
+  }
+
+  int blockBytes(int segment) {
+    return entries.getInt(segment * WIDTH + BLOCK_BYTES);
+  }
+
+  int blocks(int segment) {
+    return entries.getChar(segment * WIDTH + BLOCKS);
+  }
+
+  int filterLines(int segment) {
+    return entries.getChar(segment * WIDTH + FILTER_LINES);
+  }
+
+  long cachedAt(int segment) {
+    long position = entries.getLong(segment * WIDTH + CACHED_AT);
+    VarHandle.acquireFence();
+    return position;
+  }
+
+  void setCachedAt(int segment, long position) {
+    VarHandle.releaseFence();
+    entries.putLong(segment * WIDTH + CACHED_AT, position);
+  }
+}

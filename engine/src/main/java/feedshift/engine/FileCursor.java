@@ -1,0 +1,107 @@
+package feedshift.engine;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor over a table in a row file. A read that fails leaves it fit for another seek. */
+final class FileCursor extends BlockCursor {
+  private final FileTable table;
+  private final FileWindow window;
+  private Summary.Block current = new Summary.Block();
+  private Summary.Block wanted = new Summary.Block();
+  private boolean isLoaded;
+  private boolean hasSought;
+
+  /** A scan reads summaries for itself, so that it verifies them and evicts nothing. */
+  private @Nullable ByteBuffer scanned;
+
+  private int scannedSegment = -1;
+
+  FileCursor(FileTable table) {
+    this.table = table;
+    window = new FileWindow(table);
+    current.number = -1;
+  }
+
+  @Override
+  boolean enterBlockOf(long row, long column) {
+    find(row, column);
+    return load(true);
+  }
+
+  /** Loads the key's block if that takes no wait. Otherwise it starts the read, and says false. */
+  boolean tryBlockOf(long row, long column) {
+    find(row, column);
+    return load(false);
+  }
+
+  /** Starts the read of the key's block. */
+  void prefetchBlockOf(long row, long column) {
+    find(row, column);
+    if (table.preloadedBytes == 0) {
+      table.file.prefetch(wanted.position, wanted.length);
+    }
+  }
+
+  private void find(long row, long column) {
+    hasSought = true;
+    table.find(row, column, wanted);
+  }
+
+  @Override
+  boolean enterNextBlock() {
+    int segment = current.segment;
+    int number = current.number + 1;
+    if (number == table.directory.blocks(segment)) {
+      if (++segment == table.directory.size()) {
+        return false;
+      }
+      number = 0;
+    }
+    if (hasSought && !window.isScanning()) {
+      table.describe(segment, number, wanted);
+    } else {
+      Summary.describe(scannedSummary(segment), 0, table.directory, segment, number, wanted);
+    }
+    return load(true);
+  }
+
+  private ByteBuffer scannedSummary(int segment) {
+    if (scanned == null) {
+      scanned = FileTable.newSummaryBuffer();
+    }
+    if (scannedSegment != segment) {
+      scannedSegment = -1;
+      table.readSummary(segment, scanned, true);
+      scannedSegment = segment;
+    }
+    return scanned;
+  }
+
+  private boolean load(boolean mayWait) {
+    if (isLoaded && wanted.position == current.position) {
+      return true;
+    }
+    isLoaded = false;
+    leaveBlock();
+    int at = window.load(wanted, mayWait);
+    if (at == FileWindow.COLD) {
+      return false;
+    }
+    Summary.Block loaded = wanted;
+    wanted = current;
+    current = loaded;
+    isLoaded = true;
+    enterBlock(window.bytes(), at, loaded.length, loaded.firstRow);
+    return true;
+  }
+
+  /** Puts the next block into the node's cache, and returns its length, or 0 at the end. */
+  int preloadNextBlock() {
+    if (!enterNextBlock()) {
+      return 0;
+    }
+    window.preload(current, blockStart());
+    return current.length;
+  }
+}

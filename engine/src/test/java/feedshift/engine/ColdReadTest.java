@@ -1,0 +1,148 @@
+package feedshift.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.engine.cache.ReadCache;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ColdReadTest {
+  private static final Table CELLS = new Table(0, "cells", false, Counting.SUM);
+  private static final Table ROWS = new Table(1, "rows", true, Counting.SUM);
+  private static final int KEYS = 100_000;
+  private static final int FILES = 3;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Host host = Counting.withCache(world.host(0), 32 << 20);
+  private final SlowDisk disk = new SlowDisk(world.disk(0));
+  private RowStore store = open();
+
+  ColdReadTest() {
+    for (Table table : List.of(CELLS, ROWS)) {
+      for (int file = 0; file < FILES; file++) {
+        Counting.raise(store, table, true, LongStream.range(0, KEYS).map(this::row).sorted());
+      }
+    }
+    world.runFor(Duration.ofSeconds(1));
+    store.close();
+    disk.forget();
+    store = open();
+  }
+
+  private RowStore open() {
+    return RowStore.open(
+        host,
+        disk,
+        List.of(CELLS, ROWS),
+        new RowStore.Options(0, Duration.ofHours(1), () -> Pacer.NONE, _ -> {}, true));
+  }
+
+  private long row(long number) {
+    return Bytes.mix(number) >>> 1;
+  }
+
+  private long sumOf(Snapshot snapshot, int keys) {
+    Lookups lookups = new Lookups(keys);
+    IntStream.range(0, keys).forEach(key -> lookups.add(snapshot, CELLS, row(key), 0));
+    lookups.prepare();
+    return IntStream.range(0, keys).mapToLong(key -> Counting.countIn(lookups.get(key))).sum();
+  }
+
+  @Test
+  void openingReadsOnlyTheEndsOfFiles() {
+    assertThat(disk.bytesRead).isLessThan(store.bytes() / 1000);
+  }
+
+  @Test
+  void aColdBatchWaitsOnceForItsSummariesAndOnceForItsBlocks() {
+    disk.forget();
+    try (Snapshot snapshot = store.read(0)) {
+      assertThat(sumOf(snapshot, 200)).isEqualTo(200 * FILES);
+    }
+    assertThat(disk.waits).isEqualTo(2);
+  }
+
+  @Test
+  void soDoesARowThatManyFilesHave() {
+    disk.forget();
+    try (Snapshot snapshot = store.read(0)) {
+      assertThat(snapshot.row(ROWS, row(5))).hasSize(FILES);
+    }
+    assertThat(disk.waits).isEqualTo(2);
+  }
+
+  @Test
+  void andSoDoRowsThatWereExpectedTogether() {
+    disk.forget();
+    long[] rows = LongStream.range(0, 100).map(this::row).toArray();
+    try (Snapshot snapshot = store.read(0)) {
+      snapshot.expect(ROWS, rows, rows.length);
+      for (long row : rows) {
+        assertThat(snapshot.row(ROWS, row)).hasSize(FILES);
+      }
+    }
+    assertThat(disk.waits).isEqualTo(2);
+  }
+
+  @Test
+  void aReadFromMemoryNeverWaitsAndLeavesItsSnapshotGood() {
+    disk.forget();
+    try (Snapshot snapshot = store.read(0)) {
+      assertThatThrownBy(() -> ColdRead.fromMemory(() -> sumOf(snapshot, 50)))
+          .isInstanceOf(ColdRead.class);
+      assertThatThrownBy(() -> ColdRead.fromMemory(() -> snapshot.row(ROWS, row(5))))
+          .isInstanceOf(ColdRead.class);
+      assertThat(disk.waits).isZero();
+      assertThat(sumOf(snapshot, 50)).isEqualTo(50 * FILES);
+      disk.forget();
+      assertThat(ColdRead.fromMemory(() -> sumOf(snapshot, 50))).isEqualTo(50 * FILES);
+    }
+  }
+
+  @Test
+  void aFilterThatIsCachedAnswersWithoutTheDisk() {
+    try (Snapshot snapshot = store.read(0)) {
+      LongStream.range(0, 2000).forEach(key -> snapshot.row(ROWS, row(key)));
+      disk.forget();
+      LongStream.range(KEYS, KEYS + 1000).forEach(key -> snapshot.row(ROWS, row(key)));
+    }
+    assertThat(disk.waits).isLessThan(30);
+  }
+
+  @Test
+  void aPreloadedTableNeedsNoDiskAndAnotherDoes() {
+    store.cache(new Store.Cache(List.of(CELLS), List.of(), Long.MAX_VALUE));
+    world.runFor(Duration.ofSeconds(1));
+    disk.forget();
+    try (Snapshot snapshot = store.read(0)) {
+      assertThat(ColdRead.fromMemory(() -> sumOf(snapshot, 1000))).isEqualTo(1000 * FILES);
+      assertThatThrownBy(() -> ColdRead.fromMemory(() -> snapshot.row(ROWS, row(5))))
+          .isInstanceOf(ColdRead.class);
+    }
+  }
+
+  @Test
+  void preloadingKeepsToItsShare() {
+    store.cache(new Store.Cache(List.of(CELLS), List.of(), 1 << 20));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(ReadCache.of(host).turnovers()).isBetween(1.0 / 32, 3.0 / 32);
+  }
+
+  @Test
+  void aScanEvictsNothingAndKeepsTheDiskAhead() {
+    disk.forget();
+    try (Snapshot snapshot = store.read(0)) {
+      snapshot.scan(CELLS, (_, _, _, _, _) -> {}, Pacer.NONE);
+    }
+    assertThat(ReadCache.of(host).turnovers()).isZero();
+    assertThat(disk.waits).isLessThan(40);
+  }
+}

@@ -54,6 +54,7 @@ final class ReadService {
   private final Loop loop;
   private final Layout layout;
   private final Role role;
+  private final DiskQueue disk;
   private final Source rehearsed;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
@@ -63,6 +64,7 @@ final class ReadService {
     loop = node.loop();
     layout = node.layout();
     role = node.role();
+    disk = new DiskQueue(host);
     serve(StoreApi.FEED, StoreApi.GATHER, new Source(copies, EnumSet.of(role)), _ -> true);
     rehearsed = new Source(copies, EnumSet.of(Role.LIST, Role.ROW));
     serve(
@@ -115,7 +117,8 @@ final class ReadService {
     BooleanSupplier attempt =
         () -> {
           try {
-            return answer.complete(read.get());
+            disk.answer(read, answer);
+            return true;
           } catch (RuntimeException e) {
             return e != NOT_YET && answer.completeExceptionally(e);
           }

@@ -38,6 +38,12 @@ class StoreACluster {
         StoredCluster.FOLDER.resolve(
             Objects.requireNonNull(System.getProperty("release"), "set -Drelease=NAME") + ".zip");
     assertThat(zip).as("a release's cluster is never replaced").doesNotExist();
+    Files.createDirectories(StoredCluster.FOLDER);
+    today(scratch).write(zip);
+  }
+
+  /** Runs a cluster through the move, and gives what it has stored. */
+  StoredCluster today(Path scratch) throws IOException {
     Operator operator = new Operator(cluster);
     savePosts();
     saveInBothDataCenters();
@@ -52,8 +58,7 @@ class StoreACluster {
     cluster.kill(cluster.all());
     Arrays.stream(cluster.all())
         .forEach(node -> stored.copyFrom(cluster.name(node), world.disk(node)));
-    Files.createDirectories(StoredCluster.FOLDER);
-    stored.write(zip);
+    return stored;
   }
 
   private void savePosts() {

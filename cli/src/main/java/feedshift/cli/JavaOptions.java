@@ -5,21 +5,27 @@ import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** The JVM options for a node. The launcher asks for them before it starts one. */
 @Command(name = "java-options", hidden = true)
 final class JavaOptions implements Runnable {
-  /** Below this, the serial collector's pauses are short and it needs the least memory. */
-  private static final int PAUSE_FREE_HEAP_MB = 512;
+  /** Below this much heap and cache, the serial collector's pauses are short and it is leanest. */
+  private static final int PAUSE_FREE_MB = 512;
 
-  /** A row node has no such reserve, since its cache leaves little room as it is. */
   private static final int USUAL_HEAP_PERCENT = 85;
 
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
-  static List<String> of(int heapMb, int cores, List<Role> roles) {
+  static List<String> of(Node node) {
+    // A cache that is sized by the machine is about as large as the heap, or larger.
+    int cacheMb = node.hasCache() ? Objects.requireNonNullElse(node.cacheMb(), node.heapMb()) : 0;
+    return of(node.heapMb(), cacheMb, node.cores(), node.roles());
+  }
+
+  static List<String> of(int heapMb, int cacheMb, int cores, List<Role> roles) {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -28,14 +34,12 @@ final class JavaOptions implements Runnable {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters' mapped file can stall a safepoint behind a busy disk.
                 "-XX:+PerfDisableSharedMem"));
-    if (heapMb >= PAUSE_FREE_HEAP_MB) {
+    if (heapMb + cacheMb >= PAUSE_FREE_MB) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
-      if (!roles.contains(Role.ROW)) {
-        // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
-        options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
-      }
+      // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
+      options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
     } else {
       // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
       options.addAll(
@@ -52,6 +56,6 @@ final class JavaOptions implements Runnable {
   public void run() {
     ClusterConfig config = flags.target.read();
     Node node = config.nodes().get(Target.nodeNumber(config, flags.name));
-    System.out.println(String.join(" ", of(node.heapMb(), node.cores(), node.roles())));
+    System.out.println(String.join(" ", of(node)));
   }
 }

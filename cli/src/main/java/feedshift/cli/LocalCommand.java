@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
+import feedshift.host.NodeMemory;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class LocalCommand {
     @Option(
         names = "--memory-gb",
         paramLabel = "GIB",
-        description = "All heaps together (default: 4.5, or 16 on a large machine).")
+        description = "All heaps and caches together (default: 4.5, or 16 on a large machine).")
     @Nullable Double memoryGb;
 
     @Option(
@@ -52,7 +53,7 @@ final class LocalCommand {
       within("--shards", shards, 1, 4096);
       within("--partitions", partitions, 1, 256);
       within("--link-ms", linkMs, 0, 10_000);
-      within("--memory-gb", memoryGb, 2, 10_000);
+      within("--memory-gb", memoryGb, 2, (int) (NodeMemory.ofThisMachine().limitMb() / 1024));
       within("--timeout", timeoutSeconds, 1, 86_400);
     }
 

@@ -1,11 +1,10 @@
 package feedshift.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Dc;
 import feedshift.core.Role;
-import java.lang.management.ManagementFactory;
+import feedshift.host.NodeMemory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,7 +83,8 @@ final class LocalPlan {
             .toList();
     String name = dc + "-" + role + "-" + (like.size() + 1);
     Node added =
-        Node.unplaced(name, dc, List.of(role), like.getFirst().cores(), like.getFirst().heapMb());
+        Node.unplaced(name, dc, List.of(role), like.getFirst().cores(), like.getFirst().heapMb())
+            .withCacheMb(like.getFirst().cacheMb());
     return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
   }
 
@@ -98,8 +98,17 @@ final class LocalPlan {
         config,
         n -> {
           double spoolMb = n.roles().contains(Role.ROW) ? spoolMbPerRow : 0;
-          return n.withHeapMb((int) (mbPerWeight * weight(n) + spoolMb));
+          return withMemory(n, (int) (mbPerWeight * weight(n) + spoolMb));
         });
+  }
+
+  /** The machine is not the cluster's own, so caches are set, and the page cache comes on top. */
+  private static Node withMemory(Node node, int memoryMb) {
+    if (!node.hasCache()) {
+      return node.withHeapMb(memoryMb);
+    }
+    int cacheMb = memoryMb / (node.roles().contains(Role.ROW) ? 4 : 8);
+    return node.withHeapMb(memoryMb - cacheMb).withCacheMb(cacheMb);
   }
 
   /** Sets ports and data folders. A folder that was moved or copied thus uses its own data. */
@@ -126,9 +135,7 @@ final class LocalPlan {
 
   /** With what 19 JVMs need besides their heaps, 4.5 GiB stays within 8. */
   private static double defaultMemoryGb() {
-    double machineGb =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            / (double) (1 << 30);
+    double machineGb = NodeMemory.ofThisMachine().limitMb() / 1024.0;
     return CORES < 16 || machineGb < 60 ? 4.5 : 16;
   }
 

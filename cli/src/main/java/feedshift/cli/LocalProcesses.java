@@ -62,7 +62,7 @@ final class LocalProcesses {
   ProcessHandle startNode(Node node) throws IOException {
     return start(
         node.name(),
-        JavaOptions.of(node.heapMb(), node.cores(), node.roles()),
+        JavaOptions.of(node),
         List.of("node", "--config", folder.clusterFile().toString(), "--name", node.name()));
   }
 
@@ -71,7 +71,7 @@ final class LocalProcesses {
     Node node = config.nodes().getFirst();
     return start(
         RELAY,
-        JavaOptions.of(Math.clamp(node.heapMb(), 256, 1024), node.cores(), List.of()),
+        JavaOptions.of(Math.clamp(node.heapMb(), 256, 1024), 0, node.cores(), List.of()),
         List.of("relay", "--config", folder.clusterFile().toString()));
   }
 

@@ -132,6 +132,7 @@ public record ClusterConfig(
    * @param port where its peers reach it
    * @param relayPort where the other data center reaches it, if a relay emulates the link; else 0
    * @param url where a gateway serves HTTP
+   * @param cacheMb the cache of a log or row node, beside its heap; null to size it by the machine
    * @param pid its process, kept current by {@code feedshift local}; else 0
    * @param holds the only kind of shard that a store node of a split cluster takes; null for both
    */
@@ -146,6 +147,7 @@ public record ClusterConfig(
       String dataDir,
       int cores,
       int heapMb,
+      @Nullable Integer cacheMb,
       long pid,
       Sharding.@Nullable Kind holds) {
     /** A node that takes every kind of shard, if it is a store node. */
@@ -161,7 +163,7 @@ public record ClusterConfig(
         int cores,
         int heapMb,
         long pid) {
-      this(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, null);
+      this(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, null, pid, null);
     }
 
     /** A node that has yet to get its address and its folder. */
@@ -175,17 +177,27 @@ public record ClusterConfig(
 
     public Node withAddress(String host, int port, int relayPort, @Nullable String url) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
     }
 
     public Node withDataDir(String dataDir) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
     }
 
     public Node withHeapMb(int heapMb) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+    }
+
+    public Node withCacheMb(@Nullable Integer cacheMb) {
+      return new Node(
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+    }
+
+    /** Whether it keeps its data on disk, behind a cache. */
+    public boolean hasCache() {
+      return roles.contains(Role.ROW) || roles.contains(Role.LOG);
     }
 
     public boolean takes(Sharding.Kind kind) {
@@ -194,12 +206,12 @@ public record ClusterConfig(
 
     public Node holding(Sharding.@Nullable Kind holds) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
     }
 
     public Node withPid(long pid) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, pid, holds);
+          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
     }
   }
 

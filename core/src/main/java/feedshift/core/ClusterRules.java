@@ -141,6 +141,9 @@ final class ClusterRules {
     inRange(prefix + "relay_port", node.relayPort(), 0, MAX_PORT);
     inRange(prefix + "cores", node.cores(), 1, 1024);
     inRange(prefix + "heap_mb", node.heapMb(), 64, 16 << 20);
+    if (node.cacheMb() != null) {
+      inRange(prefix + "cache_mb", node.cacheMb(), 1, 16 << 20);
+    }
     claim(node, "folder " + node.dataDir());
     claim(node, "port " + node.port());
     if (node.relayPort() != 0) {

@@ -1,10 +1,5 @@
 package feedshift.host;
 
-import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +12,6 @@ import org.slf4j.LoggerFactory;
 final class HeapPages {
   private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);
 
-  /** ZGC keeps the heap in a memory file of this name. Other collectors' heaps are left alone. */
-  private static final String HEAP_FILE = "/memfd:java_heap";
-
   private HeapPages() {}
 
   static void prepareInBackground() {
@@ -30,7 +22,7 @@ final class HeapPages {
     // Not the idle priority: the kernel locks each page while it works on it.
     Linux.demote(Linux.threadId(), Linux.Policy.BATCH, BackgroundPriority.NICENESS);
     long began = System.nanoTime();
-    heapFile()
+    ResidentMemory.heapFile()
         .ifPresent(file -> {
           long bytes = Linux.populate(file, file.toFile().length());
           LOG.info(
@@ -38,26 +30,5 @@ final class HeapPages {
               bytes >> 20,
               TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began));
         });
-  }
-
-  private static Optional<Path> heapFile() {
-    try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
-      for (Path descriptor : open) {
-        if (target(descriptor).startsWith(HEAP_FILE)) {
-          return Optional.of(descriptor);
-        }
-      }
-    } catch (IOException e) {
-      LOG.debug("The heap gets its pages as it is used", e);
-    }
-    return Optional.empty();
-  }
-
-  private static String target(Path descriptor) {
-    try {
-      return Files.readSymbolicLink(descriptor).toString();
-    } catch (IOException closedMeanwhile) {
-      return "";
-    }
   }
 }

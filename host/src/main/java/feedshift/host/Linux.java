@@ -41,6 +41,7 @@ final class Linux {
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
   private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Path MAX_MAP_COUNT = Path.of("/proc/sys/vm/max_map_count");
   private static final int THREAD_CPU_CLOCK = 6;
   private static final int MOST_CORES = 8192;
 
@@ -71,6 +72,11 @@ final class Linux {
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int POSIX_FADV_WILLNEED = 3;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int AT_FDCWD = -100;
+  private static final int STATX_BYTES = 256;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final int STATX_BLOCKS_OFFSET = 48;
+  private static final int SECTOR_BYTES = 512;
   private static final int WAIT_THEN_WRITE = 3;
   private static final Map<String, MethodHandle> FUNCTIONS = new ConcurrentHashMap<>();
 
@@ -263,13 +269,22 @@ final class Linux {
             || call("madvise", window, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE) == 0);
   }
 
-  static long residentBytes() throws IOException {
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith("VmRSS:")) {
-        return Long.parseLong(line.replaceAll("\\D", "")) * 1024;
-      }
+  /** The memory or disk that a file's pages take, which is less than its length if it has holes. */
+  static long allocatedBytes(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+      call("statx", AT_FDCWD, arena.allocateFrom(file.toString()), 0, STATX_BLOCKS, status);
+      return status.get(JAVA_LONG, STATX_BLOCKS_OFFSET) * SECTOR_BYTES;
     }
-    throw new IOException("the system does not report resident memory");
+  }
+
+  /** How many mappings a process may have, or no limit if the system does not say. */
+  static long mostMappings() {
+    try {
+      return Long.parseLong(Files.readAllLines(MAX_MAP_COUNT).getFirst());
+    } catch (IOException unknown) {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Calls a C function that returns an int. One that the system lacks fails with -1. */

@@ -29,8 +29,9 @@ record NodeService(
     gauge(
         "ready", "1 if each of the node's roles has caught up", () -> ready.getAsBoolean() ? 1 : 0);
     gauge("disk_free_bytes", "Free space for the data folder", disk::freeBytes);
-    gauge("resident_bytes", "Memory that the process holds", Linux::residentBytes);
+    gauge("resident_bytes", "Memory that the process holds", ResidentMemory::bytes);
     gauge("heap_limit_bytes", "The most heap that it may use", host::heapBytes);
+    gauge("cache_limit_bytes", "The size of its cache, beside the heap", host::cacheBytes);
     gauge("heap_live_bytes", "Heap in use after the last collection", NodeService::liveHeapBytes);
     long started = host.wallMillis() / 1000;
     gauge("start_time_seconds", "When it started, as Unix time", () -> started);
@@ -81,7 +82,7 @@ record NodeService(
         ready.getAsBoolean(),
         ProcessHandle.current().pid(),
         cpuMillis(),
-        Linux.residentBytes(),
+        ResidentMemory.bytes(),
         disk.usedBytes(),
         transport.traffic().messages(),
         transport.traffic().bytes());

@@ -39,6 +39,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   private final int node;
   private final int cores;
+  private final long cacheBytes;
   private final Consumer<Throwable> onCrash;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
@@ -60,6 +61,7 @@ public final class RealHost implements Host, AutoCloseable {
     this.node = node;
     this.onCrash = onCrash;
     cores = Math.max(1, layout.node(node).cores());
+    cacheBytes = NodeMemory.ofThisMachine().cacheMb(layout.config(), layout.node(node)) << 20;
     Path folder = Path.of(layout.node(node).dataDir());
     disk = new FileDisk(folder);
     Threads threads = new Threads(this::crash);
@@ -100,7 +102,7 @@ public final class RealHost implements Host, AutoCloseable {
 
   @Override
   public long cacheBytes() {
-    return heapBytes() / 4;
+    return cacheBytes;
   }
 
   @Override
@@ -189,10 +191,11 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   /**
-   * For a node that has the process to itself: prepares the heap, and has the optimizing compiler
+   * For a node that has the process to itself: checks that it fits the machine, prepares the heap, and has the optimizing compiler
    * yield too. Before a cutover it would otherwise take cores from other nodes for seconds.
    */
   public void tuneProcess() {
+    NodeMemory.ofThisMachine().check(transport.layout().config(), transport.layout().node(node));
     HeapPages.prepareInBackground();
     backgroundPriority.takeOverProcess();
   }

@@ -38,6 +38,9 @@ import java.util.stream.IntStream;
 final class RowEngine implements Engine {
   private static final long MEMORY_BYTES = 64 << 20;
 
+  /** Enough for everything, as RocksDB has. */
+  private static final int CACHE_MB = 2048;
+
   /** A tenth of a node's period, which makes for more flushes and for shorter waits. */
   private static final Duration FLUSH_EVERY = Duration.ofSeconds(3);
 
@@ -72,7 +75,7 @@ final class RowEngine implements Engine {
         new RealHost(
             new Layout(
                 new ClusterConfig(
-                    ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node))),
+                    ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node.withCacheMb(CACHE_MB)))),
             0);
     directoryFile = host.disk().open("posts.directory");
     reader = new ShardReader(PostDirectory.open(1, directoryFile, 0));

@@ -1,0 +1,76 @@
+package feedshift.host;
+
+import com.sun.management.OperatingSystemMXBean;
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ClusterFile;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * How a node's settings fit its machine.
+ *
+ * @param limitMb the machine's memory, or its cgroup's limit if that is less
+ */
+public record NodeMemory(long limitMb, long mostMappings) {
+  /** The least that a JVM needs beside its heap, for code, threads and network buffers. */
+  private static final int RUNTIME_MB = 128;
+
+  private static final int LEAST_CACHE_MB = 8;
+
+  /** The collector may map each 2 MiB of the heap by itself. */
+  private static final int HEAP_MB_PER_MAPPING = 2;
+
+  private static final int OTHER_MAPPINGS = 4096;
+
+  public static NodeMemory ofThisMachine() {
+    long bytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return new NodeMemory(bytes >> 20, Linux.mostMappings());
+  }
+
+  /**
+   * The node's cache. Unless the file sets it, the caches on a host share half of the memory that
+   * its nodes leave. The other half is the system's page cache, which holds the files' blocks.
+   */
+  long cacheMb(ClusterConfig config, Node node) {
+    if (!node.hasCache()) {
+      return 0;
+    }
+    if (node.cacheMb() != null) {
+      return node.cacheMb();
+    }
+    List<Node> onHost =
+        config.nodes().stream().filter(other -> other.host().equals(node.host())).toList();
+    long spare = limitMb - onHost.stream().mapToLong(NodeMemory::settledMb).sum();
+    long sharers =
+        onHost.stream().filter(other -> other.hasCache() && other.cacheMb() == null).count();
+    return Math.max(LEAST_CACHE_MB, spare / 2 / sharers);
+  }
+
+  private static long settledMb(Node node) {
+    Integer cacheMb = node.cacheMb();
+    return node.heapMb() + RUNTIME_MB + (node.hasCache() && cacheMb != null ? cacheMb : 0);
+  }
+
+  /** Throws {@link ClusterFile.Invalid} if the system would kill the node once it used its memory. */
+  void check(ClusterConfig config, Node node) {
+    long cacheMb = cacheMb(config, node);
+    if (node.heapMb() + cacheMb + RUNTIME_MB > limitMb) {
+      throw new ClusterFile.Invalid(
+          "%s does not fit: heap_mb %d%s and %d MiB for Java are more than the %d MiB of this machine or its cgroup"
+              .formatted(
+                  node.name(),
+                  node.heapMb(),
+                  cacheMb == 0 ? "" : ", cache_mb " + cacheMb,
+                  RUNTIME_MB,
+                  limitMb));
+    }
+    long mappings = node.heapMb() / HEAP_MB_PER_MAPPING + OTHER_MAPPINGS;
+    if (mappings > mostMappings) {
+      throw new ClusterFile.Invalid(
+          "%s has heap_mb %d, which needs vm.max_map_count of at least %d, but this machine's is %d"
+              .formatted(node.name(), node.heapMb(), mappings, mostMappings));
+    }
+  }
+}

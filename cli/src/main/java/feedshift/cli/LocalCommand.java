@@ -1,9 +1,9 @@
 package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
-import feedshift.host.NodeMemory;
 import feedshift.core.Dc;
 import feedshift.core.Role;
+import feedshift.host.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Objects;

@@ -81,7 +81,8 @@ final class CellCache {
   }
 
   /** Offers what a read found in the runs of a version. The value's reader is left as it is. */
-  void fill(long hash, Table table, long row, long column, long version, @Nullable ByteReader value) {
+  void fill(
+      long hash, Table table, long row, long column, long version, @Nullable ByteReader value) {
     if (!isUsed) {
       isUsed = true;
     }

@@ -71,7 +71,13 @@ final class FileTable {
   }
 
   private void locate(
-      ByteBuffer bytes, int at, int segment, int number, long row, long column, Summary.Block into) {
+      ByteBuffer bytes,
+      int at,
+      int segment,
+      int number,
+      long row,
+      long column,
+      Summary.Block into) {
     int block = number >= 0 ? number : Summary.blockOf(bytes, at, directory, segment, row, column);
     Summary.describe(bytes, at, directory, segment, block, into);
   }
@@ -84,6 +90,7 @@ final class FileTable {
   }
 
   /** Reads and verifies a summary, past the cache. False if it may not wait and would have to. */
+  @SuppressWarnings("ByteBufferBackingArray") // it comes from newSummaryBuffer
   boolean readSummary(int segment, ByteBuffer into, boolean mayWait) {
     long position = directory.position(segment) + directory.blockBytes(segment);
     int length = summaryBytes(segment);

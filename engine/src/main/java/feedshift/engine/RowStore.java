@@ -27,8 +27,8 @@ public final class RowStore implements Store {
    * @param flushEvery the longest time between flushes
    * @param pacers gives a pacer for each flush and compaction, on the thread that runs it
    * @param onDamage called once, on whichever thread first finds a damaged block
-   * @param cachesCells whether point reads keep merged cells in the node's cache, which pays if
-   *     the same keys are read again
+   * @param cachesCells whether point reads keep merged cells in the node's cache, which pays if the
+   *     same keys are read again
    */
   public record Options(
       long memoryBytes,
@@ -79,11 +79,13 @@ public final class RowStore implements Store {
    * Opens the store in a folder of its own, which may be empty. Only the files' directories are
    * read now. Every other part is verified when it is read.
    *
-   * @throws DamagedData if a file is missing, damaged or in an earlier format; wipe the folder and replay
+   * @throws DamagedData if a file is missing, damaged or in an earlier format; wipe the folder and
+   *     replay
    * @throws NewerFormat if a later release wrote the folder, which is left untouched
    */
   public static RowStore open(Host host, Disk folder, List<Table> tables, Options options) {
-    StoreFolder own = new StoreFolder(folder, ReadCache.of(host), host.background(), options.onDamage());
+    StoreFolder own =
+        new StoreFolder(folder, ReadCache.of(host), host.background(), options.onDamage());
     Manifest manifest = new Manifest(own);
     try {
       manifest.load();

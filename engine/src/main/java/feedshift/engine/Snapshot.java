@@ -29,8 +29,10 @@ public interface Snapshot extends AutoCloseable {
    */
   void scan(Table table, CellSink out, Pacer pacer);
 
-  /** A hint that the first {@code count} of these rows are about to be read, which starts
-   * their disk reads together. */
+  /**
+   * A hint that the first {@code count} of these rows are about to be read, which starts their disk
+   * reads together.
+   */
   default void expect(Table table, long[] rows, int count) {}
 
   @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -168,7 +169,7 @@ class CellCacheTest {
               real, counts, false, LongStream.rangeClosed(1, rows).filter(r -> version % r == 0));
           real.forgetBefore(version - 4);
           while (real.isBehind()) {
-            Thread.yield();
+            LockSupport.parkNanos(100_000);
           }
         }
       } finally {

@@ -199,7 +199,9 @@ final class Linux {
     call("close", descriptor);
   }
 
-  /** Zeroed memory for the life of the process, which gets pages, huge if it can, when first used. */
+  /**
+   * Zeroed memory for the life of the process, which gets pages, huge if it can, when first used.
+   */
   static MemorySegment allocate(long bytes) {
     long address = wideCall("mmap", 0L, bytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
     if (address == MAP_FAILED) {

@@ -50,10 +50,12 @@ public record NodeMemory(long limitMb, long mostMappings) {
 
   private static long settledMb(Node node) {
     Integer cacheMb = node.cacheMb();
-    return node.heapMb() + RUNTIME_MB + (node.hasCache() && cacheMb != null ? cacheMb : 0);
+    return (long) node.heapMb() + RUNTIME_MB + (node.hasCache() && cacheMb != null ? cacheMb : 0);
   }
 
-  /** Throws {@link ClusterFile.Invalid} if the system would kill the node once it used its memory. */
+  /**
+   * Throws {@link ClusterFile.Invalid} if the system would kill the node once it used its memory.
+   */
   void check(ClusterConfig config, Node node) {
     long cacheMb = cacheMb(config, node);
     if (node.heapMb() + cacheMb + RUNTIME_MB > limitMb) {
@@ -66,7 +68,7 @@ public record NodeMemory(long limitMb, long mostMappings) {
                   RUNTIME_MB,
                   limitMb));
     }
-    long mappings = node.heapMb() / HEAP_MB_PER_MAPPING + OTHER_MAPPINGS;
+    int mappings = node.heapMb() / HEAP_MB_PER_MAPPING + OTHER_MAPPINGS;
     if (mappings > mostMappings) {
       throw new ClusterFile.Invalid(
           "%s has heap_mb %d, which needs vm.max_map_count of at least %d, but this machine's is %d"

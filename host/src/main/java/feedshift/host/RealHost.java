@@ -191,8 +191,9 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   /**
-   * For a node that has the process to itself: checks that it fits the machine, prepares the heap, and has the optimizing compiler
-   * yield too. Before a cutover it would otherwise take cores from other nodes for seconds.
+   * For a node that has the process to itself: checks that it fits the machine, prepares the heap,
+   * and has the optimizing compiler yield too. Before a cutover it would otherwise take cores from
+   * other nodes for seconds.
    */
   public void tuneProcess() {
     NodeMemory.ofThisMachine().check(transport.layout().config(), transport.layout().node(node));

@@ -75,7 +75,17 @@ final class RowEngine implements Engine {
         new RealHost(
             new Layout(
                 new ClusterConfig(
-                    ClusterConfig.FORMAT, "", "", secret, 1, 1, 1, 1, 0, 0, List.of(node.withCacheMb(CACHE_MB)))),
+                    ClusterConfig.FORMAT,
+                    "",
+                    "",
+                    secret,
+                    1,
+                    1,
+                    1,
+                    1,
+                    0,
+                    0,
+                    List.of(node.withCacheMb(CACHE_MB)))),
             0);
     directoryFile = host.disk().open("posts.directory");
     reader = new ShardReader(PostDirectory.open(1, directoryFile, 0));

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredClusterTest {
   private final SimWorld world = new SimWorld(2);
   private final Diary diary = new Diary(world);
+  @TempDir private Path scratch;
 
   static List<Path> releases() throws IOException {
     try (Stream<Path> zips = Files.list(StoredCluster.FOLDER)) {
@@ -33,16 +35,29 @@ class StoredClusterTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("releases")
-  void answersComeFromTheRowFiles(Path zip) throws IOException {
-    StoredCluster stored = StoredCluster.read(zip);
+  private StoredCluster today() throws IOException {
+    return new StoreACluster().today(scratch);
+  }
+
+  @Test
+  void answersComeFromTheRowFiles() throws IOException {
+    StoredCluster stored = today();
     Cluster cluster = start(stored);
     assertAnswers(stored, cluster, "row");
 
     assertThat(StoredCluster.logCounter(cluster, "derived_events")).as("events replayed").isZero();
-    // An identity index from before version 3 is made again from the log.
-    assertThat(diary.text().replaceAll("Rebuilding the identity index .* in its new format", ""))
+    assertThat(diary.text())
+        .doesNotContain("replayed from the log", "Rebuilding", "Replaying", "Labelling", "damaged");
+  }
+
+  /** The row copies and identity indexes of earlier formats are built again, and nothing else. */
+  @ParameterizedTest
+  @MethodSource("releases")
+  void theRowStoreGivesTheSameAnswers(Path zip) throws IOException {
+    StoredCluster stored = StoredCluster.read(zip);
+    assertAnswers(stored, start(stored), "row");
+
+    assertThat(diary.text().replaceAll(".*(of an earlier release|in its new format).*", ""))
         .doesNotContain("replayed from the log", "Rebuilding", "Replaying", "Labelling", "damaged");
   }
 
@@ -104,19 +119,15 @@ class StoredClusterTest {
     "east-log-0/control/checkpoint, 4, 0",
     "east-log-0/log-0/raft/ballot, 4, 0",
     "east-log-0/log-0/raft/.*log, 4, 8",
-    "east-log-0/log-0/identities/manifest, 4, 0",
+    "east-log-0/log-0/identities/.*manifest, 4, 0",
     "east-row-0/rows/posts.directory, 0, 4",
     "east-row-0/rows/shard-0/manifest, 4, 0",
     "east-row-0/rows/shard-0/.*rows, 4, 8"
   })
   void aNewerVersionIsRefusedAndLeftAlone(String pattern, int versionAt, int checksumAt)
       throws IOException {
-    StoredCluster stored = StoredCluster.read(releases().getLast());
-    String path =
-        stored.files().descendingKeySet().stream()
-            .filter(name -> name.matches(pattern))
-            .findFirst()
-            .orElseThrow();
+    StoredCluster stored = today();
+    String path = lastMatch(stored, pattern);
     byte[] bytes = stored.files().get(path);
     Bytes.setInt(bytes, versionAt, 99);
     Bytes.setInt(
@@ -146,17 +157,24 @@ class StoredClusterTest {
   /** These versions are the first byte of the position that their owner keeps in a manifest. */
   @ParameterizedTest
   @CsvSource({
-    "east-log-0/log-0/identities/manifest, the identity index",
+    "east-log-0/log-0/identities/.*manifest, the identity index",
     "east-row-0/rows/shard-0/manifest, a shard"
   })
-  void newerTablesAreRefused(String path, String owner) throws IOException {
-    StoredCluster stored = StoredCluster.read(releases().getLast());
-    byte[] bytes = stored.files().get(path);
+  void newerTablesAreRefused(String pattern, String owner) throws IOException {
+    StoredCluster stored = today();
+    byte[] bytes = stored.files().get(lastMatch(stored, pattern));
     Manifest manifest = Codec.of(Manifest.class).read(new ByteReader(bytes, 8, bytes.length - 8));
     bytes[bytes.length - manifest.position().length] = 98;
     Bytes.setInt(bytes, 0, Bytes.checksum(bytes, 4, bytes.length - 4));
 
     assertThatThrownBy(() -> start(stored)).hasMessageContaining(owner + " has format version");
+  }
+
+  private static String lastMatch(StoredCluster stored, String pattern) {
+    return stored.files().descendingKeySet().stream()
+        .filter(name -> name.matches(pattern))
+        .findFirst()
+        .orElseThrow();
   }
 
   private Cluster start(StoredCluster stored) {

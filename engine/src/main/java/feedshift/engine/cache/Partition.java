@@ -63,7 +63,7 @@ public final class Partition {
       long content = index.getLong(slot);
       if (content >>> POSITION_BITS == tagOf(hash)) {
         int at = ring.offsetOf(positionIn(content));
-        return bytes.get(at) + bytes.get(Math.min(at + BUCKET_BYTES, bytes.capacity() - 1));
+        return bytes.get(at) ^ bytes.get(Math.min(at + BUCKET_BYTES, bytes.capacity() - 1));
       }
     }
     return 0;

@@ -22,7 +22,7 @@ class ColdReadTest {
 
   private final SimWorld world = new SimWorld(1);
   private final Host host = Counting.withCache(world.host(0), 32 << 20);
-  private final SlowDisk disk = new SlowDisk(world.disk(0));
+  private final SlowDisk disk = new SlowDisk(world.disk(0), Long.MAX_VALUE);
   private RowStore store = open();
 
   ColdReadTest() {

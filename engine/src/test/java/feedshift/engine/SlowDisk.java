@@ -4,11 +4,14 @@ import feedshift.runtime.AsyncReads;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import java.lang.foreign.MemorySegment;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 
-/** A disk that counts how often a reader waits. One wait ends every read that has been started. */
+/**
+ * A disk behind a page cache that drops its least recently used pages. It counts how often a reader
+ * waits, and one wait ends every read that has been started.
+ */
 final class SlowDisk implements Disk {
   private static final int PAGE_BYTES = 4096;
 
@@ -16,12 +19,22 @@ final class SlowDisk implements Disk {
 
   int waits;
   long bytesRead;
+  long deviceReads;
   private final Disk disk;
-  private final Set<Page> started = new HashSet<>();
-  private final Set<Page> cached = new HashSet<>();
+  private final long mostPages;
+  private final SequencedSet<Page> started = new LinkedHashSet<>();
+  private final SequencedSet<Page> cached = new LinkedHashSet<>();
 
-  SlowDisk(Disk disk) {
+  SlowDisk(Disk disk, long pageCacheBytes) {
     this.disk = disk;
+    mostPages = pageCacheBytes / PAGE_BYTES;
+  }
+
+  private void cache(Page page) {
+    cached.addLast(page);
+    if (cached.size() > mostPages) {
+      cached.removeFirst();
+    }
   }
 
   /** Empties the page cache, and counts from zero. */
@@ -49,12 +62,17 @@ final class SlowDisk implements Disk {
     /** Starts the reads of the range's missing pages. True if there are none. */
     private boolean start(long position, int length) {
       boolean isCached = true;
-      for (long page = position / PAGE_BYTES; page * PAGE_BYTES < position + length; page++) {
-        if (!cached.contains(new Page(name, page))) {
-          started.add(new Page(name, page));
+      boolean isNew = false;
+      for (long number = position / PAGE_BYTES; number * PAGE_BYTES < position + length; number++) {
+        Page page = new Page(name, number);
+        if (cached.contains(page)) {
+          cache(page);
+        } else {
+          isNew |= started.add(page);
           isCached = false;
         }
       }
+      deviceReads += isNew ? 1 : 0;
       return isCached;
     }
 
@@ -62,7 +80,7 @@ final class SlowDisk implements Disk {
     public void read(long position, byte[] into, int offset, int length) {
       if (!start(position, length)) {
         waits++;
-        cached.addAll(started);
+        started.forEach(SlowDisk.this::cache);
         started.clear();
       }
       bytesRead += length;
@@ -95,6 +113,9 @@ final class SlowDisk implements Disk {
 
     @Override
     public void write(long position, byte[] from, int offset, int length) {
+      for (long number = position / PAGE_BYTES; number * PAGE_BYTES < position + length; number++) {
+        cache(new Page(name, number));
+      }
       file.write(position, from, offset, length);
     }
 
@@ -115,6 +136,7 @@ final class SlowDisk implements Disk {
 
     @Override
     public void close() {
+      cached.removeIf(page -> page.file().equals(name));
       file.close();
     }
   }

@@ -91,8 +91,8 @@ final class Bench {
     List<ClusterConfig.Node> nodes = new ArrayList<>(layout.config().nodes());
     int number = nodes.size();
     nodes.add(
-        new ClusterConfig.Node(
-            "row-" + number, Dc.EAST, List.of(Role.ROW), "", 0, 0, null, "", 1, 1, 0, holds));
+        ClusterConfig.Node.unplaced("row-" + number, Dc.EAST, List.of(Role.ROW), 1, 1)
+            .holding(holds));
     layout.update(layout.config().withNodes(nodes));
     restart(number);
     return number;

@@ -1,144 +1,127 @@
 package feedshift.cli;
 
-import feedshift.runtime.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.BufferedInputStream;
-import java.io.EOFException;
+import java.io.Closeable;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts NDJSON, plain or gzip, into requests within the gateway's limits. */
-final class EventBatches {
-  static final int MAX_EVENTS = 5000;
-  static final int MAX_REQUEST_BYTES = 8 << 20;
+/** Reads files one after another, and cuts their events into requests within a gateway's limits. */
+final class EventBatches implements Closeable {
+  static final Path STANDARD_INPUT = Path.of("-");
+
+  private static final int MAX_EVENTS = 5000;
   private static final int BATCH_BYTES = 2 << 20;
-  private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
-  private final InputStream in;
-  private final byte[] buffer = new byte[1 << 16];
-  private int position;
-  private int end;
-  private final ByteWriter line = new ByteWriter();
-  private long lineNumber;
-  private boolean lineIsWaiting;
+  /** Has seen the whole input once {@link #next} has returned an empty batch. */
+  final BackupCheck check = new BackupCheck();
 
-  /** A request's body, and the number that each of its lines has in the file. */
-  record Batch(byte[] body, long[] lines) {
-    /** For each event, the index of its first line. Pretty-printed ones span several. */
-    int[] eventStarts() {
-      IntArrayList starts = IntArrayList.of(0);
-      int lineIndex = 0;
-      int depth = 0;
-      boolean inString = false;
-      for (int at = 0; at < body.length - 1; at++) {
-        switch (body[at]) {
-          case '\\' -> at++;
-          case '"' -> inString = !inString;
-          case '{' -> depth += inString ? 0 : 1;
-          case '}' -> depth -= inString ? 0 : 1;
-          case '\n' -> {
-            lineIndex++;
-            if (depth == 0) {
-              starts.add(lineIndex);
-            }
-          }
-          default -> {}
-        }
+  private record OpenFile(FileInputStream in, long size, EventReader reader, RoundedIds ids) {}
+
+  private final Iterator<Path> files;
+  private final boolean namesFiles;
+  private final boolean idsAreExact;
+  private final long totalBytes;
+  private long bytesOfEarlierFiles;
+  private volatile long bytesRead;
+  private @Nullable OpenFile open;
+  private @Nullable Failure failure;
+
+  EventBatches(List<Path> files, boolean idsAreExact) {
+    for (Path file : files) {
+      if (!file.equals(STANDARD_INPUT) && (!Files.exists(file) || Files.isDirectory(file))) {
+        throw Failure.usage(file + " is not a file");
       }
-      return starts.toIntArray();
+    }
+    this.files = files.iterator();
+    this.idsAreExact = idsAreExact;
+    namesFiles = files.size() > 1;
+    totalBytes =
+        canBeReadTwice(files) ? files.stream().mapToLong(file -> file.toFile().length()).sum() : 0;
+  }
+
+  static boolean canBeReadTwice(List<Path> files) {
+    return files.stream().allMatch(file -> !file.equals(STANDARD_INPUT) && Files.isRegularFile(file));
+  }
+
+  /** Reads files to their end, without sending them anywhere. */
+  static BackupCheck scan(List<Path> files, boolean idsAreExact) throws IOException {
+    try (EventBatches batches = new EventBatches(files, idsAreExact);
+        ProgressLine progress = new ProgressLine()) {
+      while (!batches.next().isEmpty()) {
+        progress.show(batches.bar() + "checking");
+      }
+      return batches.check;
     }
   }
 
-  EventBatches(InputStream source) throws IOException {
-    InputStream raw =
-        new BufferedInputStream(source) {
-          // Gzip looks for a further member only if bytes are available, and a pipe may be late.
-          @Override
-          public synchronized int available() {
-            return 1;
-          }
-        };
-    raw.mark(GZIP_MAGIC.length);
-    boolean gzip = Arrays.equals(raw.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
-    raw.reset();
-    in = gzip ? new GZIPInputStream(raw, buffer.length) : raw;
+  static boolean isFull(int events, long bytes) {
+    return events >= MAX_EVENTS || bytes >= BATCH_BYTES;
   }
 
-  /** The next batch, or null at the end. */
-  @Nullable Batch next() throws IOException {
-    ByteWriter body = new ByteWriter();
-    LongArrayList lines = new LongArrayList();
-    while (lineIsWaiting || readLine()) {
-      int start = contentStart();
-      lineIsWaiting = endsBeforeLine(start, lines.size(), body.size() + line.size());
-      if (lineIsWaiting) {
-        break;
-      }
-      if (start < line.size()) {
-        body.put(line.array(), start, line.size() - start).putByte('\n');
-        lines.add(lineNumber);
-      }
+  /** The next batch, which is empty at the end. The events before a flaw are given out first. */
+  List<InputEvent> next() throws IOException {
+    List<InputEvent> batch = new ArrayList<>();
+    while (batch.isEmpty() && failure == null && (open != null || files.hasNext())) {
+      fill(batch, open == null ? openNext() : open);
     }
-    return lines.isEmpty() ? null : new Batch(body.toArray(), lines.toLongArray());
-  }
-
-  /** Whether a batch of so many lines must end before one that would bring it to this size. */
-  static boolean isFull(int lines, int bytesWithNext) {
-    return lines >= MAX_EVENTS || (lines > 0 && bytesWithNext > BATCH_BYTES);
-  }
-
-  /** A pretty-printed event must not be split, so a full batch waits for the next one's start. */
-  private boolean endsBeforeLine(int start, int lines, int bytesWithLine) {
-    if (start < line.size() && line.array()[start] == '{') {
-      return isFull(lines, bytesWithLine);
+    if (batch.isEmpty() && failure != null) {
+      throw failure;
     }
-    return lines == 2 * MAX_EVENTS || bytesWithLine >= MAX_REQUEST_BYTES;
+    return batch;
   }
 
-  private int contentStart() {
-    byte[] bytes = line.array();
-    int mark = BYTE_ORDER_MARK.length;
-    int at =
-        line.size() >= mark && Arrays.equals(bytes, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
-    while (at < line.size() && (bytes[at] == ' ' || bytes[at] == '\t' || bytes[at] == '\r')) {
-      at++;
+  /** A progress bar and a space, or nothing if the input's size is unknown. Thread-safe. */
+  String bar() {
+    return totalBytes == 0 ? "" : ProgressLine.bar((double) bytesRead / totalBytes) + " ";
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (open != null) {
+      bytesOfEarlierFiles += open.size;
+      open.in.close();
+      open = null;
     }
-    return at;
   }
 
-  private boolean readLine() throws IOException {
-    line.clear();
-    lineNumber++;
-    while (position < end || fill()) {
-      int start = position;
-      while (position < end && buffer[position] != '\n') {
-        position++;
-      }
-      line.put(buffer, start, position - start);
-      if (line.size() >= MAX_REQUEST_BYTES) {
-        throw Failure.failed(
-            "line " + lineNumber + " is longer than 8 MiB; put one event on each line");
-      }
-      if (position < end) {
-        position++;
-        return true;
-      }
-    }
-    return line.size() > 0;
-  }
-
-  private boolean fill() throws IOException {
-    position = 0;
+  private void fill(List<InputEvent> batch, OpenFile file) throws IOException {
     try {
-      end = Math.max(0, in.read(buffer));
-    } catch (EOFException e) {
-      throw Failure.failed("the gzip data is cut short at line " + lineNumber);
+      for (long bytes = 0; !isFull(batch.size(), bytes); ) {
+        InputEvent event = file.reader.next();
+        if (event == null) {
+          close();
+          break;
+        }
+        check.note(event);
+        batch.add(event);
+        bytes += event.json().length;
+      }
+    } catch (Failure flaw) {
+      failure = flaw;
     }
-    return end > 0;
+    file.ids.check();
+    if (totalBytes > 0 && open != null) {
+      bytesRead = bytesOfEarlierFiles + file.in.getChannel().position();
+    }
+  }
+
+  private OpenFile openNext() throws IOException {
+    Path path = files.next();
+    boolean isStandardInput = path.equals(STANDARD_INPUT);
+    String name = isStandardInput ? "standard input" : path.toString();
+    FileInputStream in =
+        isStandardInput ? new FileInputStream(FileDescriptor.in) : new FileInputStream(path.toFile());
+    RoundedIds ids = new RoundedIds(idsAreExact);
+    check.nextFile(name);
+    open =
+        new OpenFile(
+            in, path.toFile().length(), new EventReader(in, namesFiles ? name : "", check::note, ids), ids);
+    return open;
   }
 }

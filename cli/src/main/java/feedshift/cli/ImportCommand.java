@@ -2,32 +2,28 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(
-    name = "import",
-    description = "Saves the events of an NDJSON file. Running it again is safe.")
+@Command(name = "import", description = "Saves the events of JSON files. Running it again is safe.")
 final class ImportCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
 
   @Parameters(
       paramLabel = "FILE",
-      description = "One event a line, plain or gzip; - reads standard input.")
-  Path file = Path.of("");
+      arity = "1..*",
+      description = "Events one after another or in an array, plain or gzip; - reads standard input.")
+  List<Path> files = List.of();
 
   @Option(names = "--dc", description = "The events' home: east (the default) or west.")
   Dc dc = Dc.EAST;
@@ -38,42 +34,65 @@ final class ImportCommand implements Callable<Integer> {
       description = "Requests in flight (default: ${DEFAULT-VALUE}).")
   int parallel = 4;
 
+  @Option(names = "--check", description = "Only checks that the files are whole; needs no cluster.")
+  boolean onlyChecks;
+
+  @Option(
+      names = "--since",
+      paramLabel = "FILE|POSITION",
+      description = "The last export that the cluster already has, if the files go on from it.")
+  @Nullable String since;
+
+  @Option(names = "--partial", description = "Takes an export that lacks lines or earlier pieces.")
+  boolean partial;
+
+  @Option(names = "--exact-ids", description = "Takes long ids that look rounded by a float.")
+  boolean idsAreExact;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (parallel < 1 || parallel > 256) {
       throw Failure.usage("--parallel must be from 1 to 256");
     }
+    String position = since == null ? null : ExportCommand.positionOf(since);
+    if (onlyChecks) {
+      BackupCheck check = EventBatches.scan(files, idsAreExact);
+      requireWhole(check, position, "");
+      System.out.println(check.describe());
+      return 0;
+    }
     ClusterConfig config = target.read();
+    if (!partial && EventBatches.canBeReadTwice(files)) {
+      requireWhole(EventBatches.scan(files, idsAreExact), position, "Nothing is saved. ");
+    }
     Importer importer =
         new Importer(senders(config), gateways(Gateways.urls(config, dc), config.adminToken()));
-    boolean standardInput = file.toString().equals("-");
-    if (!standardInput && (!Files.exists(file) || Files.isDirectory(file))) {
-      throw Failure.usage(file + " is not a file");
-    }
-    long size = standardInput || !Files.isRegularFile(file) ? 0 : Files.size(file);
-    try (FileInputStream in =
-            standardInput
-                ? new FileInputStream(FileDescriptor.in)
-                : new FileInputStream(file.toFile());
+    EventBatches batches = new EventBatches(files, idsAreExact);
+    try (batches;
         ProgressLine progress = new ProgressLine()) {
-      importer.run(
-          new EventBatches(in),
-          () -> progress.show((size == 0 ? "" : bar(in, size) + " ") + importer.summary()));
+      importer.run(batches, position != null, () -> progress.show(batches.bar() + importer.summary()));
     } finally {
       System.out.println(importer.summary());
     }
-    if (importer.sawNoEvent()) {
-      System.err.println(
-          "feedshift: warning: " + (standardInput ? "the input" : file) + " holds no events");
+    if (!partial) {
+      requireWhole(batches.check, position, "The events that were there are saved. ");
+      if (batches.check.position() != null) {
+        System.err.println("The input held " + batches.check.describe());
+      }
     }
+    importer.throwIfConflicts();
     return 0;
   }
 
-  private static String bar(FileInputStream in, long size) {
-    try {
-      return ProgressLine.bar((double) in.getChannel().position() / size);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the file", e);
+  private static void requireWhole(BackupCheck check, @Nullable String since, String outcome) {
+    String flaw = check.flaw();
+    if (flaw != null) {
+      throw Failure.failed(flaw + ". " + outcome + "To import it all the same, add --partial");
+    }
+    String gap = check.gap(since);
+    if (gap != null) {
+      throw Failure.failed(
+          gap + ". " + outcome + "Name every piece, or the last that the cluster has with --since");
     }
   }
 

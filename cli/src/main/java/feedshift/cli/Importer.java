@@ -1,11 +1,13 @@
 package feedshift.cli;
 
-import feedshift.cli.EventBatches.Batch;
+import feedshift.runtime.ByteWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.TreeSet;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -15,57 +17,92 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends batches side by side. Their order is of no account, since answers follow from the set. */
 final class Importer {
+  private static final String WRITE = "/v1/events";
+  private static final String RESTORE = "/v1/admin/restore";
   private static final int CONFLICTS_NAMED = 20;
+  private static final Comparator<InputEvent> BY_PLACE =
+      Comparator.comparing(InputEvent::file)
+          .thenComparingLong(InputEvent::line)
+          .thenComparingLong(InputEvent::element);
+
+  private record Reply(int status, JsonNode json) {}
 
   private final List<Gateways> senders;
   private final Gateways admin;
   private long saved;
   private long duplicates;
   private long conflicts;
-  private final TreeSet<Long> firstConflictLines = new TreeSet<>();
+  private final List<InputEvent> firstConflicts = new ArrayList<>();
   private volatile @Nullable RuntimeException failure;
-  private long failedLine = Long.MAX_VALUE;
+  private long failedBatch = Long.MAX_VALUE;
 
-  /** Each sender has one request in flight at a time. {@code admin} restores an export's rivals. */
+  /** Each sender has one request in flight at a time. {@code admin} makes the restore calls. */
   Importer(List<Gateways> senders, Gateways admin) {
     this.senders = senders;
     this.admin = admin;
   }
 
-  /** Stops at the first invalid event, but goes on past conflicts and fails at the end. */
-  void run(EventBatches batches, Runnable onProgress) throws IOException, InterruptedException {
-    try (Rivals rivals = new Rivals()) {
+  /**
+   * Stops at the first invalid event, but goes on past conflicts.
+   *
+   * @param goesOn whether the input goes on from exports that the cluster already has
+   */
+  void run(EventBatches batches, boolean goesOn, Runnable onProgress)
+      throws IOException, InterruptedException {
+    try (Rivals rivals = new Rivals(goesOn)) {
       sendAll(batches, rivals, onProgress);
       if (failure != null) {
         throw failure;
       }
-      for (Batch batch : rivals.settle(this::conflictOn)) {
-        send(admin, "/v1/admin/restore", batch).stream()
-            .forEach(line -> conflictOn(batch.lines()[line]));
+      for (List<InputEvent> batch : rivals.settle(this::conflictOn)) {
+        tally(batch, post(admin, RESTORE, batch)).stream().mapToObj(batch::get).forEach(this::conflictOn);
       }
     }
-    throwIfConflicts();
+  }
+
+  synchronized String summary() {
+    return String.format(Locale.ROOT, "%,d saved, %,d duplicates", saved, duplicates)
+        + (conflicts == 0 ? "" : ", " + conflicts + " conflicts");
+  }
+
+  synchronized void throwIfConflicts() {
+    if (conflicts > 0) {
+      throw Failure.failed(
+          "the (actor, id) on line%s %s%s was saved before with other content; every other event is saved"
+              .formatted(
+                  conflicts == 1 ? "" : "s",
+                  firstConflicts.stream().map(InputEvent::place).collect(Collectors.joining(", ")),
+                  conflicts > CONFLICTS_NAMED
+                      ? " and " + (conflicts - CONFLICTS_NAMED) + " more"
+                      : ""));
+    }
   }
 
   private void sendAll(EventBatches batches, Rivals rivals, Runnable onProgress)
       throws IOException, InterruptedException {
     Semaphore free = new Semaphore(senders.size());
     try (ExecutorService threads = Executors.newFixedThreadPool(senders.size())) {
-      for (int turn = 0; ; turn = (turn + 1) % senders.size()) {
-        Batch batch = batches.next();
-        free.acquire();
-        if (batch == null || failure != null) {
-          break;
+      for (long count = 0; ; count++) {
+        long number = count;
+        List<InputEvent> batch;
+        try {
+          batch = batches.next();
+        } catch (Failure flaw) {
+          fail(number, flaw);
+          return;
         }
-        Gateways sender = senders.get(turn);
+        free.acquire();
+        if (batch.isEmpty() || failure != null) {
+          return;
+        }
         threads.execute(() -> {
           try {
-            rivals.note(batch, send(sender, "/v1/events", batch), this::conflictOn);
+            save(senders.get((int) (number % senders.size())), batch, rivals);
             onProgress.run();
           } catch (RuntimeException e) {
-            fail(batch, e);
+            fail(number, e);
           } catch (InterruptedException e) {
-            fail(batch, Failure.failed("interrupted"));
+            fail(number, Failure.failed("interrupted"));
           } finally {
             free.release();
           }
@@ -74,72 +111,70 @@ final class Importer {
     }
   }
 
-  /** Returns the indexes of the batch's lines on which a conflicting event starts. */
-  private BitSet send(Gateways gateways, String path, Batch batch) throws InterruptedException {
+  /** An exported event was valid when it was saved, so the restore call takes it at any time. */
+  private void save(Gateways sender, List<InputEvent> batch, Rivals rivals)
+      throws InterruptedException {
+    Reply reply = post(sender, WRITE, batch);
+    if (reply.status != 400
+        || !reply.json.path("field").asString("").equals("time")
+        || !Rivals.isExported(batch.get(reply.json.path("position").asInt(0)))) {
+      rivals.note(batch, tally(batch, reply), this::conflictOn);
+      return;
+    }
+    Map<Boolean, List<InputEvent>> byOrigin =
+        batch.stream().collect(Collectors.partitioningBy(Rivals::isExported));
+    List<InputEvent> exported = byOrigin.getOrDefault(true, List.of());
+    List<InputEvent> others = byOrigin.getOrDefault(false, List.of());
+    Reply restored = post(admin, RESTORE + "?rivals=false", exported);
+    rivals.note(exported, tally(exported, restored), this::conflictOn);
+    if (!others.isEmpty()) {
+      save(sender, others, rivals);
+    }
+  }
+
+  private static Reply post(Gateways gateways, String path, List<InputEvent> batch)
+      throws InterruptedException {
+    ByteWriter body = new ByteWriter(batch.stream().mapToInt(event -> event.json().length + 1).sum());
+    batch.forEach(event -> body.put(event.json(), 0, event.json().length).putByte('\n'));
     return gateways.post(
         path,
         "application/x-ndjson",
-        batch.body(),
-        answer -> tally(batch, answer.status(), answer.json()));
+        body.toArray(),
+        answer -> new Reply(answer.status(), answer.json()));
   }
 
-  synchronized boolean sawNoEvent() {
-    return saved + duplicates + conflicts == 0;
-  }
-
-  synchronized String summary() {
-    return String.format(Locale.ROOT, "%,d saved, %,d duplicates", saved, duplicates)
-        + (conflicts == 0 ? "" : ", " + conflicts + " conflicts");
-  }
-
-  private synchronized BitSet tally(Batch batch, int status, JsonNode answer) {
-    if (status != 200 && status != 409) {
+  /** Returns the indexes of the batch's conflicting events. */
+  private synchronized BitSet tally(List<InputEvent> batch, Reply reply) {
+    JsonNode answer = reply.json;
+    if (reply.status != 200 && reply.status != 409) {
       String where =
-          answer.has("line")
-              ? "line "
-                  + batch.lines()[Math.min(answer.path("line").asInt(), batch.lines().length) - 1]
-              : "lines " + batch.lines()[0] + " to " + batch.lines()[batch.lines().length - 1];
+          answer.has("position")
+              ? "line " + batch.get(Math.min(answer.path("position").asInt(), batch.size() - 1)).place()
+              : "lines " + batch.getFirst().line() + " to " + batch.getLast().place();
       // The gateway counts positions within the request, which would only mislead here.
       String detail = Gateways.detail(answer).replaceFirst("^event \\d+:? ", "");
-      throw Failure.failed("%s: %s (status %d)".formatted(where, detail, status));
+      throw Failure.failed("%s: %s (status %d)".formatted(where, detail, reply.status));
     }
     saved += answer.path("saved").asLong(0);
     duplicates += answer.path("duplicates").asLong(0);
     BitSet refused = new BitSet();
-    if (status == 409) {
-      int[] starts = batch.eventStarts();
-      answer.path("conflicts").forEach(position -> refused.set(starts[position.asInt()]));
-    }
+    answer.path("conflicts").forEach(position -> refused.set(position.asInt()));
     return refused;
   }
 
-  private synchronized void conflictOn(long line) {
+  private synchronized void conflictOn(InputEvent event) {
     conflicts++;
-    firstConflictLines.add(line);
-    if (firstConflictLines.size() > CONFLICTS_NAMED) {
-      firstConflictLines.pollLast();
+    firstConflicts.add(event);
+    firstConflicts.sort(BY_PLACE);
+    if (firstConflicts.size() > CONFLICTS_NAMED) {
+      firstConflicts.removeLast();
     }
   }
 
-  private synchronized void fail(Batch batch, RuntimeException cause) {
-    if (batch.lines()[0] < failedLine) {
-      failedLine = batch.lines()[0];
+  private synchronized void fail(long batch, RuntimeException cause) {
+    if (batch < failedBatch) {
+      failedBatch = batch;
       failure = cause;
-    }
-  }
-
-  private synchronized void throwIfConflicts() {
-    if (conflicts > 0) {
-      throw Failure.failed(
-          "the (actor, id) on line%s %s%s was saved before with other content; every other event is saved"
-              .formatted(
-                  conflicts == 1 ? "" : "s",
-                  firstConflictLines.stream()
-                      .map(String::valueOf)
-                      .collect(Collectors.joining(", ")),
-                  conflicts > CONFLICTS_NAMED
-                      ? " and " + (conflicts - CONFLICTS_NAMED) + " more"
-                      : ""));
     }
   }
 }

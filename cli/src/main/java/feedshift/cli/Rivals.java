@@ -5,9 +5,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import feedshift.cli.EventBatches.Batch;
-import feedshift.runtime.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -21,69 +18,70 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells an export's rivals, two contents that the data centers saved under one identity, from real
- * conflicts. A refused line is a rival if an export wrote it, and also wrote an accepted line of
+ * Tells an export's rivals, different contents that were saved under one identity, from real
+ * conflicts. A refused event is a rival if an export wrote it, and also wrote an accepted event of
  * the same input with its identity. A pipe cannot be read twice, so the accepted identities wait in
  * a temporary file.
  */
 final class Rivals implements Closeable {
   private static final Pattern EXPORTED_START =
       Pattern.compile("\\{\"id\":\"(\\d{1,19})\",\"actor\":\"(\\d{1,19})\",");
+  private static final int LONGEST_START = 64;
   private static final int IDENTITY_BYTES = 2 * Long.BYTES;
 
-  /** Lines beyond this count as conflicts, and the next run of the import gets to them. */
+  /** Events beyond this count as conflicts, and the next run of the import gets to them. */
   private static final long MAX_HELD_BYTES = 32 << 20;
 
   private record Identity(long id, long actor) {}
 
-  private record Held(Identity identity, long line, String text) {}
+  private record Held(Identity identity, InputEvent event) {}
 
+  private final boolean goesOn;
   private final List<Held> held = new ArrayList<>();
   private long heldBytes;
   private @Nullable FileChannel accepted;
 
+  /** If the input {@code goesOn} from earlier exports, a rival's other half may be in those. */
+  Rivals(boolean goesOn) {
+    this.goesOn = goesOn;
+  }
+
+  static boolean isExported(InputEvent event) {
+    return identityIfExported(event) != null;
+  }
+
   /**
-   * Takes an answered batch, with the indexes of its refused lines. Those that cannot be rivals go
+   * Takes an answered batch, with the indexes of its refused events. Those that cannot be rivals go
    * to {@code onConflict}. Thread-safe.
    */
-  void note(Batch batch, BitSet refused, LongConsumer onConflict) {
-    String body = new String(batch.body(), ISO_8859_1);
-    Matcher start = EXPORTED_START.matcher(body);
-    ByteBuffer identities = ByteBuffer.allocate(batch.lines().length * IDENTITY_BYTES);
-    for (int i = 0, from = 0; from < body.length(); i++) {
-      int end = body.indexOf('\n', from) + 1;
-      boolean exported =
-          (body.startsWith(" }\n", end - 3) || body.startsWith(" }\r\n", end - 4))
-              && start.region(from, end).lookingAt();
-      Identity identity =
-          exported
-              ? new Identity(
-                  Long.parseUnsignedLong(start.group(1)), Long.parseUnsignedLong(start.group(2)))
-              : null;
-      long line = batch.lines()[i];
+  void note(List<InputEvent> batch, BitSet refused, Consumer<InputEvent> onConflict) {
+    ByteBuffer identities = ByteBuffer.allocate(batch.size() * IDENTITY_BYTES);
+    for (int i = 0; i < batch.size(); i++) {
+      InputEvent event = batch.get(i);
+      Identity identity = identityIfExported(event);
       if (refused.get(i)) {
-        if (identity == null || !hold(new Held(identity, line, body.substring(from, end)))) {
-          onConflict.accept(line);
+        if (identity == null || !hold(new Held(identity, event))) {
+          onConflict.accept(event);
         }
-      } else if (identity != null) {
+      } else if (identity != null && !goesOn) {
         identities.putLong(identity.id()).putLong(identity.actor());
       }
-      from = end;
     }
     remember(identities.flip());
   }
 
-  /** After the last batch: returns the rivals, and gives the other held lines to the callback. */
-  synchronized List<Batch> settle(LongConsumer onConflict) throws IOException {
-    Set<Identity> unmatched =
-        held.stream().map(Held::identity).collect(Collectors.toCollection(HashSet::new));
+  /** After the last batch: returns the rivals, and gives the other held events to the callback. */
+  synchronized List<List<InputEvent>> settle(Consumer<InputEvent> onConflict) throws IOException {
+    Set<Identity> unmatched = new HashSet<>();
+    if (!goesOn) {
+      held.forEach(each -> unmatched.add(each.identity()));
+    }
     if (accepted != null && !unmatched.isEmpty()) {
       DataInputStream in =
           new DataInputStream(
@@ -92,24 +90,19 @@ final class Rivals implements Closeable {
         unmatched.remove(new Identity(in.readLong(), in.readLong()));
       }
     }
-    List<Batch> batches = new ArrayList<>();
-    ByteWriter body = new ByteWriter();
-    LongArrayList lines = new LongArrayList();
+    List<List<InputEvent>> batches = new ArrayList<>();
+    long bytes = 0;
     for (Held each : held) {
       if (unmatched.contains(each.identity())) {
-        onConflict.accept(each.line());
+        onConflict.accept(each.event());
         continue;
       }
-      if (EventBatches.isFull(lines.size(), body.size() + each.text().length())) {
-        batches.add(new Batch(body.toArray(), lines.toLongArray()));
-        body.clear();
-        lines.clear();
+      if (batches.isEmpty() || EventBatches.isFull(batches.getLast().size(), bytes)) {
+        batches.add(new ArrayList<>());
+        bytes = 0;
       }
-      body.put(each.text().getBytes(ISO_8859_1), 0, each.text().length());
-      lines.add(each.line());
-    }
-    if (!lines.isEmpty()) {
-      batches.add(new Batch(body.toArray(), lines.toLongArray()));
+      batches.getLast().add(each.event());
+      bytes += each.event().json().length;
     }
     return batches;
   }
@@ -121,9 +114,21 @@ final class Rivals implements Closeable {
     }
   }
 
-  private synchronized boolean hold(Held line) {
-    heldBytes += line.text().length();
-    return heldBytes <= MAX_HELD_BYTES && held.add(line);
+  private static @Nullable Identity identityIfExported(InputEvent event) {
+    if (!event.endsLikeAnExport()) {
+      return null;
+    }
+    byte[] json = event.json();
+    Matcher start =
+        EXPORTED_START.matcher(new String(json, 0, Math.min(json.length, LONGEST_START), ISO_8859_1));
+    return start.lookingAt()
+        ? new Identity(Long.parseUnsignedLong(start.group(1)), Long.parseUnsignedLong(start.group(2)))
+        : null;
+  }
+
+  private synchronized boolean hold(Held rival) {
+    heldBytes += rival.event().json().length;
+    return heldBytes <= MAX_HELD_BYTES && held.add(rival);
   }
 
   private synchronized void remember(ByteBuffer identities) {

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,11 +28,14 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Import and export against stand-in gateways. */
 class TransferTest {
   private final List<HttpServer> servers = new ArrayList<>();
   private final Set<String> saved = ConcurrentHashMap.newKeySet();
+
+  @TempDir Path temp;
 
   @AfterEach
   void stopServers() {
@@ -55,7 +59,7 @@ class TransferTest {
             });
     ByteArrayOutputStream zipped = new ByteArrayOutputStream();
     for (String member :
-        List.of("\uFEFF\r\n" + lines(0, 7000), "\n  \n" + lines(7000, 12_000) + "last")) {
+        List.of("\uFEFF\r\n" + lines(0, 7000), "\n  \n" + lines(7000, 12_000) + "{last}")) {
       try (OutputStream out = new GZIPOutputStream(zipped)) {
         out.write(bytes(member));
       }
@@ -70,14 +74,14 @@ class TransferTest {
   @Test
   void namesTheLineOfABadEvent() throws IOException {
     Gateways gateways = gateways(this::ingest);
-    assertThatThrownBy(() -> run(gateways, bytes("\n\n" + lines(0, 6000) + "\nbad\n")))
+    assertThatThrownBy(() -> run(gateways, bytes("\n\n" + lines(0, 6000) + "\n{bad}\n")))
         .hasMessage("line 6004: actor is missing (status 400)");
   }
 
   @Test
   void savesTheRestAndNamesTheLinesOfConflicts() throws IOException {
     Gateways gateways = gateways(this::ingest);
-    assertThatThrownBy(() -> run(gateways, bytes("\nconflict\n" + lines(0, 11_000) + "conflict")))
+    assertThatThrownBy(() -> run(gateways, bytes("\n{conflict}\n" + lines(0, 11_000) + "{conflict}")))
         .hasMessageContaining("lines 2, 11003 ");
     assertThat(saved).hasSize(11_000);
   }
@@ -126,67 +130,87 @@ class TransferTest {
   @Test
   void longLinesMakeSmallerBatchesAndAnOversizedOneIsNamed() throws Exception {
     Gateways gateways = gateways(this::ingest);
-    assertThat(run(gateways, bytes(("x".repeat(30_000) + "\n").repeat(400))))
+    assertThat(run(gateways, bytes(("{" + "x".repeat(30_000) + "}\n").repeat(400))))
         .isEqualTo("1 saved, 399 duplicates");
-    assertThatThrownBy(() -> run(gateways, bytes("a\n" + "x".repeat(9 << 20))))
-        .hasMessageStartingWith("line 2 is longer");
+    assertThatThrownBy(() -> run(gateways, bytes("{a}\n{" + "x".repeat(9 << 20) + "}")))
+        .hasMessage("line 2: the event has no last brace, or is longer than 4 MiB");
   }
 
   @Test
-  void prettyPrintedEventsStayWhole() throws IOException {
-    String event = "{\n\"id\": 1\n}\n";
-    EventBatches batches = new EventBatches(new ByteArrayInputStream(bytes(event.repeat(2000))));
-    assertThat(batches.next().body()).isEqualTo(bytes(event.repeat(1667)));
-    assertThat(batches.next().body()).isEqualTo(bytes(event.repeat(333)));
+  void onlyExportedEventsAreRestoredAheadOfTheClock() throws IOException {
+    List<String> restored = new ArrayList<>();
+    Gateways gateways =
+        gateways(exchange -> {
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          if (exchange.getRequestURI().toString().equals("/v1/admin/restore?rivals=false")) {
+            restored.add(new String(body, StandardCharsets.UTF_8));
+            answer(exchange, 200, "{\"saved\":1}");
+          } else {
+            answer(exchange, 400, "{\"position\":0,\"field\":\"time\",\"detail\":\"event 0: time is ahead\"}");
+          }
+        });
+    String exported = "{\"id\":\"1\",\"actor\":\"7\",\"time\":9 }\n";
+    assertThatThrownBy(() -> run(gateways, bytes(exported + "{\"time\":9}")))
+        .hasMessage("line 2: time is ahead (status 400)");
+    assertThat(restored).containsExactly(exported);
   }
 
   @Test
-  void anExportThatIsCutShortFails() throws Exception {
-    AtomicBoolean cut = new AtomicBoolean();
+  void anExportThatIsCutShortFailsEvenIfAProxyEndsItCleanly() throws Exception {
+    String whole = Backups.export("", "AAAA", 3);
+    AtomicInteger length = new AtomicInteger(whole.length());
+    AtomicBoolean drops = new AtomicBoolean();
     Gateways gateways =
         gateways(exchange -> {
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(bytes("a\nb\n"));
+          exchange.getResponseBody().write(bytes(whole), 0, length.get());
           exchange.getResponseBody().flush();
-          if (cut.get()) {
+          if (drops.get()) {
             throw new IOException("the server drops the connection between two lines");
           }
           exchange.close();
         });
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    assertThat(ExportCommand.export(gateways, out)).isEqualTo(2);
-    assertThat(out.toString(StandardCharsets.UTF_8)).isEqualTo("a\nb\n");
-    cut.set(true);
-    assertThatThrownBy(() -> ExportCommand.export(gateways, out))
+    assertThat(ExportCommand.export(gateways, "/", out).events()).isEqualTo(3);
+    assertThat(out.toString(StandardCharsets.UTF_8)).isEqualTo(whole);
+    for (int cut : new int[] {0, whole.indexOf('\n'), whole.indexOf('\n') + 1, whole.length() - 2}) {
+      length.set(cut);
+      assertThatThrownBy(() -> ExportCommand.export(gateways, "/", out)).hasMessageContaining("INCOMPLETE");
+    }
+    length.set(whole.length());
+    drops.set(true);
+    assertThatThrownBy(() -> ExportCommand.export(gateways, "/", out))
         .hasMessageContaining("INCOMPLETE");
   }
 
-  private static String run(Gateways gateways, byte[] file)
-      throws IOException, InterruptedException {
+  private String run(Gateways gateways, byte[] file) throws IOException, InterruptedException {
     Importer importer = new Importer(Collections.nCopies(3, gateways), gateways);
-    importer.run(new EventBatches(new ByteArrayInputStream(file)), () -> {});
+    try (EventBatches batches = new EventBatches(List.of(Files.write(temp.resolve("events"), file)), false)) {
+      importer.run(batches, false, () -> {});
+    }
+    importer.throwIfConflicts();
     return importer.summary();
   }
 
   private void ingest(HttpExchange exchange) throws IOException {
     byte[] body = exchange.getRequestBody().readAllBytes();
     List<String> events = new String(body, StandardCharsets.UTF_8).lines().toList();
-    int bad = events.indexOf("bad");
+    int bad = events.indexOf("{bad}");
     if (body.length > 8 << 20 || events.size() > 10_000) {
       answer(exchange, 413, "{}");
     } else if (bad >= 0) {
       answer(
           exchange,
           400,
-          "{\"line\":%d,\"detail\":\"event %d: actor is missing\"}".formatted(bad + 1, bad));
+          "{\"position\":%d,\"detail\":\"event %d: actor is missing\"}".formatted(bad, bad));
     } else {
       List<Integer> conflicts =
           IntStream.range(0, events.size())
-              .filter(i -> events.get(i).equals("conflict"))
+              .filter(i -> events.get(i).equals("{conflict}"))
               .boxed()
               .toList();
       long fresh =
-          events.stream().filter(event -> !event.equals("conflict") && saved.add(event)).count();
+          events.stream().filter(event -> !event.equals("{conflict}") && saved.add(event)).count();
       answer(
           exchange,
           conflicts.isEmpty() ? 200 : 409,
@@ -216,7 +240,7 @@ class TransferTest {
 
   private static String lines(int from, int to) {
     return IntStream.range(from, to)
-        .mapToObj(i -> "event" + i + "\r\n")
+        .mapToObj(i -> "{event" + i + "}\r\n")
         .collect(Collectors.joining());
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,8 @@ class BackupIT {
   void anExportRestoresIntoAnEmptyClusterOfTheUnpackedArchive(Cluster source) throws IOException {
     Town town = new Town();
     source.east().save(town.next(200));
+    Path full = temp.resolve("full.ndjson.gz");
+    source.command("export", "--output", full).succeeded();
     source.west().save(town.next(200));
     ObjectNode post = Events.review(Events.newId(), "from east");
     ObjectNode rival = post.deepCopy().put("text", "from west").put("restaurant", Events.newId());
@@ -38,16 +42,31 @@ class BackupIT {
         assertThat(source.east().read(counters).ok().findPath("reviews").asInt()).isEqualTo(2));
     List<JsonNode> answers = answersAbout(source.east(), post, rival);
     town.awaitIn(source);
+    Path second = temp.resolve("second.ndjson");
+    source.command("export", "--since", full, "--output", second).succeeded();
+    // As if a gateway whose clock was three days fast had saved it.
+    ObjectNode early =
+        Events.checkin(Events.newId()).put("time", Instant.now().plus(Duration.ofDays(3)).toEpochMilli());
+    Gateway.settle(() -> source.admin("west").post("/v1/admin/restore", early.toString())).ok();
+    String lines = source.command("export", "--since", second).succeeded().out();
+    assertThat(Events.json(lines).path("id").asLong()).isEqualTo(Events.id(early));
+    Path last = Files.write(temp.resolve("last.ndjson.gz"), Events.gzip(lines));
     String exported = source.command("export").succeeded().out();
-    Path backup = Files.write(temp.resolve("backup.ndjson.gz"), Events.gzip(exported));
 
     SharedCluster.makeRoom();
     try (Cluster restored = new Cluster(Shell.unpackArchive(temp), temp.resolve("new cluster"))) {
-      restored.up().command("import", backup).succeeded();
-      assertThat(restored.command("import", backup).succeeded().out()).contains("0 saved");
+      restored.up().command("import", full, last).failed(1, "a piece is missing", "last.ndjson.gz");
+      assertThat(restored.command("export").succeeded().out()).isBlank();
+      restored.command("import", full, second).succeeded();
+      assertThat(restored.command("import", last, "--since", second).succeeded().out())
+          .startsWith("1 saved");
+      // Without its stamps, an export is just what release 0.1.0 wrote.
+      Path old = Files.write(temp.resolve("old.ndjson"), exported.lines().map(BackupIT::withoutStamp).toList());
+      assertThat(restored.command("import", old).succeeded().out()).startsWith("0 saved");
+      restored.command("export", "--since", last).failed(1, "another cluster");
       for (Gateway gateway : List.of(restored.east(), restored.west())) {
         eventually(() -> assertThat(answersAbout(gateway, post, rival)).isEqualTo(answers));
-        assertThat(gateway.save(List.of(post, rival)).ok().path("saved").asInt()).isZero();
+        assertThat(gateway.save(List.of(post, rival, early)).ok().path("saved").asInt()).isZero();
         Gateway.settle(() -> gateway.write(third)).problem(409);
       }
       restored.east().post("/v1/admin/restore", third.toString()).problem(403);
@@ -72,7 +91,7 @@ class BackupIT {
   }
 
   private static String withoutStamp(String line) {
-    return line.replaceFirst("[ \t]+}$", "}");
+    return line.replaceFirst("[ \t]+}$", " }");
   }
 
   private static List<JsonNode> answersAbout(Gateway gateway, JsonNode post, JsonNode rival) {
@@ -108,16 +127,49 @@ class BackupIT {
   }
 
   @Test
-  void anImportExplainsFilesThatAreNotNdjson(Cluster cluster) throws IOException {
-    ObjectNode event = Events.checkin(Events.newId());
-    Path file = temp.resolve("events");
+  void aBackupThatAPipeCutShortIsNotImported(Cluster cluster) throws IOException {
+    cluster.east().save(new Town().next(20));
+    String firstLines = "\"$0\" export --dir \"$1\" | head -n 10 | gzip";
+    Path file = temp.resolve("cut.ndjson.gz");
+    Shell.run("bash", "-c", firstLines + " > \"$2\"", Shell.LAUNCHER, cluster.dir(), file).succeeded();
+    cluster.command("import", file).failed(1, "is cut short", "Nothing is saved");
+    cluster.command("export", "--since", file).failed(1, "is cut short");
+    Shell.feedshift("import", "--check", file).failed(1, "is cut short");
+    Shell.run("bash", "-c", firstLines + " | \"$0\" import - --dir \"$1\"", Shell.LAUNCHER, cluster.dir())
+        .failed(1, "standard input is cut short");
+    assertThat(cluster.command("import", file, "--partial").succeeded().out())
+        .startsWith("0 saved, 10 duplicates");
+    cluster.command("import", Files.write(file, Events.gzip(""))).failed(1, "holds no events");
+  }
+
+  @Test
+  void aFailedExportLeavesTheLastBackupAlone(Cluster cluster) throws IOException {
+    Path file = Files.writeString(temp.resolve("backup.ndjson"), "yesterday's");
+    String wrongToken = Files.readString(cluster.dir().resolve("cluster.json")).replace(cluster.adminToken(), "x".repeat(32));
+    Path config = Files.writeString(temp.resolve("cluster.json"), wrongToken);
+    Shell.feedshift("export", "--config", config, "--output", file).failed(1, "401");
+    assertThat(file).hasContent("yesterday's");
+    assertThat(temp).isDirectoryNotContaining("glob:**.tmp");
+  }
+
+  @Test
+  void anImportTakesWhatPostgresAndPandasWrite(Cluster cluster) throws IOException {
+    long user = Events.newId();
+    String array =
+        """
+        [{"id":1,"actor":%d,"time":"2023-11-14 22:13:20+00","type":"review","restaurant":7.0,"rating":5.0,\
+        "text":"a\\/b","url":null,"post":{"author" : null, "id" : null},"user":null},\s
+         {"id":2,"actor":%<d,"time":1700000000001.000000,"type":"checkin","restaurant":7,"rating":null}]
+        """
+            .formatted(user);
+    Path file = temp.resolve("events.json");
+    cluster.command("import", Files.writeString(file, array)).succeeded();
+    JsonNode page = cluster.east().read("/v1/users/" + user + "/posts?viewer=" + user).ok();
+    assertThat(page.findValuesAsString("time")).containsExactly("1700000000001", "1700000000000");
+    assertThat(page.findValuesAsString("text")).containsExactly("a/b");
+    assertThat(page.findValuesAsString("rating")).containsExactly("5");
     cluster
-        .command("import", Files.writeString(file, "\n" + event + event))
-        .failed(1, "line 2: must start on a line of its own");
-    cluster
-        .command("import", Files.writeString(file, "[" + event + "]"))
-        .failed(1, "line 1: is an array", "jq -c");
-    assertThat(cluster.command("import", Files.writeString(file, "")).succeeded().err())
-        .contains("holds no events");
+        .command("import", Files.writeString(file, array.replace(":7,", ":1.23456789e+18,")))
+        .failed(1, "line 2 (element 2): ", "a float that may have been rounded");
   }
 }

@@ -1,0 +1,127 @@
+package feedshift.cli;
+
+import feedshift.core.ExportStamp;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from their stamps whether the exports in an input are whole, and whether any is missing
+ * between them. The order of the lines and of the files makes no difference.
+ */
+final class BackupCheck {
+  private record Started(String file, ExportStamp.Start stamp) {
+    int position() {
+      return ExportStamp.fingerprint(stamp.position());
+    }
+  }
+
+  private record Ended(String file, ExportStamp.End stamp) {}
+
+  private final List<Started> starts = new ArrayList<>();
+  private final List<Ended> ends = new ArrayList<>();
+  private final List<String> emptyFiles = new ArrayList<>();
+  private String file = "";
+  private long events;
+  private long exportedEvents;
+
+  /** The events and stamps that follow come from this file. */
+  void nextFile(String name) {
+    file = name;
+    emptyFiles.add(name);
+  }
+
+  void note(InputEvent event) {
+    noteContent();
+    events++;
+    exportedEvents += event.endsLikeAnExport() ? 1 : 0;
+  }
+
+  void note(ExportStamp stamp) {
+    noteContent();
+    if (stamp.start() != null) {
+      starts.add(new Started(file, stamp.start()));
+    }
+    if (stamp.end() != null) {
+      ends.add(new Ended(file, stamp.end()));
+    }
+  }
+
+  long events() {
+    return events;
+  }
+
+  /** The position of the last export, or null if the input has none that gives one. */
+  @Nullable String position() {
+    return starts.isEmpty() ? null : starts.getLast().stamp.position();
+  }
+
+  /** What the input holds, once it is known to be whole. */
+  String describe() {
+    String count = String.format(Locale.ROOT, "%,d events", events);
+    if (starts.isEmpty()) {
+      return count + ", with no export's stamp that could show them to be whole";
+    }
+    long latest = starts.stream().mapToLong(start -> start.stamp.millis()).max().orElseThrow();
+    return count + ", whole through the export of " + Instant.ofEpochSecond(latest / 1000);
+  }
+
+  /** Why some export is not whole, or null. */
+  @Nullable String flaw() {
+    if (!emptyFiles.isEmpty()) {
+      return emptyFiles.getFirst() + " holds no events, as when an export fails at its start";
+    }
+    List<Ended> unmatched = new ArrayList<>(ends);
+    for (Started start : starts) {
+      Ended end =
+          unmatched.stream()
+              .filter(each -> each.stamp.position() == start.position())
+              .findFirst()
+              .orElse(null);
+      if (!unmatched.remove(end)) {
+        return "the export in " + start.file + " is cut short: its last line is missing";
+      }
+    }
+    if (!unmatched.isEmpty()) {
+      return "the export in " + unmatched.getFirst().file + " lacks its first line";
+    }
+    long expected = ends.stream().mapToLong(end -> end.stamp.events()).sum();
+    return exportedEvents < expected
+        ? String.format(
+            Locale.ROOT, "the input has only %,d of the %,d exported events", exportedEvents, expected)
+        : null;
+  }
+
+  /** Names an export that goes on from one which is neither here nor at {@code since}, or null. */
+  @Nullable String gap(@Nullable String since) {
+    Set<Integer> reached = new HashSet<>(Set.of(ExportStamp.FROM_THE_START));
+    if (since != null) {
+      reached.add(ExportStamp.fingerprint(since));
+    }
+    List<Started> waiting = new ArrayList<>(starts);
+    for (int before = -1; waiting.size() != before; ) {
+      before = waiting.size();
+      for (Started start : List.copyOf(waiting)) {
+        if (reached.contains(start.stamp.since())) {
+          reached.add(start.position());
+          waiting.remove(start);
+        }
+      }
+    }
+    return waiting.isEmpty()
+        ? null
+        : "a piece is missing: the export in "
+            + waiting.getFirst().file
+            + " goes on from one that is not in the input";
+  }
+
+  private void noteContent() {
+    if (!emptyFiles.isEmpty()) {
+      emptyFiles.remove(file);
+    }
+  }
+}

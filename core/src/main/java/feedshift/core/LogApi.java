@@ -157,7 +157,7 @@ public final class LogApi {
    * nothing. Any two replicas together know every event that was acknowledged before the calls.
    */
   public static final Method<KnownQuery, Known> KNOWN =
-      Method.of(18, "known", KnownQuery.class, Known.class);
+      Method.of(34, "known", KnownQuery.class, Known.class);
 
   /** Events of one partition, as in an {@link Append}. */
   public record KnownQuery(int partition, byte[] events) {}
@@ -167,7 +167,7 @@ public final class LogApi {
 
   /** The checksums of a partition's streams up to a place, from any replica that has it. */
   public static final Method<ChecksumsQuery, Checksums> CHECKSUMS =
-      Method.of(19, "checksums", ChecksumsQuery.class, Checksums.class);
+      Method.of(35, "checksums", ChecksumsQuery.class, Checksums.class);
 
   public record ChecksumsQuery(int partition, Place place) {}
 

@@ -92,7 +92,10 @@ final class BackupCheck {
     long expected = ends.stream().mapToLong(end -> end.stamp.events()).sum();
     return exportedEvents < expected
         ? String.format(
-            Locale.ROOT, "the input has only %,d of the %,d exported events", exportedEvents, expected)
+            Locale.ROOT,
+            "the input has only %,d of the %,d exported events",
+            exportedEvents,
+            expected)
         : null;
   }
 

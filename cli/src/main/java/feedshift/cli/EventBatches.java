@@ -46,7 +46,8 @@ final class EventBatches implements Closeable {
   }
 
   static boolean canBeReadTwice(List<Path> files) {
-    return files.stream().allMatch(file -> !file.equals(STANDARD_INPUT) && Files.isRegularFile(file));
+    return files.stream()
+        .allMatch(file -> !file.equals(STANDARD_INPUT) && Files.isRegularFile(file));
   }
 
   /** Reads files to their end, without sending them anywhere. */
@@ -116,12 +117,17 @@ final class EventBatches implements Closeable {
     boolean isStandardInput = path.equals(STANDARD_INPUT);
     String name = isStandardInput ? "standard input" : path.toString();
     FileInputStream in =
-        isStandardInput ? new FileInputStream(FileDescriptor.in) : new FileInputStream(path.toFile());
+        isStandardInput
+            ? new FileInputStream(FileDescriptor.in)
+            : new FileInputStream(path.toFile());
     RoundedIds ids = new RoundedIds(idsAreExact);
     check.nextFile(name);
     open =
         new OpenFile(
-            in, path.toFile().length(), new EventReader(in, namesFiles ? name : "", check::note, ids), ids);
+            in,
+            path.toFile().length(),
+            new EventReader(in, namesFiles ? name : "", check::note, ids),
+            ids);
     return open;
   }
 }

@@ -98,7 +98,10 @@ final class ExportCommand implements Callable<Integer> {
     String position = check.position();
     if (flaw != null || position == null) {
       throw Failure.failed(
-          "cannot go on from " + file + ": " + Objects.requireNonNullElse(flaw, "it gives no position"));
+          "cannot go on from "
+              + file
+              + ": "
+              + Objects.requireNonNullElse(flaw, "it gives no position"));
     }
     return position;
   }

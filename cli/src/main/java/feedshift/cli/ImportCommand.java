@@ -22,7 +22,8 @@ final class ImportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "Events one after another or in an array, plain or gzip; - reads standard input.")
+      description =
+          "Events one after another or in an array, plain or gzip; - reads standard input.")
   List<Path> files = List.of();
 
   @Option(names = "--dc", description = "The events' home: east (the default) or west.")
@@ -34,7 +35,9 @@ final class ImportCommand implements Callable<Integer> {
       description = "Requests in flight (default: ${DEFAULT-VALUE}).")
   int parallel = 4;
 
-  @Option(names = "--check", description = "Only checks that the files are whole; needs no cluster.")
+  @Option(
+      names = "--check",
+      description = "Only checks that the files are whole; needs no cluster.")
   boolean onlyChecks;
 
   @Option(
@@ -70,7 +73,8 @@ final class ImportCommand implements Callable<Integer> {
     EventBatches batches = new EventBatches(files, idsAreExact);
     try (batches;
         ProgressLine progress = new ProgressLine()) {
-      importer.run(batches, position != null, () -> progress.show(batches.bar() + importer.summary()));
+      importer.run(
+          batches, position != null, () -> progress.show(batches.bar() + importer.summary()));
     } finally {
       System.out.println(importer.summary());
     }

@@ -55,7 +55,9 @@ final class Importer {
         throw failure;
       }
       for (List<InputEvent> batch : rivals.settle(this::conflictOn)) {
-        tally(batch, post(admin, RESTORE, batch)).stream().mapToObj(batch::get).forEach(this::conflictOn);
+        tally(batch, post(admin, RESTORE, batch)).stream()
+            .mapToObj(batch::get)
+            .forEach(this::conflictOn);
       }
     }
   }
@@ -134,7 +136,8 @@ final class Importer {
 
   private static Reply post(Gateways gateways, String path, List<InputEvent> batch)
       throws InterruptedException {
-    ByteWriter body = new ByteWriter(batch.stream().mapToInt(event -> event.json().length + 1).sum());
+    ByteWriter body =
+        new ByteWriter(batch.stream().mapToInt(event -> event.json().length + 1).sum());
     batch.forEach(event -> body.put(event.json(), 0, event.json().length).putByte('\n'));
     return gateways.post(
         path,
@@ -149,7 +152,8 @@ final class Importer {
     if (reply.status != 200 && reply.status != 409) {
       String where =
           answer.has("position")
-              ? "line " + batch.get(Math.min(answer.path("position").asInt(), batch.size() - 1)).place()
+              ? "line "
+                  + batch.get(Math.min(answer.path("position").asInt(), batch.size() - 1)).place()
               : "lines " + batch.getFirst().line() + " to " + batch.getLast().place();
       // The gateway counts positions within the request, which would only mislead here.
       String detail = Gateways.detail(answer).replaceFirst("^event \\d+:? ", "");

@@ -120,9 +120,11 @@ final class Rivals implements Closeable {
     }
     byte[] json = event.json();
     Matcher start =
-        EXPORTED_START.matcher(new String(json, 0, Math.min(json.length, LONGEST_START), ISO_8859_1));
+        EXPORTED_START.matcher(
+            new String(json, 0, Math.min(json.length, LONGEST_START), ISO_8859_1));
     return start.lookingAt()
-        ? new Identity(Long.parseUnsignedLong(start.group(1)), Long.parseUnsignedLong(start.group(2)))
+        ? new Identity(
+            Long.parseUnsignedLong(start.group(1)), Long.parseUnsignedLong(start.group(2)))
         : null;
   }
 

@@ -46,7 +46,10 @@ final class RoundedIds {
       areExact = true;
     } else if (bits < ENOUGH_BITS && suspects.add(number)) {
       bits += number.bitLength() - DOUBLE_BITS;
-      first = first.isEmpty() ? "line " + InputEvent.place(file, line) + ": " + name + " is " + number : first;
+      first =
+          first.isEmpty()
+              ? "line " + InputEvent.place(file, line) + ": " + name + " is " + number
+              : first;
     }
   }
 

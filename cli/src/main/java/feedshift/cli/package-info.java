@@ -13,9 +13,9 @@
  *   <li>{@link NodesCommand} reads an {@link Inventory}, makes {@link NodeChanges}, and runs a
  *       {@link RollingRestart}.
  *   <li>{@link MigrateCommand} steers a {@link Migration} by its {@link MigrationStatus}.
- *   <li>{@link ImportCommand} has an {@link Importer} send {@link EventBatches}, which an {@link EventReader} finds and a {@link BackupCheck} proves whole. {@link
- *       ExportCommand} does the reverse. Like the move's commands, they call through {@link
- *       Gateways}.
+ *   <li>{@link ImportCommand} has an {@link Importer} send {@link EventBatches}, which an {@link
+ *       EventReader} finds and a {@link BackupCheck} proves whole. {@link ExportCommand} does the
+ *       reverse. Like the move's commands, they call through {@link Gateways}.
  * </ul>
  */
 package feedshift.cli;

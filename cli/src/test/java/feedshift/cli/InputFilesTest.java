@@ -30,7 +30,8 @@ class InputFilesTest {
   @TempDir Path temp;
 
   @ParameterizedTest
-  @ValueSource(strings = {"A\nB\n", "AB", "[A,B]", "[A, \n B]\n", "[A]\n[]\n[B]", "\uFEFFA\r\n\r\n\uFEFFB"})
+  @ValueSource(
+      strings = {"A\nB\n", "AB", "[A,B]", "[A, \n B]\n", "[A]\n[]\n[B]", "\uFEFFA\r\n\r\n\uFEFFB"})
   void eventsArePassedOnByteForByte(String shape) throws IOException {
     assertThat(read(bytes(shape.replace("A", A).replace("B", B)), false))
         .extracting(event -> new String(event.json(), UTF_8))
@@ -91,10 +92,12 @@ class InputFilesTest {
   void idsThatAllLookRoundedAreRefusedByName() throws IOException {
     String rounded = "{\"id\":7}\n{\"id\":8,\"actor\":1234567890123456800}\n";
     assertThatThrownBy(() -> read(bytes(rounded), false))
-        .hasMessageStartingWith("line 2: actor is 1234567890123456800, which a float may have rounded");
+        .hasMessageStartingWith(
+            "line 2: actor is 1234567890123456800, which a float may have rounded");
     assertThat(read(bytes(rounded), true)).hasSize(2);
     assertThat(read(bytes(rounded + "{\"id\":1234567890123456789}"), false)).hasSize(3);
-    assertThat(read(bytes("{\"id\":\"1234567890123456800\",\"actor\":9007199254740991}"), false)).hasSize(1);
+    assertThat(read(bytes("{\"id\":\"1234567890123456800\",\"actor\":9007199254740991}"), false))
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -114,7 +117,8 @@ class InputFilesTest {
     assertThat(verdict(null, String.join("\n", lines.reversed()))).isNull();
     assertThat(verdict(null, lines.toArray(String[]::new))).isNull();
     assertThat(verdict(null, lines.get(0), lines.get(1), lines.get(2))).contains("is cut short");
-    assertThat(verdict(null, lines.get(1), lines.get(2), lines.get(3))).contains("lacks its first line");
+    assertThat(verdict(null, lines.get(1), lines.get(2), lines.get(3)))
+        .contains("lacks its first line");
     assertThat(verdict(null, lines.get(0), lines.get(2), lines.get(3))).contains("only 3 of the 4");
     assertThat(verdict(null, lines.getFirst(), export("", "AAAA", 4))).contains("is cut short");
   }

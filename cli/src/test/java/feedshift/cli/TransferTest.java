@@ -81,7 +81,8 @@ class TransferTest {
   @Test
   void savesTheRestAndNamesTheLinesOfConflicts() throws IOException {
     Gateways gateways = gateways(this::ingest);
-    assertThatThrownBy(() -> run(gateways, bytes("\n{conflict}\n" + lines(0, 11_000) + "{conflict}")))
+    assertThatThrownBy(
+            () -> run(gateways, bytes("\n{conflict}\n" + lines(0, 11_000) + "{conflict}")))
         .hasMessageContaining("lines 2, 11003 ");
     assertThat(saved).hasSize(11_000);
   }
@@ -146,7 +147,10 @@ class TransferTest {
             restored.add(new String(body, StandardCharsets.UTF_8));
             answer(exchange, 200, "{\"saved\":1}");
           } else {
-            answer(exchange, 400, "{\"position\":0,\"field\":\"time\",\"detail\":\"event 0: time is ahead\"}");
+            answer(
+                exchange,
+                400,
+                "{\"position\":0,\"field\":\"time\",\"detail\":\"event 0: time is ahead\"}");
           }
         });
     String exported = "{\"id\":\"1\",\"actor\":\"7\",\"time\":9 }\n";
@@ -173,9 +177,11 @@ class TransferTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     assertThat(ExportCommand.export(gateways, "/", out).events()).isEqualTo(3);
     assertThat(out.toString(StandardCharsets.UTF_8)).isEqualTo(whole);
-    for (int cut : new int[] {0, whole.indexOf('\n'), whole.indexOf('\n') + 1, whole.length() - 2}) {
+    for (int cut :
+        new int[] {0, whole.indexOf('\n'), whole.indexOf('\n') + 1, whole.length() - 2}) {
       length.set(cut);
-      assertThatThrownBy(() -> ExportCommand.export(gateways, "/", out)).hasMessageContaining("INCOMPLETE");
+      assertThatThrownBy(() -> ExportCommand.export(gateways, "/", out))
+          .hasMessageContaining("INCOMPLETE");
     }
     length.set(whole.length());
     drops.set(true);
@@ -185,7 +191,8 @@ class TransferTest {
 
   private String run(Gateways gateways, byte[] file) throws IOException, InterruptedException {
     Importer importer = new Importer(Collections.nCopies(3, gateways), gateways);
-    try (EventBatches batches = new EventBatches(List.of(Files.write(temp.resolve("events"), file)), false)) {
+    try (EventBatches batches =
+        new EventBatches(List.of(Files.write(temp.resolve("events"), file)), false)) {
       importer.run(batches, false, () -> {});
     }
     importer.throwIfConflicts();

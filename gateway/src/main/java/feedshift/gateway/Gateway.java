@@ -198,12 +198,14 @@ public final class Gateway {
         "GET",
         Export.PATH,
         Kind.ADMIN,
+        Export.PARAMETERS,
         call -> new Export(reads, call.exchange, call.parameters).start());
     WriteEndpoint restores = new WriteEndpoint(node, loop);
     add(
         "POST",
         WriteEndpoint.RESTORE_PATH,
         Kind.WRITE,
+        WriteEndpoint.RESTORE_PARAMETERS,
         call -> restores.restore(call.exchange, call.parameters));
     for (WebFile file : WebFile.ALL) {
       add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));

@@ -46,7 +46,8 @@ class BackupIT {
     source.command("export", "--since", full, "--output", second).succeeded();
     // As if a gateway whose clock was three days fast had saved it.
     ObjectNode early =
-        Events.checkin(Events.newId()).put("time", Instant.now().plus(Duration.ofDays(3)).toEpochMilli());
+        Events.checkin(Events.newId())
+            .put("time", Instant.now().plus(Duration.ofDays(3)).toEpochMilli());
     Gateway.settle(() -> source.admin("west").post("/v1/admin/restore", early.toString())).ok();
     String lines = source.command("export", "--since", second).succeeded().out();
     assertThat(Events.json(lines).path("id").asLong()).isEqualTo(Events.id(early));
@@ -61,7 +62,9 @@ class BackupIT {
       assertThat(restored.command("import", last, "--since", second).succeeded().out())
           .startsWith("1 saved");
       // Without its stamps, an export is just what release 0.1.0 wrote.
-      Path old = Files.write(temp.resolve("old.ndjson"), exported.lines().map(BackupIT::withoutStamp).toList());
+      Path old =
+          Files.write(
+              temp.resolve("old.ndjson"), exported.lines().map(BackupIT::withoutStamp).toList());
       assertThat(restored.command("import", old).succeeded().out()).startsWith("0 saved");
       restored.command("export", "--since", last).failed(1, "another cluster");
       for (Gateway gateway : List.of(restored.east(), restored.west())) {
@@ -131,11 +134,17 @@ class BackupIT {
     cluster.east().save(new Town().next(20));
     String firstLines = "\"$0\" export --dir \"$1\" | head -n 10 | gzip";
     Path file = temp.resolve("cut.ndjson.gz");
-    Shell.run("bash", "-c", firstLines + " > \"$2\"", Shell.LAUNCHER, cluster.dir(), file).succeeded();
+    Shell.run("bash", "-c", firstLines + " > \"$2\"", Shell.LAUNCHER, cluster.dir(), file)
+        .succeeded();
     cluster.command("import", file).failed(1, "is cut short", "Nothing is saved");
     cluster.command("export", "--since", file).failed(1, "is cut short");
     Shell.feedshift("import", "--check", file).failed(1, "is cut short");
-    Shell.run("bash", "-c", firstLines + " | \"$0\" import - --dir \"$1\"", Shell.LAUNCHER, cluster.dir())
+    Shell.run(
+            "bash",
+            "-c",
+            firstLines + " | \"$0\" import - --dir \"$1\"",
+            Shell.LAUNCHER,
+            cluster.dir())
         .failed(1, "standard input is cut short");
     assertThat(cluster.command("import", file, "--partial").succeeded().out())
         .startsWith("0 saved, 10 duplicates");
@@ -145,7 +154,9 @@ class BackupIT {
   @Test
   void aFailedExportLeavesTheLastBackupAlone(Cluster cluster) throws IOException {
     Path file = Files.writeString(temp.resolve("backup.ndjson"), "yesterday's");
-    String wrongToken = Files.readString(cluster.dir().resolve("cluster.json")).replace(cluster.adminToken(), "x".repeat(32));
+    String wrongToken =
+        Files.readString(cluster.dir().resolve("cluster.json"))
+            .replace(cluster.adminToken(), "x".repeat(32));
     Path config = Files.writeString(temp.resolve("cluster.json"), wrongToken);
     Shell.feedshift("export", "--config", config, "--output", file).failed(1, "401");
     assertThat(file).hasContent("yesterday's");

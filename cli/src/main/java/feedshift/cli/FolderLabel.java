@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says whose a data folder is. Its files are right only for one node of one cluster, with the shape
- * that they were written in, and their checksums cannot tell.
+ * Says whose a data folder is, so that a mix-up is refused at once and by name. The logs and shards
+ * in it carry their own identity too, which is what protects a folder without a label.
  */
 record FolderLabel(String cluster, String shape, int node, String name) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Labels a new folder, or throws {@link ClusterFile.Invalid} if it is not this node's. */
   static void claim(Disk disk, Layout layout, int node) {
@@ -32,13 +32,13 @@ record FolderLabel(String cluster, String shape, int node, String name) {
     }
     if (found != null) {
       found.checkIs(own);
-      return;
     }
     try {
+      // Also over an older version, so that an older release refuses the folder from now on.
       file.replaceDurably(own);
     } catch (UncheckedIOException e) {
       // Even on a full disk, a node's answers help its peers.
-      LOG.warn("The data folder has no label until the next start: {}", e.getMessage());
+      LOG.warn("The data folder's label is not written until the next start: {}", e.getMessage());
     }
   }
 

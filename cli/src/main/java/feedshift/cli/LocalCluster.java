@@ -2,6 +2,8 @@ package feedshift.cli;
 
 import static feedshift.cli.LocalProcesses.RELAY;
 
+import feedshift.core.DcState;
+import feedshift.core.Dc;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
@@ -120,6 +122,41 @@ final class LocalCluster {
       ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
     }
     return awaitReady(config, List.of(node), running, NODE_WAIT).isEmpty();
+  }
+
+  boolean isDown() {
+    return processes.running().isEmpty();
+  }
+
+  /** Starts those of the nodes that are not running, and does not wait for them. */
+  void launch(List<Node> nodes) throws IOException {
+    try (var _ = folder.lock()) {
+      ClusterConfig config = read();
+      Map<String, ProcessHandle> running = survivors(config, withSameNames(config, nodes));
+      if (!running.containsKey(RELAY)) {
+        running.put(RELAY, processes.startRelay(config));
+      }
+      for (Node node : nodes) {
+        if (!running.containsKey(node.name())) {
+          running.put(node.name(), startNode(node));
+        }
+      }
+      ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
+    }
+  }
+
+  /** Stops the nodes and starts them again, as a supervisor would. */
+  void relaunch(List<Node> nodes) throws IOException {
+    Map<String, ProcessHandle> running = processes.running();
+    running.keySet().retainAll(nodes.stream().map(Node::name).toList());
+    processes.stop(running.values(), STOP_GRACE);
+    launch(nodes);
+  }
+
+  private static List<Node> withSameNames(ClusterConfig config, List<Node> nodes) {
+    return nodes.stream()
+        .map(node -> config.nodes().get(Target.nodeNumber(config, node.name())))
+        .toList();
   }
 
   /** Cuts or restores the link, and returns once that is in effect. */
@@ -245,6 +282,12 @@ final class LocalCluster {
         }
         if (waiting.isEmpty() || deadline.hasPassed()) {
           return waiting;
+        }
+        for (Dc dc : nodes.size() > 1 ? Dc.values() : new Dc[0]) {
+          DcState state = probe.state(dc);
+          if (state != null && state.phase() == DcState.Phase.STOPPED) {
+            throw Failure.failed(state.why());
+          }
         }
         progress.show((nodes.size() - waiting.size()) + " of " + nodes.size() + " nodes are ready");
         Thread.sleep(150);

@@ -1,5 +1,6 @@
 package feedshift.cli;
 
+import feedshift.runtime.ForeignData;
 import feedshift.core.ClusterFile;
 import feedshift.harness.BenchCommand;
 import feedshift.harness.DemoCommand;
@@ -36,6 +37,7 @@ public final class Main {
           ExportCommand.class,
           DeployCommand.class,
           NodesCommand.class,
+          RefillCommand.class,
           TokensCommand.class,
           TlsCommand.class,
           NodeCommand.class,
@@ -68,14 +70,14 @@ public final class Main {
           command.getErr().println("feedshift: " + explain(e));
           return e instanceof Failure failure
               ? failure.exitCode()
-              : e instanceof ClusterFile.Invalid ? Failure.USAGE : Failure.FAILED;
+              : e instanceof ClusterFile.Invalid || e instanceof ForeignData ? Failure.USAGE : Failure.FAILED;
         });
   }
 
   /** One line for what an operator can put right. Anything else is a bug, and keeps its trace. */
   private static String explain(Exception e) throws Exception {
     return switch (e) {
-      case Failure _, ClusterFile.Invalid _, NewerFormat _, DamagedData _ ->
+      case Failure _, ClusterFile.Invalid _, NewerFormat _, ForeignData _, DamagedData _ ->
           String.valueOf(e.getMessage());
       case NoSuchFileException missing -> missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "no permission to use " + denied.getFile();

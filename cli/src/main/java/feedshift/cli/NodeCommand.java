@@ -34,7 +34,7 @@ final class NodeCommand implements Callable<Integer> {
     @Option(
         names = "--new-cluster",
         description =
-            "Let the log and control groups start from nothing. For a cluster's first start only.")
+            "Let the log and control groups start from nothing. For a cluster's first start only: it is refused if the other data center has a history.")
     boolean newCluster;
 
     @Option(

@@ -1,5 +1,12 @@
 package feedshift.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import feedshift.core.Role;
+import feedshift.core.LogApi;
+import feedshift.core.DcState;
+import feedshift.core.DcApi;
+import feedshift.core.Dc;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Layout;
@@ -48,6 +55,42 @@ final class Probe implements AutoCloseable {
           .forEach(CompletableFuture::join);
     }
     return health;
+  }
+
+  /** What control's leader says of its data center, or null if none answers. */
+  @Nullable DcState state(Dc dc) {
+    return firstAnswer(new Layout(config).nodes(dc, Role.CONTROL), DcApi.STATE, Method.NONE);
+  }
+
+  /** Whether some replica of every partition serves. */
+  boolean hasWholeLog(Dc dc) {
+    Layout layout = new Layout(config);
+    return IntStream.range(0, layout.partitions())
+        .allMatch(partition ->
+            firstAnswer(
+                    layout.logReplicas(dc, partition), LogApi.SAVED, new LogApi.SavedQuery(partition))
+                != null);
+  }
+
+  /** Throws {@link Refused}. */
+  <Q, R> R call(Node node, Method<Q, R> method, Q request) {
+    return client.call(config.nodes().indexOf(node), method, request, TIMEOUT);
+  }
+
+  /** Asks a node to stop. Its answer may be lost as it goes, so the caller must look later. */
+  void stop(Node node) {
+    firstAnswer(new int[] {config.nodes().indexOf(node)}, NodeApi.STOP, Method.NONE);
+  }
+
+  private <Q, R> @Nullable R firstAnswer(int[] nodes, Method<Q, R> method, Q request) {
+    for (int node : nodes) {
+      try {
+        return client.call(node, method, request, TIMEOUT);
+      } catch (Refused _) {
+        // Another may know.
+      }
+    }
+    return null;
   }
 
   private Health check(Node node) {

@@ -26,10 +26,12 @@ public final class Roles {
    */
   public static Roles start(Host host, Layout layout) {
     FolderLabel.claim(host.disk(), layout, host.node());
+    RefillOrders.carryOut(host.disk());
+    RefillOrders.serve(host);
     ClusterConfig.Node node = layout.node(host.node());
     List<BooleanSupplier> readiness = new ArrayList<>();
     if (usesRaft(node)) {
-      RaftGroups groups = new RaftGroups(host);
+      RaftGroups groups = new RaftGroups(host, layout.config().id());
       if (node.roles().contains(Role.LOG)) {
         readiness.add(LogRole.start(host, layout, groups)::isReady);
       }

@@ -102,9 +102,10 @@ final class Rejoin {
   private void adopt(Adopt plan) {
     Ballot ballot = state.ballot();
     if (ballot.lineage() == 0) {
-      long lineage = plan.lineage() != 0 ? plan.lineage() : delivery.newLineage();
+      boolean picks = plan.lineage() == 0 && group.self() == group.preferredLeader();
+      long lineage = picks ? delivery.newLineage() : plan.lineage();
       if (lineage == 0) {
-        owner.mustWait("it waits for control to give the group its identity");
+        owner.mustWait("its group has no lineage yet, which the first member takes from control");
         return;
       }
       if (!onDisk(() -> ballot.replaceDurably(ballot.term(), ballot.vote(), lineage))) {

@@ -25,7 +25,7 @@ public interface ReplicatedLog {
     /** Another member is rejoining, and may have come back with an old disk. */
     default void peerRejoins() {}
 
-    /** The lineage for a group in which no member has one yet, or 0 to ask again later. */
+    /** The lineage for a group that has none, or 0 to ask again. Only the first member is asked. */
     default long newLineage() {
       return 1;
     }

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import org.jspecify.annotations.Nullable;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
@@ -16,7 +17,8 @@ public record Checkpoint(
     Cut newest,
     List<Shard> shards,
     List<AuditEntry> audit,
-    List<PeerApi.HomeCut> history) {
+    List<PeerApi.HomeCut> history,
+    @Nullable Origin origin) {
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -25,10 +27,12 @@ public record Checkpoint(
         Cut.first(layout),
         Collections.nCopies(layout.shards(), Shard.FIRST),
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   static SmallFile<Checkpoint> fileIn(Disk folder) {
-    return new SmallFile<>(folder, "checkpoint", 1, Codec.of(Checkpoint.class));
+    // Version 1 ends before the origin.
+    return new SmallFile<>(folder, "checkpoint", 2, Codec.of(Checkpoint.class).paddedWithZeros(1));
   }
 }

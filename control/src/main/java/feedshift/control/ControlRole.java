@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.core.DcApi;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.control.PeerApi.HomeCuts;
@@ -45,6 +46,11 @@ public final class ControlRole {
   private final ControlMetrics metrics;
   private final LongPolls<HomeCutsQuery, HomeCuts> remoteLeaders;
   private final ReplicatedLog log;
+  private final Warden warden;
+
+  /** Raft may call back on the loop a moment before the constructor has returned. */
+  private final CompletableFuture<Warden> built = new CompletableFuture<>();
+
   private @Nullable Leader leader;
   private long checkpointIndex;
   private boolean writingCheckpoint;
@@ -63,7 +69,7 @@ public final class ControlRole {
     Dc dc = layout.node(host.node()).dc();
     Disk folder = host.disk().folder("control");
     checkpointFile = Checkpoint.fileIn(folder);
-    Checkpoint checkpoint = readCheckpoint(checkpointFile, layout);
+    Checkpoint checkpoint = readCheckpoint(checkpointFile, RaftGroups.lineageIn(folder.folder("raft")), layout);
     checkpointIndex = checkpoint.index();
     ledger = new Ledger(layout, dc, checkpoint);
     HomeHistory history = ledger.history();
@@ -82,11 +88,13 @@ public final class ControlRole {
             folder.folder("raft"),
             checkpointIndex,
             new Follower());
+    warden = new Warden(host, layout, loop, log, ledger, groups.refillLineage(), this::leadIfAllowed);
+    built.complete(warden);
   }
 
   /** Whether this replica counts toward the group's majorities. Safe on any thread. */
   public boolean isReady() {
-    return register.get() != null && log.isCurrent();
+    return register.get() != null && log.isCurrent() && warden.isServing();
   }
 
   static int[] replicas(Layout layout, Dc dc) {
@@ -97,9 +105,14 @@ public final class ControlRole {
     return Math.floorDiv(host.nanoTime(), 1_000_000);
   }
 
-  private static Checkpoint readCheckpoint(SmallFile<Checkpoint> file, Layout layout) {
+  private static Checkpoint readCheckpoint(SmallFile<Checkpoint> file, long lineage, Layout layout) {
     try {
-      return Objects.requireNonNullElse(file.read(), Checkpoint.first(layout));
+      Checkpoint found = Objects.requireNonNullElse(file.read(), Checkpoint.first(layout));
+      Origin origin = found.origin();
+      if (found.index() > 0 && (origin == null ? 0 : origin.lineage()) != lineage) {
+        throw new DamagedData("its checkpoint is not known to be of this log");
+      }
+      return found;
     } catch (DamagedData e) {
       LOG.warn("Replaying the whole control log, because {}", e.getMessage());
       return Checkpoint.first(layout);
@@ -109,7 +122,25 @@ public final class ControlRole {
   private void serve() {
     host.serve(
         ControlApi.VISIBLE,
-        (_, query) -> CompletableFuture.completedFuture(register.answer(query)));
+        (_, query) -> {
+          warden.requireServing();
+          return CompletableFuture.completedFuture(register.answer(query));
+        });
+    onLoop(
+        DcApi.STATE,
+        (_, _, answer) -> {
+          if (!warden.leads()) {
+            throw notLeader();
+          }
+          answer.complete(warden.state());
+        });
+    onLoop(
+        DcApi.LOG_STATE,
+        (_, state, answer) -> {
+          warden.heard(state);
+          answer.complete(Method.NONE);
+        });
+    onLoop(PeerApi.INTRODUCE, (_, _, answer) -> answer.complete(warden.introduction()));
     onLoop(
         ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
     onLoop(ControlApi.FOLLOW, (from, report, answer) -> leader().follow(from, report, answer));
@@ -146,6 +177,7 @@ public final class ControlRole {
     loop.every(
         TICK,
         () -> {
+          warden.tick();
           remoteLeaders.answerDue(millis(host));
           if (leader != null) {
             leader.tick();
@@ -159,6 +191,7 @@ public final class ControlRole {
             leader.endThrottlePeriod(metrics);
           }
         });
+    warden.start();
     openRegister();
   }
 
@@ -172,16 +205,32 @@ public final class ControlRole {
           PeerApi.NEWEST_CUT,
           Method.NONE,
           JOIN_TIMEOUT,
-          register::open,
+          cut -> {
+            register.open(cut);
+            warden.inheritCheck();
+          },
           _ -> loop.schedule(TICK, this::openRegister));
     }
   }
 
   private void homeCuts(int from, HomeCutsQuery query, CompletableFuture<HomeCuts> answer) {
-    if (!log.isCurrent()) {
+    warden.requireServing();
+    if (!log.isCurrent() || !warden.isLinked()) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     remoteLeaders.add(from, query, answer, millis(host));
+  }
+
+  /** Cuts are made only while the data center serves, and start afresh after a change of origin. */
+  private void leadIfAllowed() {
+    if (leader != null && !warden.mayMakeCuts()) {
+      leader.resign(notLeader());
+      leader = null;
+    } else if (leader == null && warden.mayMakeCuts()) {
+      LOG.info("Leading control from cut {}", ledger.newest().number());
+      leader = new Leader(host, layout, loop, log, ledger, register);
+      leader.begin();
+    }
   }
 
   private Leader leader() {
@@ -220,6 +269,11 @@ public final class ControlRole {
   private final class Follower implements ReplicatedLog.Listener {
     @Override
     public void committed(long index, byte[] entry) {
+      if (Origin.isEncodedIn(entry)) {
+        ledger.apply(Origin.decode(entry));
+        warden().committed();
+        return;
+      }
       Decision decision = Decision.decode(entry);
       ledger.apply(decision);
       if (leader != null) {
@@ -231,14 +285,17 @@ public final class ControlRole {
 
     @Override
     public void leading(boolean leading) {
-      if (leader != null) {
-        leader.resign(notLeader());
-      }
-      leader = leading ? new Leader(host, layout, loop, log, ledger, register) : null;
-      if (leader != null) {
-        LOG.info("Leading control from cut {}", ledger.newest().number());
-        leader.begin();
-      }
+      warden().leading(leading);
+      leadIfAllowed();
+    }
+
+    @Override
+    public long newLineage() {
+      return loop.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private Warden warden() {
+      return built.join();
     }
   }
 }

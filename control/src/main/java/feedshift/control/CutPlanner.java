@@ -55,7 +55,11 @@ final class CutPlanner {
 
   /** The events in the newest of the other side's cuts that is known here. */
   long knownRemoteEvents() {
-    return (waiting.isEmpty() ? admitted : waiting.getLast().cut()).events();
+    return knownRemoteCut().events();
+  }
+
+  private HomeCut knownRemoteCut() {
+    return waiting.isEmpty() ? admitted : waiting.getLast().cut();
   }
 
   /** The other side's events that are in its cuts, as far as is known, and not yet in ours. */
@@ -73,7 +77,8 @@ final class CutPlanner {
   }
 
   void offer(HomeCut remote) {
-    if (remote.events() > knownRemoteEvents()) {
+    // A side that has gone back in time, and does not know yet, can offer less of a partition.
+    if (remote.events() > knownRemoteEvents() && remote.holds(knownRemoteCut())) {
       waiting.addLast(new Waiting(remote, budgetedAt));
     }
   }

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import org.jspecify.annotations.Nullable;
 import feedshift.control.PeerApi.HomeCut;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
@@ -22,6 +23,7 @@ final class Ledger {
   private Cut newest;
   private long version;
   private long planVersion;
+  private volatile @Nullable Origin origin;
 
   Ledger(Layout layout, Dc dc, Checkpoint from) {
     this.layout = layout;
@@ -33,6 +35,7 @@ final class Ledger {
     firstKnown = newest.number();
     recent[(int) (firstKnown % WINDOW)] = newest;
     version = from.version();
+    origin = from.origin();
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
   }
 
@@ -57,8 +60,17 @@ final class Ledger {
     }
   }
 
+  void apply(Origin next) {
+    origin = next;
+  }
+
+  /** Null until a leader has recorded one. Safe on any thread. */
+  @Nullable Origin origin() {
+    return origin;
+  }
+
   Checkpoint checkpoint(long index) {
-    return new Checkpoint(index, version, newest, shards(), audit.all(), history.all());
+    return new Checkpoint(index, version, newest, shards(), audit.all(), history.all(), origin);
   }
 
   long version() {

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import java.util.stream.IntStream;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
@@ -26,6 +27,19 @@ public final class PeerApi {
   static final Method<Trailing, Method.None> TRAILING =
       Method.of(47, "trailing", Trailing.class, Method.None.class);
 
+  /** Asks any current replica of the other data center whose data it has, and how much. */
+  static final Method<Method.None, Introduction> INTRODUCE =
+      Method.of(59, "introduce", Method.None.class, Introduction.class);
+
+  /**
+   * One replica's view of its data center.
+   *
+   * @param isConfirmed whether it has been paired with the caller's side since it started
+   * @param positions those of its newest cut
+   * @param epochs those of its newest cut
+   */
+  public record Introduction(Origin origin, boolean isConfirmed, long[] positions, int[] epochs) {}
+
   /** About how long a cut of the callee's takes to become readable at the caller's. */
   public record Trailing(long millis) {}
 
@@ -40,6 +54,10 @@ public final class PeerApi {
     static HomeCut of(long[] cutPositions, Layout layout, Dc home) {
       int first = layout.stream(home, 0);
       return new HomeCut(Arrays.copyOfRange(cutPositions, first, first + layout.partitions()));
+    }
+
+    boolean holds(HomeCut other) {
+      return IntStream.range(0, positions.length).allMatch(p -> positions[p] >= other.positions[p]);
     }
 
     /** Each cut contains the one before, so this count orders them. */

@@ -5,6 +5,8 @@
  * <ul>
  *   <li>The record: each {@link Decision} adds to the {@link Ledger}, which holds the newest cut
  *       and every {@link Shard}. What store nodes report stays in the {@link Fleet}.
+ *   <li>Trust: the {@link Warden} records an {@link Origin}, which says whether the data center may
+ *       answer. {@link Pairing} judges it by the other one, and {@link Refilling} ends a refill.
  *   <li>Cuts: the {@link CutPlanner} picks the next, {@link VisibleTarget} picks the one to show,
  *       and the {@link VisiblePublisher} spreads it to each {@link VisibleRegister}.
  *   <li>The move: {@link Commands} records the operator's wish, and {@link Move} lists every

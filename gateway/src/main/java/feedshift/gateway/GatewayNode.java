@@ -1,5 +1,7 @@
 package feedshift.gateway;
 
+import feedshift.core.DcWatch;
+import feedshift.core.DcState;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
@@ -33,6 +35,7 @@ public final class GatewayNode {
   private final ByteBudget largeAnswers;
   private final StatusBoard status;
   private final Freshness freshness;
+  private final DcWatch watch;
   private final AtomicReference<Cut> safeCut;
   private volatile long cutReadNanos;
   private volatile int checksWithoutFreshCut;
@@ -47,6 +50,7 @@ public final class GatewayNode {
     largeAnswers = new ByteBudget(answerBytes, Read.MEDIUM_BYTES, answerBytes / 2);
     status = new StatusBoard(host, loop, layout, metrics);
     freshness = new Freshness(this, loop);
+    watch = DcWatch.start(host, loop, layout);
     safeCut = new AtomicReference<>(Cut.first(layout));
     cutReadNanos = host.nanoTime() - STALE.toNanos();
   }
@@ -79,6 +83,10 @@ public final class GatewayNode {
   }
 
   @Nullable String whyNotReady() {
+    DcState state = dcState();
+    if (state != null && !state.isServing()) {
+      return state.why();
+    }
     long now = host.nanoTime();
     StatusBoard.Seen seen = status.latest();
     if (now - cutReadNanos >= STALE.toNanos()) {
@@ -111,6 +119,19 @@ public final class GatewayNode {
     return freshness.holdsAt(safeCut())
         ? null
         : "the visible cut is not known to hold all that was saved 3 seconds ago";
+  }
+
+  /** Null until control has answered. */
+  @Nullable DcState dcState() {
+    return watch.state();
+  }
+
+  /** Control and the log refuse too. This gives the answer at once, and with its reason. */
+  void requireServing() {
+    DcState state = dcState();
+    if (state != null && !state.isServing()) {
+      throw new Problem(503, state.why());
+    }
   }
 
   void keepWarm(Loop loop, Role... roles) {

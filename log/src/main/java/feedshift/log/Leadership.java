@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import java.util.function.BooleanSupplier;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
 import feedshift.log.ColdLookups.Pending;
@@ -84,7 +85,8 @@ final class Leadership {
       Inbox inbox,
       DiskReserve diskReserve,
       Witnesses witnesses,
-      boolean awaitsControl) {
+      boolean awaitsControl,
+      BooleanSupplier mayMirror) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;
@@ -100,9 +102,13 @@ final class Leadership {
     importPace = new ImportPace(partition.host().nanoTime());
     control = new ControlLink(partition, loop, recent, witnesses);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
-    mirror = new Mirror(partition, loop, tail, this::appendWaiting);
+    mirror = new Mirror(partition, loop, tail, mayMirror, this::appendWaiting);
     mirror.pull();
     control.report();
+  }
+
+  Mirror mirror() {
+    return mirror;
   }
 
   ControlLink control() {

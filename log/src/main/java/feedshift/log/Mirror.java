@@ -1,5 +1,8 @@
 package feedshift.log;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import feedshift.core.EventView;
 import feedshift.core.Role;
 import feedshift.runtime.ByteReader;
@@ -16,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   private static final Duration TIMEOUT = Duration.ofMillis(1200);
   private static final Duration RETRY = Duration.ofMillis(50);
-  private static final int MIN_BYTES = 256 * 1024;
+  private static final int MOST_SEALS = 16;
 
   private final Partition partition;
   private final Loop loop;
+  private final BooleanSupplier isAllowed;
   private final Runnable onArrival;
   private final int[] sources;
   private final int maxBytes;
   private final ArrayDeque<SizedEvents> slices = new ArrayDeque<>();
   private final StreamChecksum checksum;
+  private final ArrayDeque<CompletableFuture<MirrorApi.Sealed>> seals = new ArrayDeque<>();
   private long heldBytes;
   private long position;
   private int source;
@@ -32,10 +37,14 @@ final class Mirror {
   /** Shrinks after a timeout, in case the link is too slow to carry a full answer in time. */
   private int askBytes;
 
+  /** Rises with each seal, which voids the answer to a pull from before it. */
+  private int sealCount;
+
   private boolean pulling;
   private boolean stopped;
 
-  Mirror(Partition partition, Loop loop, LogPoint start, Runnable onArrival) {
+  Mirror(Partition partition, Loop loop, LogPoint start, BooleanSupplier isAllowed, Runnable onArrival) {
+    this.isAllowed = isAllowed;
     this.partition = partition;
     this.loop = loop;
     position = partition.mirroredPosition(start.place());
@@ -45,7 +54,7 @@ final class Mirror {
         partition.layout().nodes(partition.remote(), Role.LOG).length == 0
             ? new int[0]
             : partition.layout().logReplicas(partition.remote(), partition.number());
-    maxBytes = Math.clamp(partition.heapShare(16), MIN_BYTES, MirrorApi.MAX_BYTES);
+    maxBytes = MirrorApi.answerBytes(partition);
     askBytes = maxBytes;
   }
 
@@ -61,6 +70,29 @@ final class Mirror {
 
   void stop() {
     stopped = true;
+    Refused refusal = new Refused(Refused.Reason.NOT_LEADER, "the leader changed");
+    seals.forEach(seal -> seal.completeExceptionally(refusal));
+  }
+
+  /** See {@link MirrorApi#SEAL}. The proof is an empty entry, behind the events that wait here. */
+  void seal(CompletableFuture<MirrorApi.Sealed> answer) {
+    if (seals.size() == MOST_SEALS) {
+      answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, "the mirror stands still"));
+      return;
+    }
+    sealCount++;
+    seals.add(answer);
+    slices.add(new SizedEvents(0, new byte[0]));
+    onArrival.run();
+  }
+
+  /** The oldest seal's empty entry is committed. */
+  void sealed(LogPoint at) {
+    seals
+        .remove()
+        .complete(
+            new MirrorApi.Sealed(
+                partition.mirroredPosition(at.place()), at.checksum(partition.remote())));
   }
 
   /** Asks for more, unless a call is under way or enough is waiting. */
@@ -69,12 +101,17 @@ final class Mirror {
       return;
     }
     pulling = true;
+    if (!isAllowed.getAsBoolean()) {
+      loop.schedule(RETRY, this::pullAgain);
+      return;
+    }
+    int sealsBefore = sealCount;
     loop.call(
         sources[source],
         MirrorApi.PULL,
         new MirrorApi.Pull(partition.number(), position, checksum.value(), askBytes),
         TIMEOUT,
-        this::answered,
+        answer -> answered(sealCount == sealsBefore ? answer : new MirrorApi.Pulled(List.of())),
         this::refused);
   }
 
@@ -113,7 +150,7 @@ final class Mirror {
   private void refused(Refused refusal) {
     partition.metrics().failedPulls.inc();
     if (refusal.reason() == Refused.Reason.TIMEOUT) {
-      askBytes = Math.max(askBytes / 4, MIN_BYTES);
+      askBytes = Math.max(askBytes / 4, MirrorApi.MIN_BYTES);
     }
     source = (source + 1) % sources.length;
     loop.schedule(RETRY, this::pullAgain);

@@ -7,11 +7,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The call by which one data center copies the other's home events. */
+/** The calls by which one data center copies the other's home events. */
 public final class MirrorApi {
   /** How long a replica with no news holds a pull. */
   static final Duration LONG_POLL = Duration.ofMillis(250);
 
+  static final int MIN_BYTES = 256 * 1024;
   static final int MAX_BYTES = 6 << 20;
 
   /** Small enough that a home write does not wait long behind one mirrored entry. */
@@ -20,7 +21,29 @@ public final class MirrorApi {
   /** Committed home events, from any replica of the partition. */
   static final Method<Pull, Pulled> PULL = Method.of(24, "mirror_pull", Pull.class, Pulled.class);
 
+  /**
+   * Starts a refill of the caller's partition. The callee's leader takes no more of what the lost
+   * data center had sent, and commits an entry to prove that it leads.
+   */
+  static final Method<Seal, Sealed> SEAL = Method.of(38, "mirror_seal", Seal.class, Sealed.class);
+
+  /** At least one committed event of the caller's own home stream, for a refill. */
+  static final Method<PullBack, Pulled> PULL_BACK =
+      Method.of(39, "mirror_pull_back", PullBack.class, Pulled.class);
+
   private MirrorApi() {}
+
+  public record Seal(int partition) {}
+
+  /** Where the callee's mirror of the caller's stream ends. */
+  public record Sealed(long position, long checksum) {}
+
+  public record PullBack(int partition, long position, int maxBytes) {}
+
+  /** How large an answer a replica has room for. */
+  static int answerBytes(Partition partition) {
+    return Math.clamp(partition.heapShare(16), MIN_BYTES, MAX_BYTES);
+  }
 
   /**
    * Asks for the events from a position of the callee's home stream, up to about a size.

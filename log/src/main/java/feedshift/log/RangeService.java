@@ -113,6 +113,18 @@ final class RangeService {
                 : CompletableFuture.completedFuture(new MirrorApi.Pulled(List.of())));
   }
 
+  CompletableFuture<MirrorApi.Pulled> pullBack(MirrorApi.PullBack pull) {
+    if (partition.mirroredPosition(recent.committed().place()) <= pull.position()) {
+      throw new Refused(Refused.Reason.NOT_READY, "the replica has mirrored no more than that");
+    }
+    return limited(
+        backgroundRequests,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> slice(partition.remote(), pull.position(), pull.maxBytes()),
+                partition.host().background()));
+  }
+
   private CompletableFuture<Changes> live(ChangesQuery query) {
     Place from = query.from();
     return limited(
@@ -207,9 +219,13 @@ final class RangeService {
     if (pull.position() > 0) {
       witnesses.compare(pull.checksum(), reader.checksumAt(partition.home(), pull.position()));
     }
+    return slice(partition.home(), pull.position(), pull.maxBytes());
+  }
+
+  private MirrorApi.Pulled slice(Dc wanted, long position, int askedBytes) {
     Place end = recent.committed().place();
-    Place from = Places.with(end, partition.home(), pull.position());
-    int maxBytes = Math.clamp(pull.maxBytes(), 1, MirrorApi.MAX_BYTES);
+    Place from = Places.with(end, wanted, position);
+    int maxBytes = Math.clamp(askedBytes, 1, MirrorApi.MAX_BYTES);
     MirrorApi.Slicer slicer = new MirrorApi.Slicer(maxBytes);
     // The log holds both streams, so twice the size holds about enough of one.
     reader.forEach(

@@ -33,11 +33,19 @@ final class Replica implements ReplicatedLog.Listener {
   private final Inbox inbox;
   private final DiskReserve diskReserve;
   private final Witnesses witnesses;
+  private final IndexCheck indexCheck;
+  private final Provenance provenance;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
 
   private volatile @Nullable Leadership leadership;
+
+  /** Takes the leadership's place in a refill, until the home stream is back. */
+  private @Nullable CopyBack copyBack;
+
+  /** Whether this spell of leading has seen the home stream back, in a refill. */
+  private boolean isFilled;
 
   /**
    * Asks control how far it has seen the partition, from the time that any member starts until it
@@ -55,6 +63,7 @@ final class Replica implements ReplicatedLog.Listener {
     Host host = partition.host();
     loop = host.newLoop("log-" + partition.number());
     folder = host.disk().folder("log-" + partition.number());
+    IndexCheck.removeIfForeign(partition, folder);
     indexKeeper = new IndexKeeper(partition, loop, folder, this::log);
     recent =
         new RecentEntries(
@@ -64,6 +73,8 @@ final class Replica implements ReplicatedLog.Listener {
     waiters = new Waiters(host);
     ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
     witnesses = new Witnesses(partition);
+    indexCheck = new IndexCheck(partition, loop, folder, this::log, recent.committed());
+    provenance = new Provenance(partition, loop, this::log, recent, witnesses, indexCheck);
     LogReader reader = new LogReader(this::log, recent);
     lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
     ranges = new RangeService(partition, recent, reader, indexKeeper, waiters, witnesses, caches);
@@ -86,15 +97,39 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   OwnWritesService ownWrites() {
+    provenance.requireServing();
     return ownWrites;
   }
 
   Lookups lookups() {
+    provenance.requireServing();
     return lookups;
   }
 
   RangeService ranges() {
+    provenance.requireServing();
     return ranges;
+  }
+
+  /** The ranges, for a call from the other data center. */
+  RangeService rangesAbroad() {
+    provenance.requireLinked();
+    return ranges;
+  }
+
+  /** Safe on any thread. */
+  CompletableFuture<MirrorApi.Sealed> seal() {
+    provenance.requireLinked();
+    CompletableFuture<MirrorApi.Sealed> answer = new CompletableFuture<>();
+    loop.execute(() -> {
+      Leadership current = leadership;
+      if (current == null) {
+        answer.completeExceptionally(notLeader());
+      } else {
+        current.mirror().seal(answer);
+      }
+    });
+    return answer;
   }
 
   LogPoint committedPoint() {
@@ -106,7 +141,8 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   boolean isReady() {
-    return ownWrites.isReady()
+    return provenance.isServing()
+        && ownWrites.isReady()
         && indexKeeper.isComplete()
         && log().leader() != Refused.NO_LEADER
         && (!isLeading() || witnesses.objectionTo(recent.committed()) == null);
@@ -117,6 +153,7 @@ final class Replica implements ReplicatedLog.Listener {
     if (!isLeading()) {
       throw notLeader();
     }
+    provenance.requireServing();
     Inbox.Request request =
         new Inbox.Request(
             SizedEvents.checked(append.events(), partition),
@@ -148,6 +185,11 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   @Override
+  public long newLineage() {
+    return provenance.lineage();
+  }
+
+  @Override
   public void truncatedFrom(long index) {
     ownWrites.truncatedFrom(index);
     waiters.wake();
@@ -156,6 +198,8 @@ final class Replica implements ReplicatedLog.Listener {
   @Override
   public void committed(long index, byte[] bytes) {
     LogEntry entry = new LogEntry(index, bytes);
+    indexCheck.runIfDue();
+    boolean isSeal = entry.after().place().equals(recent.committed().place());
     // The index comes first: a reader that sees the entry as committed needs its twins.
     indexKeeper.committed(entry);
     recent.add(entry);
@@ -163,7 +207,12 @@ final class Replica implements ReplicatedLog.Listener {
     Leadership current = leadership;
     if (current != null && current.isNext(bytes)) {
       current.committed(entry);
-    } else if (current != null) {
+      if (isSeal) {
+        current.mirror().sealed(entry.after());
+      }
+    } else if (copyBack != null && copyBack.isNext(bytes)) {
+      copyBack.committed();
+    } else if (current != null || copyBack != null) {
       leading(false);
     }
     waiters.wake();
@@ -171,6 +220,11 @@ final class Replica implements ReplicatedLog.Listener {
 
   @Override
   public void leading(boolean leading) {
+    isFilled = false;
+    if (copyBack != null) {
+      copyBack.stop();
+      copyBack = null;
+    }
     Leadership previous = leadership;
     if (previous != null) {
       leadership = null;
@@ -187,7 +241,8 @@ final class Replica implements ReplicatedLog.Listener {
               inbox,
               diskReserve,
               witnesses,
-              inquiry != null && !inquiry.hasReported());
+              inquiry != null && !inquiry.hasReported(),
+              () -> provenance.isLinked() || (isFilled && provenance.isRefilling()));
     }
     loop.execute(this::appendWaiting);
   }
@@ -209,12 +264,37 @@ final class Replica implements ReplicatedLog.Listener {
     } else if (inquiry != null) {
       inquiry.report();
     }
+    provenance.tick(isLeading(), isFilled);
+    if (isLeading() && !isFilled && provenance.isRefilling()) {
+      startCopyBack();
+    } else if (copyBack != null && provenance.isServing()) {
+      leading(true); // an earlier leader had finished the copy
+    }
     Leadership current = leadership;
     if (current != null) {
       current.control().report();
       current.appendWaiting();
-      handOverIfUnfit(current.control());
+      if (!provenance.isHeldByControl()) {
+        handOverIfUnfit(current.control());
+      }
     }
+  }
+
+  /** The leadership that this ends has nothing in flight, since it could neither write nor mirror. */
+  private void startCopyBack() {
+    leading(false);
+    copyBack =
+        new CopyBack(
+            partition,
+            loop,
+            log(),
+            recent.committed(),
+            () -> !indexKeeper.index().isBehind() && !diskReserve.isBreached(),
+            () -> {
+              leading(true);
+              isFilled = true;
+            });
+    copyBack.start();
   }
 
   private void handOverIfUnfit(ControlLink control) {

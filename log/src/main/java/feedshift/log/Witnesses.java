@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import feedshift.core.DcApi.Loss;
 import feedshift.runtime.Refused;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,12 @@ final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
   private static final String DIVERGED =
       "the other data center holds other events at the same offsets, so this log has lost saved events";
+  private static final String SHORT =
+      "its log lacks events that were saved, as control or the other data center knows";
 
   private final Partition partition;
   private final AtomicLong furthest = new AtomicLong();
+  private volatile long provenMissing;
   private volatile boolean hasDiverged;
 
   Witnesses(Partition partition) {
@@ -28,11 +32,27 @@ final class Witnesses {
     furthest.accumulateAndGet(position, Math::max);
   }
 
+  long furthest() {
+    return furthest.get();
+  }
+
+  /** A majority of the replicas have less than this position, which someone had seen before. */
+  void provenMissing(long position) {
+    provenMissing = position;
+  }
+
+  /** The other data center has been refilled from this one, so its earlier word is void. */
+  void forget() {
+    furthest.set(0);
+    provenMissing = 0;
+    hasDiverged = false;
+  }
+
   /** Refuses, if the mirror's checksum of the home stream is not this log's. */
   void compare(long theirChecksum, long ownChecksum) {
     if (StreamChecksum.differ(theirChecksum, ownChecksum)) {
       if (!hasDiverged) {
-        LOG.error("Partition {} takes no more writes: {}", partition.number(), DIVERGED);
+        LOG.warn("Partition {} takes no more writes: {}", partition.number(), DIVERGED);
       }
       hasDiverged = true;
       throw new Refused(Refused.Reason.FAILED, DIVERGED);
@@ -47,8 +67,15 @@ final class Witnesses {
     if (hasDiverged) {
       return DIVERGED;
     }
-    return partition.homePosition(end.place()) < furthest.get()
-        ? "its log lacks events that were saved, as control or the other data center knows"
-        : null;
+    return partition.homePosition(end.place()) < furthest.get() ? SHORT : null;
+  }
+
+  /** The loss that is certain, for a log that ends here, or null. */
+  @Nullable Loss lossAt(LogPoint end) {
+    if (hasDiverged) {
+      return new Loss(Loss.FOR_GOOD, DIVERGED);
+    }
+    long missing = provenMissing;
+    return partition.homePosition(end.place()) < missing ? new Loss(missing, SHORT) : null;
   }
 }

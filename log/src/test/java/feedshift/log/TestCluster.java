@@ -2,6 +2,8 @@ package feedshift.log;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import feedshift.core.DcState;
+import feedshift.core.DcApi;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi;
@@ -96,6 +98,10 @@ final class TestCluster {
                 reporter[dc.ordinal()] = from;
                 return CompletableFuture.completedFuture(orders[dc.ordinal()]);
               });
+      DcState serving = new DcState(1, 1, DcState.Phase.SERVING, "", 1, true, List.of());
+      world
+          .host(layout.nodes(dc, Role.CONTROL)[0])
+          .serve(DcApi.STATE, (_, _) -> CompletableFuture.completedFuture(serving));
       for (int node : replicas(dc)) {
         RaftGroups.markNewCluster(world.disk(node));
         boot(node);

@@ -1,5 +1,9 @@
 package feedshift.simulation;
 
+import feedshift.runtime.ForeignData;
+import feedshift.runtime.Method;
+import feedshift.core.DcApi;
+import feedshift.core.NodeApi;
 import feedshift.cli.Roles;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
@@ -114,6 +118,26 @@ final class Cluster {
     Arrays.stream(nodes).forEach(world::kill);
   }
 
+  /** As a supervisor does for a node that stops by itself. */
+  private void restart(int node) {
+    if (world.isUp(node)) {
+      diary.note("restart " + name(node));
+      world.kill(node);
+      start(node);
+    }
+  }
+
+  /** Does what {@code feedshift refill} does to the nodes that run, and does not wait. */
+  void refill(Dc dc) {
+    diary.note("refill " + dc);
+    var order = new DcApi.RefillOrder(world.random().nextLong(1, Long.MAX_VALUE));
+    int[] running = Arrays.stream(nodes(dc)).filter(world::isUp).toArray();
+    for (int node : running) {
+      world.call(readiness.length, node, DcApi.PREPARE_REFILL, order);
+    }
+    Arrays.stream(running).forEach(this::restart);
+  }
+
   /** Marks a row node as drained in the cluster file. Running nodes keep the old file. */
   void drain(int node) {
     diary.note("drain " + name(node));
@@ -199,7 +223,21 @@ final class Cluster {
 
   private void main(Host host) {
     int node = host.node();
-    Roles roles = Roles.start(host, clusterFile);
+    host.serve(
+        NodeApi.STOP,
+        (_, _) -> {
+          world.after(Duration.ofMillis(100), () -> restart(node));
+          return CompletableFuture.completedFuture(Method.NONE);
+        });
+    Roles roles;
+    try {
+      roles = Roles.start(host, clusterFile);
+    } catch (ForeignData refusal) {
+      diary.note(name(node) + " refuses to start: " + refusal.getMessage());
+      readiness[node] = () -> false;
+      world.after(Duration.ZERO, () -> world.kill(node));
+      return;
+    }
     readiness[node] = roles::isReady;
     if (has(node, Role.GATEWAY)) {
       Loop loop = host.newLoop("gateway");

@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import java.util.function.IntToLongFunction;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
@@ -29,6 +30,7 @@ final class Copies {
   private @Nullable Storage storage;
 
   private boolean hasOpenedSaved;
+  private IntToLongFunction ownerOfShard = _ -> Mark.UNPROVEN;
 
   Copies(Loop loop, Layout layout, Supplier<Storage> storages) {
     this.loop = loop;
@@ -60,8 +62,22 @@ final class Copies {
       for (int shard : storage().savedShards()) {
         open(shard);
       }
+      for (Copy copy : List.copyOf(all)) {
+        if (copy.owner != Mark.UNPROVEN && copy.owner != ownerOfShard.applyAsLong(copy.shard)) {
+          LOG.warn(
+              "shard {} will be replayed from the log: its files are of another shard, node or cluster",
+              copy.shard);
+          free(copy);
+        }
+      }
+      dropUnusedStorage();
       hasOpenedSaved = true;
     }
+  }
+
+  /** Says whose the copies must be. Call it before the first is opened. */
+  void belongTo(long lineage, int node) {
+    ownerOfShard = shard -> Mark.ownerOf(lineage, node, shard);
   }
 
   /**
@@ -95,6 +111,7 @@ final class Copies {
   void vouchFor(Copy copy) {
     if (!copy.isVouched) {
       copy.isVouched = true;
+      copy.owner = ownerOfShard.applyAsLong(copy.shard);
       storage().vouchFor(copy.shard);
     }
   }
@@ -124,8 +141,11 @@ final class Copies {
     }
     Copy[] opened = new Copy[1];
     Store store = storage().open(shard, damage -> loop.execute(() -> damaged(opened[0], damage)));
-    opened[0] = new Copy(shard, store, storage().reader(), Mark.of(store, layout).positions());
-    opened[0].isVouched = storage().isVouched(shard);
+    Mark mark = Mark.of(store, layout);
+    boolean isEmpty = store.position().length == 0;
+    opened[0] = new Copy(shard, store, storage().reader(), mark.positions());
+    opened[0].owner = isEmpty ? ownerOfShard.applyAsLong(shard) : mark.owner();
+    opened[0].isVouched = storage().isVouched(shard) && (isEmpty || mark.owner() != Mark.UNPROVEN);
     all.add(opened[0]);
     byShard.set(shard, opened[0]);
   }

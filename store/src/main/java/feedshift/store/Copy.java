@@ -37,6 +37,9 @@ final class Copy {
   /** Whether it needs no verification before it serves. See {@link Vouching}. */
   boolean isVouched;
 
+  /** What its marks say of whose it is. See {@link Mark#ownerOf}. */
+  volatile long owner;
+
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
 

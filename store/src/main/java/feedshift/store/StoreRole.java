@@ -1,5 +1,7 @@
 package feedshift.store;
 
+import feedshift.core.DcWatch;
+import feedshift.core.DcState;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
@@ -36,6 +38,7 @@ public final class StoreRole {
   private final boolean isOnlyRow;
   private final Duration slack;
   private final LeaderFinder control;
+  private final DcWatch watch;
   private final Throttle throttle;
   private final CutHistory cuts = new CutHistory();
   private final Copies copies;
@@ -63,6 +66,7 @@ public final class StoreRole {
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
     Arrays.stream(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL))
         .forEach(loop::keepWarm);
+    watch = DcWatch.start(host, loop, layout);
     throttle = new Throttle(host);
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
     StoreNode node = new StoreNode(host, loop, layout, role);
@@ -86,17 +90,27 @@ public final class StoreRole {
 
   public static StoreRole start(Host host, Layout layout, Role role) {
     StoreRole store = new StoreRole(host, layout, role);
-    store.loop.execute(() -> {
-      store.tick();
-      store.report();
-      store.loop.every(TICK, store::tick);
-    });
+    store.loop.execute(store::beginOnceServing);
     return store;
+  }
+
+  /** Only control knows which history the saved copies must be of. */
+  private void beginOnceServing() {
+    DcState state = watch.state();
+    if (state == null || !state.isServing()) {
+      loop.schedule(RETRY_DELAY, this::beginOnceServing);
+      return;
+    }
+    copies.belongTo(state.lineage(), host.node());
+    tick();
+    report();
+    loop.every(TICK, this::tick);
   }
 
   /** Whether it has heard from control, and every copy that owns its shard keeps up. */
   public boolean isReady() {
-    return isReady;
+    DcState state = watch.state();
+    return isReady && state != null && state.isServing();
   }
 
   private ControlApi.ShardPlan planOf(int shard) {

@@ -207,7 +207,7 @@ class DerivationTest {
                   reader.tables(), posts, shard, List.of(changes.shards()[shard]), Pacer.NONE)
               .build(store, store instanceof RowStore && Arrays.stream(from).sum() == 0)
               .runs(),
-          Mark.encode(to, 0));
+          Mark.encode(to, 0, 0));
       store.forgetBefore(store.version() - 2);
     }
 

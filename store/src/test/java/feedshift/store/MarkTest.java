@@ -21,7 +21,7 @@ class MarkTest {
     Layout layout =
         new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
     Store store = new ListStore(new SimWorld(1).host(0), new Tables(PostDirectory.inMemory(2)));
-    store.append(MemoryRun.EMPTY, Codec.of(Mark.class).encode(new Mark(99, new long[2], 0)));
+    store.append(MemoryRun.EMPTY, Codec.of(Mark.class).encode(new Mark(99, new long[2], 0, 0)));
     assertThatThrownBy(() -> Mark.of(store, layout)).isInstanceOf(NewerFormat.class);
   }
 }

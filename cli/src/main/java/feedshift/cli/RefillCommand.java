@@ -1,0 +1,211 @@
+package feedshift.cli;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
+import feedshift.core.Role;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "refill",
+    description = {
+      "Fills a lost data center again from the other, which goes on serving.",
+      "Its nodes must be running, on empty or old disks. They set their logs aside and restart."
+    })
+final class RefillCommand implements Callable<Integer> {
+  /** Covers an election, and a restarted data center's wait for the other one. */
+  private static final Duration VERDICT_WAIT = Duration.ofSeconds(15);
+
+  private static final Duration START_WAIT = Duration.ofSeconds(60);
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  @Mixin Target target = new Target();
+
+  @Option(names = "--dc", required = true, description = "The lost data center: east or west.")
+  Dc lost = Dc.WEST;
+
+  @Option(
+      names = "--from-stopped",
+      description =
+          "If both data centers have stopped, take the other one's data as right, though it may be short.")
+  boolean fromStopped;
+
+  @Option(names = "--again", description = "Start over, though a refill is under way.")
+  boolean again;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = target.read();
+    List<Node> nodes = config.nodes().stream().filter(node -> node.dc() == lost).toList();
+    if (nodes.isEmpty() || nodes.size() == config.nodes().size()) {
+      throw Failure.usage("a refill needs a cluster with both data centers");
+    }
+    LocalCluster local =
+        LocalPlan.isLocal(config) ? new LocalCluster(LocalFolder.existing(target)) : null;
+    try (Probe probe = new Probe(config)) {
+      if (local != null) {
+        local.launch(local.isDown() ? config.nodes() : nodes);
+      }
+      List<Node> running = requireRunning(probe, nodes, local == null ? Duration.ZERO : START_WAIT);
+      requireSource(probe);
+      DcState before = stateOfLost(probe, running);
+      long lineage;
+      if (before != null && before.phase() == DcState.Phase.REFILLING && !again) {
+        lineage = before.lineage();
+      } else {
+        lineage = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        restartEmpty(probe, running, lineage, local);
+      }
+      report(awaitRefilled(probe, running, lineage));
+    }
+    return 0;
+  }
+
+  /** The nodes that answer. Any other stops by itself when it hears of the refill. */
+  private List<Node> requireRunning(Probe probe, List<Node> nodes, Duration wait) {
+    Deadline.after(wait).await(() -> !probe.check(nodes).containsValue(Probe.Health.SILENT));
+    Map<String, Probe.Health> health = probe.check(nodes);
+    List<Node> running =
+        nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.SILENT).toList();
+    List<Node> missing =
+        nodes.stream().filter(node -> hasRaftLog(node) && !running.contains(node)).toList();
+    if (!missing.isEmpty()) {
+      throw new Failure(
+          Failure.UNREACHABLE,
+          "every log and control node of the %s must be running, on an empty data folder if need be, but these do not answer: %s"
+              .formatted(lost, names(missing)));
+    }
+    return running;
+  }
+
+  private void requireSource(Probe probe) {
+    DcState source = awaitState(probe, lost.other());
+    if (source == null) {
+      throw new Failure(
+          Failure.UNREACHABLE,
+          "control in the %s does not answer, so there is nothing to refill from"
+              .formatted(lost.other()));
+    }
+    // One that has never met the other holds nothing.
+    boolean hasData = source.phase() == DcState.Phase.STOPPED && source.peerLineage() != 0;
+    if (!source.isServing() && !(hasData && fromStopped)) {
+      throw Failure.failed(
+          "the %s cannot be the source, because %s%s"
+              .formatted(
+                  lost.other(),
+                  source.why(),
+                  hasData ? ". If both have stopped, --from-stopped overrides this" : ""));
+    }
+  }
+
+  /** Its state, if its control has one. It fails if the data center is not lost at all. */
+  private @Nullable DcState stateOfLost(Probe probe, List<Node> running) {
+    boolean controlHasData =
+        running.stream()
+            .filter(node -> node.roles().contains(Role.CONTROL))
+            .anyMatch(node -> ask(probe, node, DcApi.HOLDS_LOG, Method.NONE).holdsLog());
+    DcState state = controlHasData ? awaitState(probe, lost) : null;
+    if (state != null
+        && state.isServing()
+        && Deadline.after(VERDICT_WAIT).await(() -> probe.hasWholeLog(lost))) {
+      throw Failure.failed("the " + lost + " is serving and has its whole log, so it is left alone");
+    }
+    return state;
+  }
+
+  private static @Nullable DcState awaitState(Probe probe, Dc dc) {
+    @Nullable DcState[] state = new DcState[1];
+    Deadline.after(VERDICT_WAIT)
+        .await(() -> {
+          state[0] = probe.state(dc);
+          return state[0] != null;
+        });
+    return state[0];
+  }
+
+  private void restartEmpty(Probe probe, List<Node> nodes, long lineage, @Nullable LocalCluster local)
+      throws IOException {
+    System.out.printf("Restarting the %d nodes of the %s without their data.%n", nodes.size(), lost);
+    nodes.forEach(node -> ask(probe, node, DcApi.PREPARE_REFILL, new DcApi.RefillOrder(lineage)));
+    if (local != null) {
+      local.relaunch(nodes);
+    } else {
+      nodes.forEach(probe::stop);
+    }
+  }
+
+  private <Q, R> R ask(Probe probe, Node node, Method<Q, R> method, Q request) {
+    Deadline deadline = Deadline.after(VERDICT_WAIT);
+    while (true) {
+      try {
+        return probe.call(node, method, request);
+      } catch (Refused refusal) {
+        if (deadline.hasPassed()) {
+          throw new Failure(
+              Failure.UNREACHABLE,
+              "%s does not take the order (%s): mend it, and run this again"
+                  .formatted(node.name(), refusal.getMessage()));
+        }
+        Deadline.after(POLL).await(() -> false);
+      }
+    }
+  }
+
+  private DcState awaitRefilled(Probe probe, List<Node> nodes, long lineage)
+      throws InterruptedException {
+    try (ProgressLine progress = new ProgressLine()) {
+      while (true) {
+        DcState state = probe.state(lost);
+        Map<String, Probe.Health> health = probe.check(nodes);
+        List<Node> waiting =
+            nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.READY).toList();
+        if (state == null || state.lineage() != lineage) {
+          progress.show("waiting for the nodes to restart");
+        } else if (state.phase() == DcState.Phase.STOPPED) {
+          throw Failure.failed(state.why());
+        } else if (!state.isServing()) {
+          progress.show("copying the log from the " + lost.other());
+        } else if (!waiting.isEmpty()) {
+          progress.show("rebuilding the stores; waiting for " + names(waiting));
+        } else {
+          return state;
+        }
+        Thread.sleep(POLL);
+      }
+    }
+  }
+
+  private void report(DcState state) {
+    long kept = Arrays.stream(Objects.requireNonNull(state.refills().getLast()).kept()).sum();
+    System.out.printf(
+        "The %1$s serves again, with the %2$d of its own events that had reached the %3$s.%n"
+            + "Whatever else the %1$s had acknowledged is gone. Have apps send their writes to it again,%n"
+            + "from before it was last connected; repeats are harmless.%n",
+        lost, kept, lost.other());
+  }
+
+  private static boolean hasRaftLog(Node node) {
+    return node.roles().contains(Role.LOG) || node.roles().contains(Role.CONTROL);
+  }
+
+  private static String names(List<Node> nodes) {
+    return nodes.stream().map(Node::name).limit(10).collect(Collectors.joining(", "))
+        + (nodes.size() > 10 ? " and more" : "");
+  }
+}

@@ -1,0 +1,83 @@
+package feedshift.cli;
+
+import feedshift.consensus.RaftGroups;
+import feedshift.core.DcApi;
+import feedshift.core.DcApi.RefillOrder;
+import feedshift.runtime.Codec;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import feedshift.runtime.SmallFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in a refill of its data center. It notes the order while it runs, and carries it
+ * out at its next start, before any role has a file open.
+ */
+final class RefillOrders {
+  private static final Logger LOG = LoggerFactory.getLogger(RefillOrders.class);
+  private static final String ORDER = "refill-order";
+
+  private RefillOrders() {}
+
+  static void serve(Host host) {
+    host.serve(
+        DcApi.HOLDS_LOG,
+        (_, _) ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    new DcApi.HoldsLog(
+                        raftOwners(host.disk()).stream()
+                            .anyMatch(name -> holdsLog(host.disk(), name))),
+                host.workers()));
+    host.serve(
+        DcApi.PREPARE_REFILL,
+        (_, order) ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  file(host.disk()).replaceDurably(order);
+                  return Method.NONE;
+                },
+                host.workers()));
+  }
+
+  /**
+   * Logs may hold acknowledged events that exist nowhere else, so they are renamed and never
+   * deleted. The order goes last, so a crash midway only repeats the work.
+   */
+  static void carryOut(Disk disk) {
+    RefillOrder order = file(disk).read();
+    if (order == null) {
+      return;
+    }
+    for (String name : raftOwners(disk)) {
+      if (holdsLog(disk, name)) {
+        String aside = "before-refill-%x-%s".formatted(order.lineage(), name);
+        LOG.info("Setting {} aside as {}, for the refill", name, aside);
+        disk.rename(name, aside);
+      } else {
+        disk.delete(name);
+      }
+    }
+    disk.delete("rows");
+    disk.sync();
+    RaftGroups.markRefill(disk, order.lineage());
+    disk.delete(ORDER);
+    disk.sync();
+  }
+
+  private static List<String> raftOwners(Disk disk) {
+    return disk.list().stream().filter(name -> name.matches("control|log-\\d+")).toList();
+  }
+
+  private static boolean holdsLog(Disk disk, String name) {
+    return !disk.folder(name).folder("raft").list().isEmpty();
+  }
+
+  private static SmallFile<RefillOrder> file(Disk disk) {
+    return new SmallFile<>(disk, ORDER, 1, Codec.of(RefillOrder.class));
+  }
+}

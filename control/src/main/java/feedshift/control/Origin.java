@@ -1,0 +1,84 @@
+package feedshift.control;
+
+import feedshift.core.DcState.Phase;
+import feedshift.core.DcState.Refill;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record of the control log that says whose data this is, and whether it can be trusted. Each
+ * replaces the one before. The other data center reads it too, so its fields are fixed.
+ *
+ * @param phase never {@code STOPPED}, which {@code halt} says
+ * @param peer the other data center's lineage, or 0 until the two have met
+ */
+public record Origin(
+    long version, long lineage, Phase phase, long peer, List<Refill> refills, @Nullable Halt halt) {
+  /** In the place of a {@link Decision}'s format byte, and clear of the formats to come. */
+  private static final int KIND = 64;
+
+  private static final Codec<Origin> CODEC = Codec.of(Origin.class);
+
+  /** The log stores ordinals, so add only at the end. */
+  public enum Cause {
+    /** Saved events or cuts are gone. */
+    SHORT,
+    /** The other data center has gone on with another history of this one. */
+    FOREIGN,
+    /** The two are of different clusters, and neither can tell which is the right one. */
+    IN_DOUBT
+  }
+
+  /**
+   * Why the data center answers nothing.
+   *
+   * @param partition one that is short, or -1
+   * @param position the halt ends if that partition's home stream reaches this
+   */
+  public record Halt(Cause cause, String reason, int partition, long position) {
+    Halt(Cause cause, String reason) {
+      this(cause, reason, -1, 0);
+    }
+  }
+
+  static boolean isEncodedIn(byte[] entry) {
+    return entry[0] == KIND;
+  }
+
+  static Origin decode(byte[] entry) {
+    return CODEC.read(new ByteReader(entry, 1, entry.length - 1));
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().putByte(KIND);
+    CODEC.write(this, out);
+    return out.toArray();
+  }
+
+  boolean isServing() {
+    return phase == Phase.SERVING && halt == null;
+  }
+
+  boolean isHaltedBy(Cause cause) {
+    return halt != null && halt.cause() == cause;
+  }
+
+  Origin in(Phase next) {
+    return new Origin(version + 1, lineage, next, peer, refills, halt);
+  }
+
+  Origin pairedWith(long next) {
+    return new Origin(version + 1, lineage, phase, next, refills, halt);
+  }
+
+  Origin with(List<Refill> next) {
+    return new Origin(version + 1, lineage, phase, peer, next, halt);
+  }
+
+  Origin haltedBy(@Nullable Halt next) {
+    return new Origin(version + 1, lineage, phase, peer, refills, next);
+  }
+}

@@ -1,0 +1,306 @@
+package feedshift.control;
+
+import feedshift.control.Origin.Cause;
+import feedshift.control.Origin.Halt;
+import feedshift.control.PeerApi.HomeCut;
+import feedshift.control.PeerApi.Introduction;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.DcApi.LogState;
+import feedshift.core.DcApi.Loss;
+import feedshift.core.DcState;
+import feedshift.core.DcState.Phase;
+import feedshift.core.Layout;
+import feedshift.consensus.ReplicatedLog;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether the data center may answer from its data. Every replica keeps asking the other
+ * data center who it is, and the one that leads records what follows as an {@link Origin}. A
+ * deposed leader's ledger is short too, but its record never commits.
+ */
+final class Warden {
+  private static final Logger LOG = LoggerFactory.getLogger(Warden.class);
+  private static final Duration TIMEOUT = Duration.ofMillis(800);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration RETRY = Duration.ofMillis(50);
+  private static final long COMPLAINT_PERIOD_MILLIS = 10_000;
+
+  /** After a start, how long the other data center may be silent before the link counts as cut. */
+  private static final long SILENT_GRACE_MILLIS = 3000;
+
+  /** The same while its nodes answer, but are still starting. */
+  private static final long STARTING_GRACE_MILLIS = 8000;
+
+  private final Host host;
+  private final Layout layout;
+  private final Loop loop;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final long refillLineage;
+  private final Runnable onChange;
+  private final Dc dc;
+  private final int[] others;
+
+  /** The start, or the last answer of the other data center. */
+  private long silentSince;
+
+  private long graceMillis;
+  private long complainAt;
+  private int turn;
+  private boolean leads;
+  private boolean isRecording;
+
+  /** Whether the other data center has had its say on this replica's ledger, or its time for it. */
+  private boolean isChecked;
+
+  private boolean isConfirmed;
+  private boolean isTurnedAway;
+  private Refilling refilling;
+
+  /** {@code onChange} runs whenever {@link #mayMakeCuts} may have changed. */
+  Warden(
+      Host host,
+      Layout layout,
+      Loop loop,
+      ReplicatedLog log,
+      Ledger ledger,
+      long refillLineage,
+      Runnable onChange) {
+    this.host = host;
+    this.layout = layout;
+    this.loop = loop;
+    this.log = log;
+    this.ledger = ledger;
+    this.refillLineage = refillLineage;
+    this.onChange = onChange;
+    dc = layout.node(host.node()).dc();
+    others = ControlRole.replicas(layout, dc.other());
+    silentSince = now();
+    complainAt = now() + SILENT_GRACE_MILLIS;
+    graceMillis = others.length == 0 ? 0 : SILENT_GRACE_MILLIS;
+    refilling = new Refilling(layout, dc);
+  }
+
+  void start() {
+    if (others.length > 0) {
+      poll();
+    }
+  }
+
+  /** Whether the data center may answer, as far as this replica knows. Safe on any thread. */
+  boolean isServing() {
+    Origin origin = ledger.origin();
+    return origin != null && origin.isServing();
+  }
+
+  /** Safe on any thread. */
+  void requireServing() {
+    if (!isServing()) {
+      throw new Refused(Refused.Reason.NOT_READY, "this data center is not serving");
+    }
+  }
+
+  /** Whether the other data center may be given this one's cuts and events. */
+  boolean isLinked() {
+    Origin origin = ledger.origin();
+    return isConfirmed || (origin != null && origin.phase() == Phase.SERVING && origin.peer() == 0);
+  }
+
+  boolean leads() {
+    return leads;
+  }
+
+  /** Cuts and origins are never in flight together, so each is decided on the committed state. */
+  boolean mayMakeCuts() {
+    return leads && !isRecording && isChecked && isServing();
+  }
+
+  /** An earlier leader has served since this replica started, so it has made the check. */
+  void inheritCheck() {
+    isChecked = true;
+    onChange.run();
+  }
+
+  void leading(boolean leading) {
+    leads = leading;
+    isRecording = false;
+    refilling = new Refilling(layout, dc);
+    if (leading && ledger.origin() == null) {
+      record(new Origin(1, log.lineage(), firstPhase(), 0, List.of(), null));
+    }
+  }
+
+  private Phase firstPhase() {
+    if (log.lineage() == refillLineage) {
+      return Phase.REFILLING;
+    }
+    // Records without an origin were written before there were origins.
+    return ledger.version() > 0 || others.length == 0 ? Phase.SERVING : Phase.FOUNDING;
+  }
+
+  /** The ledger has taken a new origin. */
+  void committed() {
+    isRecording = false;
+    onChange.run();
+  }
+
+  void tick() {
+    Origin origin = ledger.origin();
+    if (origin == null || !log.isCurrent()) {
+      return;
+    }
+    if (!origin.isServing() && now() >= complainAt) {
+      complainAt = now() + COMPLAINT_PERIOD_MILLIS;
+      LOG.warn("No read or write is answered, because {}", why(origin));
+    }
+    if (!isChecked && now() - silentSince >= graceMillis) {
+      inheritCheck();
+    }
+    if (leads && !isRecording && origin.phase() == Phase.REFILLING) {
+      Decision firstCut = refilling.firstCut(ledger, origin.refills().size(), now());
+      if (firstCut != null) {
+        LOG.info("The {} has the log again, and rebuilds its stores", dc);
+        log.append(firstCut.encode());
+        record(origin.in(Phase.SERVING));
+      }
+    }
+  }
+
+  /** Call on the leader. */
+  DcState state() {
+    Origin origin = ledger.origin();
+    if (origin == null || isRecording || (origin.isServing() && !isChecked)) {
+      throw new Refused(Refused.Reason.NOT_READY, "control is checking its data");
+    }
+    return new DcState(
+        origin.version(),
+        origin.lineage(),
+        origin.halt() != null || (isTurnedAway && !origin.isServing()) ? Phase.STOPPED : origin.phase(),
+        why(origin),
+        origin.peer(),
+        isLinked(),
+        origin.refills());
+  }
+
+  Introduction introduction() {
+    Origin origin = ledger.origin();
+    if (origin == null || !log.isCurrent()) {
+      throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
+    }
+    Cut newest = ledger.newest();
+    return new Introduction(origin, isConfirmed, newest.positions(), newest.epochs());
+  }
+
+  void heard(LogState state) {
+    Origin origin = ledger.origin();
+    if (!leads || isRecording || origin == null || state.peerLineage() != origin.peer()) {
+      return;
+    }
+    Loss loss = state.loss();
+    Halt halt = origin.halt();
+    if (origin.phase() == Phase.REFILLING) {
+      refilling.heard(state);
+    } else if (loss != null && !origin.isHaltedBy(Cause.SHORT)) {
+      String reason = "in partition " + state.partition() + ", " + loss.reason();
+      record(origin.haltedBy(new Halt(Cause.SHORT, reason, state.partition(), loss.position())));
+    } else if (loss == null
+        && halt != null
+        && halt.partition() == state.partition()
+        && state.committed().position(dc) >= halt.position()) {
+      LOG.info("Partition {} has its events again", state.partition());
+      record(origin.haltedBy(null));
+    }
+  }
+
+  private void poll() {
+    loop.call(
+        others[turn++ % others.length],
+        PeerApi.INTRODUCE,
+        Method.NONE,
+        TIMEOUT,
+        other -> {
+          heard(other);
+          loop.schedule(isSettled(other.origin()) ? PERIOD : RETRY, this::poll);
+        },
+        refusal -> {
+          Origin origin = ledger.origin();
+          if (refusal.reason() == Refused.Reason.NOT_READY
+              && origin != null
+              && origin.peer() != 0) {
+            graceMillis = STARTING_GRACE_MILLIS;
+          }
+          loop.schedule(RETRY.multipliedBy(isChecked ? 4 : 1), this::poll);
+        });
+    turn %= others.length;
+  }
+
+  private boolean isSettled(Origin theirs) {
+    return isChecked && isConfirmed && isServing() && theirs.phase() != Phase.REFILLING;
+  }
+
+  private void heard(Introduction other) {
+    silentSince = now();
+    Origin own = ledger.origin();
+    if (own == null || !log.isCurrent()) {
+      return;
+    }
+    isTurnedAway = own.phase() == Phase.FOUNDING && judge(own, other).equals(own);
+    if (leads && !isRecording) {
+      Origin next = judge(own, other);
+      if (next.phase() == Phase.REFILLING && next.version() == own.version()) {
+        next = refilling.heard(own, other, now());
+      }
+      if (next.version() != own.version()) {
+        record(next);
+      } else {
+        inheritCheck();
+      }
+    }
+    isConfirmed |= Pairing.arePaired(own, other.origin());
+  }
+
+  private Origin judge(Origin own, Introduction other) {
+    HomeCut here = HomeCut.of(ledger.newest().positions(), layout, dc);
+    HomeCut there = HomeCut.of(other.positions(), layout, dc);
+    return Pairing.next(own, isConfirmed, other, !here.holds(there));
+  }
+
+  private void record(Origin next) {
+    isRecording = true;
+    complainAt = next.halt() == null ? complainAt : now();
+    onChange.run();
+    log.append(next.encode());
+  }
+
+  private String why(Origin origin) {
+    String remedy = "To fill it from the %s, run: feedshift refill --dc %s".formatted(dc.other(), dc);
+    Halt halt = origin.halt();
+    if (halt != null) {
+      return "the %s has stopped: %s. Bring back its newest disks, if they exist. %s"
+          .formatted(dc, halt.reason(), remedy);
+    }
+    return switch (origin.phase()) {
+      case FOUNDING ->
+          isTurnedAway
+              ? "--new-cluster is refused, since the %s already has a history and the %s is empty. %s"
+                  .formatted(dc.other(), dc, remedy)
+              : "the %s has started as part of a new cluster, and waits for the %s to say that it is new too"
+                  .formatted(dc, dc.other());
+      case REFILLING -> "the %s is being refilled from the %s".formatted(dc, dc.other());
+      case SERVING, STOPPED -> "";
+    };
+  }
+
+  private long now() {
+    return ControlRole.millis(host);
+  }
+}

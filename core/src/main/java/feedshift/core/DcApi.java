@@ -1,0 +1,56 @@
+package feedshift.core;
+
+import feedshift.runtime.Method;
+import org.jspecify.annotations.Nullable;
+
+/** Calls about a data center as a whole: whether its data can be trusted, and its refill. */
+public final class DcApi {
+  private DcApi() {}
+
+  /** Asks control's leader. */
+  public static final Method<Method.None, DcState> STATE =
+      Method.of(57, "dc_state", Method.None.class, DcState.class);
+
+  /**
+   * A log replica tells control's leader of a loss, or of its progress while the data center does
+   * not serve.
+   */
+  public static final Method<LogState, Method.None> LOG_STATE =
+      Method.of(58, "log_state", LogState.class, Method.None.class);
+
+  /**
+   * One replica's state.
+   *
+   * @param peerLineage that of the data center whose word the replica has taken
+   * @param isFilled in a refill, whether it has all home events that the other data center has
+   */
+  public record LogState(
+      int partition,
+      long peerLineage,
+      LogApi.Place committed,
+      boolean isFilled,
+      @Nullable Loss loss) {}
+
+  /**
+   * Proof that a partition has lost saved events.
+   *
+   * @param position the log is whole again if its home stream reaches this
+   */
+  public record Loss(long position, String reason) {
+    /** The position of a loss that no length makes good. */
+    public static final long FOR_GOOD = Long.MAX_VALUE;
+  }
+
+  /** Asks any node whether it has written anything to a Raft log. */
+  public static final Method<Method.None, HoldsLog> HOLDS_LOG =
+      Method.of(88, "holds_log", Method.None.class, HoldsLog.class);
+
+  public record HoldsLog(boolean holdsLog) {}
+
+  /** Has any node set its data aside at its next start, and take part in a refill. */
+  public static final Method<RefillOrder, Method.None> PREPARE_REFILL =
+      Method.of(89, "prepare_refill", RefillOrder.class, Method.None.class);
+
+  /** The lineage that the data center is to have. */
+  public record RefillOrder(long lineage) {}
+}

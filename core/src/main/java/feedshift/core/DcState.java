@@ -1,0 +1,47 @@
+package feedshift.core;
+
+import java.util.List;
+
+/**
+ * Whether a data center may answer from its data, and which history that data must be of. Control
+ * decides it, and every other role follows it through a {@link DcWatch}.
+ *
+ * @param version rises with each change within one lineage
+ * @param lineage a random number that names this data center's history. Its Raft logs and row
+ *     shards store it. A refill, or a cluster made again from the same file, has another
+ * @param why what keeps it from serving, and the way out; empty while it serves
+ * @param peerLineage the other data center's lineage, or 0 until the two have met
+ * @param isLinked whether the other data center has recognized this one since it started
+ * @param refills every refill of either data center, oldest first
+ */
+public record DcState(
+    long version,
+    long lineage,
+    Phase phase,
+    String why,
+    long peerLineage,
+    boolean isLinked,
+    List<Refill> refills) {
+
+  /** Control's log stores ordinals, so add only at the end. */
+  public enum Phase {
+    /** It has started from nothing, and the other data center has not said that it has too. */
+    FOUNDING,
+    /** It is copying the log from the other data center. */
+    REFILLING,
+    SERVING,
+    /** Its data is known to be short or foreign. */
+    STOPPED
+  }
+
+  /**
+   * One data center was filled again from the other.
+   *
+   * @param kept for each partition, how many of its home events the other one had
+   */
+  public record Refill(Dc dc, long[] kept) {}
+
+  public boolean isServing() {
+    return phase == Phase.SERVING;
+  }
+}

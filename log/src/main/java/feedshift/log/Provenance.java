@@ -1,0 +1,188 @@
+package feedshift.log;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
+import feedshift.core.DcWatch;
+import feedshift.core.LogApi;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a replica may answer from its data, and tells control of a loss. A replica is
+ * <em>proven</em> once its peers have accepted its log, its index fits that log, and the log is of
+ * the lineage that control names. The questions are safe on any thread.
+ */
+final class Provenance {
+  private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private final Partition partition;
+  private final Loop loop;
+  private final Supplier<ReplicatedLog> log;
+  private final RecentEntries recent;
+  private final Witnesses witnesses;
+  private final IndexCheck indexCheck;
+  private final DcWatch watch;
+
+  private volatile boolean hasBeenCurrent;
+
+  /** It stays set, since the other data center checks its own disks when it starts. */
+  private volatile boolean hasBeenLinked;
+
+  private long peerLineage;
+  private boolean isProving;
+  private boolean hasComplained;
+
+  Provenance(
+      Partition partition,
+      Loop loop,
+      Supplier<ReplicatedLog> log,
+      RecentEntries recent,
+      Witnesses witnesses,
+      IndexCheck indexCheck) {
+    this.partition = partition;
+    this.loop = loop;
+    this.log = log;
+    this.recent = recent;
+    this.witnesses = witnesses;
+    this.indexCheck = indexCheck;
+    watch = DcWatch.start(partition.host(), loop, partition.layout());
+  }
+
+  /** The data center's lineage, or 0 until control has said. */
+  long lineage() {
+    DcState state = watch.state();
+    return state == null ? 0 : state.lineage();
+  }
+
+  boolean isServing() {
+    DcState state = provenState();
+    return state != null && state.isServing();
+  }
+
+  /** Whether control has said that the data center does not serve. */
+  boolean isHeldByControl() {
+    DcState state = watch.state();
+    return state != null && !state.isServing();
+  }
+
+  /** Whether the other data center has agreed to refill this one, and the refill goes on. */
+  boolean isRefilling() {
+    DcState state = provenState();
+    return state != null && state.phase() == DcState.Phase.REFILLING && hasBeenLinked;
+  }
+
+  /** Whether events may pass between the data centers. */
+  boolean isLinked() {
+    return hasBeenLinked && isServing();
+  }
+
+  void requireServing() {
+    if (!isServing()) {
+      DcState state = provenState();
+      throw new Refused(
+          Refused.Reason.NOT_READY,
+          state != null ? state.why() : "the replica's data is not proven to be this cluster's");
+    }
+  }
+
+  void requireLinked() {
+    requireServing();
+    if (!hasBeenLinked) {
+      throw new Refused(Refused.Reason.NOT_READY, "the data centers have yet to recognize each other");
+    }
+  }
+
+  /** Call on the loop. {@code isFilled} is as in {@link DcApi.LogState}. */
+  void tick(boolean leads, boolean isFilled) {
+    indexCheck.runIfDue();
+    hasBeenCurrent = hasBeenCurrent || log.get().isCurrent();
+    DcState state = provenState();
+    if (state == null) {
+      complainIfForeign();
+      return;
+    }
+    if (state.peerLineage() != peerLineage) {
+      if (peerLineage != 0) {
+        witnesses.forget();
+      }
+      peerLineage = state.peerLineage();
+    }
+    hasBeenLinked = hasBeenLinked || state.isLinked();
+    LogPoint end = recent.committed();
+    DcApi.Loss loss = witnesses.lossAt(end);
+    if (loss != null || (leads && !state.isServing())) {
+      loop.send(
+          watch.controlLeader(),
+          DcApi.LOG_STATE,
+          new DcApi.LogState(partition.number(), peerLineage, end.place(), isFilled, loss));
+    } else if (leads && !isProving && witnesses.objectionTo(end) != null) {
+      proveLoss(witnesses.furthest(), peerLineage);
+    }
+  }
+
+  private @Nullable DcState provenState() {
+    DcState state = watch.state();
+    return state != null
+            && hasBeenCurrent
+            && indexCheck.hasPassed()
+            && state.lineage() == log.get().lineage()
+        ? state
+        : null;
+  }
+
+  private void complainIfForeign() {
+    if (!hasComplained && hasBeenCurrent && lineage() != 0 && lineage() != log.get().lineage()) {
+      hasComplained = true;
+      LOG.warn(
+          "Partition {} answers nothing, because its log and control's are of different histories. Bring back the right folders, or run: feedshift refill --dc {}",
+          partition.number(),
+          partition.home());
+    }
+  }
+
+  /** A deposed leader is short too. But any two replicas together have all that was committed. */
+  private void proveLoss(long seen, long witness) {
+    int[] replicas = partition.layout().logReplicas(partition.home(), partition.number());
+    int peer = replicas[loop.random().nextInt(replicas.length)];
+    if (peer == partition.host().node()) {
+      return;
+    }
+    isProving = true;
+    askSaved(
+        peer,
+        seen,
+        () ->
+            askSaved(
+                partition.host().node(),
+                seen,
+                () -> {
+                  isProving = false;
+                  if (witness == peerLineage) {
+                    witnesses.provenMissing(seen);
+                  }
+                }));
+  }
+
+  private void askSaved(int node, long seen, Runnable ifShort) {
+    loop.call(
+        node,
+        LogApi.SAVED,
+        new LogApi.SavedQuery(partition.number()),
+        TIMEOUT,
+        saved -> {
+          if (saved.homePosition() < seen) {
+            ifShort.run();
+          } else {
+            isProving = false;
+          }
+        },
+        _ -> isProving = false);
+  }
+}

@@ -2,11 +2,11 @@ package feedshift.cli;
 
 import static feedshift.cli.LocalProcesses.RELAY;
 
-import feedshift.core.DcState;
-import feedshift.core.Dc;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
+import feedshift.core.Dc;
+import feedshift.core.DcState;
 import feedshift.host.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package feedshift.cli;
 
-import feedshift.runtime.ForeignData;
 import feedshift.core.ClusterFile;
 import feedshift.harness.BenchCommand;
 import feedshift.harness.DemoCommand;
 import feedshift.harness.chaos.ChaosCommand;
 import feedshift.runtime.DamagedData;
+import feedshift.runtime.ForeignData;
 import feedshift.runtime.NewerFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,7 +70,9 @@ public final class Main {
           command.getErr().println("feedshift: " + explain(e));
           return e instanceof Failure failure
               ? failure.exitCode()
-              : e instanceof ClusterFile.Invalid || e instanceof ForeignData ? Failure.USAGE : Failure.FAILED;
+              : e instanceof ClusterFile.Invalid || e instanceof ForeignData
+                  ? Failure.USAGE
+                  : Failure.FAILED;
         });
   }
 

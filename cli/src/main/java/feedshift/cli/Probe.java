@@ -1,16 +1,14 @@
 package feedshift.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import feedshift.core.Role;
-import feedshift.core.LogApi;
-import feedshift.core.DcState;
-import feedshift.core.DcApi;
-import feedshift.core.Dc;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.Layout;
+import feedshift.core.LogApi;
 import feedshift.core.NodeApi;
+import feedshift.core.Role;
 import feedshift.host.ToolClient;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
@@ -21,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks nodes whether they are ready, all at once, so that a frozen one delays no other. */
 final class Probe implements AutoCloseable {
@@ -68,7 +68,9 @@ final class Probe implements AutoCloseable {
     return IntStream.range(0, layout.partitions())
         .allMatch(partition ->
             firstAnswer(
-                    layout.logReplicas(dc, partition), LogApi.SAVED, new LogApi.SavedQuery(partition))
+                    layout.logReplicas(dc, partition),
+                    LogApi.SAVED,
+                    new LogApi.SavedQuery(partition))
                 != null);
   }
 

@@ -124,7 +124,8 @@ final class RefillCommand implements Callable<Integer> {
     if (state != null
         && state.isServing()
         && Deadline.after(VERDICT_WAIT).await(() -> probe.hasWholeLog(lost))) {
-      throw Failure.failed("the " + lost + " is serving and has its whole log, so it is left alone");
+      throw Failure.failed(
+          "the " + lost + " is serving and has its whole log, so it is left alone");
     }
     return state;
   }
@@ -139,9 +140,11 @@ final class RefillCommand implements Callable<Integer> {
     return state[0];
   }
 
-  private void restartEmpty(Probe probe, List<Node> nodes, long lineage, @Nullable LocalCluster local)
+  private void restartEmpty(
+      Probe probe, List<Node> nodes, long lineage, @Nullable LocalCluster local)
       throws IOException {
-    System.out.printf("Restarting the %d nodes of the %s without their data.%n", nodes.size(), lost);
+    System.out.printf(
+        "Restarting the %d nodes of the %s without their data.%n", nodes.size(), lost);
     nodes.forEach(node -> ask(probe, node, DcApi.PREPARE_REFILL, new DcApi.RefillOrder(lineage)));
     if (local != null) {
       local.relaunch(nodes);

@@ -1,6 +1,5 @@
 package feedshift.control;
 
-import org.jspecify.annotations.Nullable;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
@@ -9,6 +8,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.SmallFile;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the control log adds up to at one index, so that a restart replays only what follows. */
 public record Checkpoint(

@@ -1,12 +1,12 @@
 package feedshift.control;
 
-import feedshift.core.DcApi;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.control.PeerApi.HomeCuts;
 import feedshift.control.PeerApi.HomeCutsQuery;
 import feedshift.core.ControlApi;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.DamagedData;
@@ -69,7 +69,8 @@ public final class ControlRole {
     Dc dc = layout.node(host.node()).dc();
     Disk folder = host.disk().folder("control");
     checkpointFile = Checkpoint.fileIn(folder);
-    Checkpoint checkpoint = readCheckpoint(checkpointFile, RaftGroups.lineageIn(folder.folder("raft")), layout);
+    Checkpoint checkpoint =
+        readCheckpoint(checkpointFile, RaftGroups.lineageIn(folder.folder("raft")), layout);
     checkpointIndex = checkpoint.index();
     ledger = new Ledger(layout, dc, checkpoint);
     HomeHistory history = ledger.history();
@@ -88,7 +89,8 @@ public final class ControlRole {
             folder.folder("raft"),
             checkpointIndex,
             new Follower());
-    warden = new Warden(host, layout, loop, log, ledger, groups.refillLineage(), this::leadIfAllowed);
+    warden =
+        new Warden(host, layout, loop, log, ledger, groups.refillLineage(), this::leadIfAllowed);
     built.complete(warden);
   }
 
@@ -105,7 +107,8 @@ public final class ControlRole {
     return Math.floorDiv(host.nanoTime(), 1_000_000);
   }
 
-  private static Checkpoint readCheckpoint(SmallFile<Checkpoint> file, long lineage, Layout layout) {
+  private static Checkpoint readCheckpoint(
+      SmallFile<Checkpoint> file, long lineage, Layout layout) {
     try {
       Checkpoint found = Objects.requireNonNullElse(file.read(), Checkpoint.first(layout));
       Origin origin = found.origin();

@@ -1,12 +1,12 @@
 package feedshift.control;
 
-import org.jspecify.annotations.Nullable;
 import feedshift.control.PeerApi.HomeCut;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the committed records add up to. Every replica keeps one. */
 final class Ledger {

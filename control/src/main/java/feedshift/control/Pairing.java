@@ -79,7 +79,10 @@ final class Pairing {
     }
     return other.isConfirmed()
         ? halt(own, Cause.FOREIGN, "its data is of another history than the other data center's")
-        : halt(own, Cause.IN_DOUBT, "the two data centers hold different clusters' data, and either may be the wrong one");
+        : halt(
+            own,
+            Cause.IN_DOUBT,
+            "the two data centers hold different clusters' data, and either may be the wrong one");
   }
 
   private static Origin halt(Origin own, Cause cause, String reason) {

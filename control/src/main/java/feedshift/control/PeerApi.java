@@ -1,12 +1,12 @@
 package feedshift.control;
 
-import java.util.stream.IntStream;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Calls between control nodes. */
 public final class PeerApi {

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.consensus.ReplicatedLog;
 import feedshift.control.Origin.Cause;
 import feedshift.control.Origin.Halt;
 import feedshift.control.PeerApi.HomeCut;
@@ -11,14 +12,12 @@ import feedshift.core.DcApi.Loss;
 import feedshift.core.DcState;
 import feedshift.core.DcState.Phase;
 import feedshift.core.Layout;
-import feedshift.consensus.ReplicatedLog;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -184,7 +183,9 @@ final class Warden {
     return new DcState(
         origin.version(),
         origin.lineage(),
-        origin.halt() != null || (isTurnedAway && !origin.isServing()) ? Phase.STOPPED : origin.phase(),
+        origin.halt() != null || (isTurnedAway && !origin.isServing())
+            ? Phase.STOPPED
+            : origin.phase(),
         why(origin),
         origin.peer(),
         isLinked(),
@@ -282,7 +283,8 @@ final class Warden {
   }
 
   private String why(Origin origin) {
-    String remedy = "To fill it from the %s, run: feedshift refill --dc %s".formatted(dc.other(), dc);
+    String remedy =
+        "To fill it from the %s, run: feedshift refill --dc %s".formatted(dc.other(), dc);
     Halt halt = origin.halt();
     if (halt != null) {
       return "the %s has stopped: %s. Bring back its newest disks, if they exist. %s"

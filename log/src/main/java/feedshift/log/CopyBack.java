@@ -1,7 +1,5 @@
 package feedshift.log;
 
-import java.util.Arrays;
-import java.util.ArrayDeque;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.EventView;
 import feedshift.runtime.ByteReader;
@@ -9,6 +7,8 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,7 @@
 package feedshift.log;
 
-import feedshift.core.Dc;
 import feedshift.consensus.ReplicatedLog;
+import feedshift.core.Dc;
 import feedshift.core.NodeApi;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
@@ -51,7 +51,9 @@ final class IndexCheck {
     boolean isOtherSides =
         folder.folder(IdentityIndex.FOLDER).list().contains(stamp(partition.remote()));
     if (isOtherSides) {
-      LOG.warn("The identity index of partition {} is not of its log, and is rebuilt", partition.number());
+      LOG.warn(
+          "The identity index of partition {} is not of its log, and is rebuilt",
+          partition.number());
     }
     if (isOtherSides || folder.list().contains(MARKER)) {
       folder.delete(IdentityIndex.FOLDER);

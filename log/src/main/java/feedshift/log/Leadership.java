@@ -1,6 +1,5 @@
 package feedshift.log;
 
-import java.util.function.BooleanSupplier;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
 import feedshift.log.ColdLookups.Pending;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** One spell of leading a partition: turns queued appends and mirrored events into entries. */
 final class Leadership {

@@ -62,7 +62,9 @@ public final class LogRole {
         LogApi.CHECKSUMS, (from, query) -> replica(query.partition()).lookups().checksums(query));
     host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).rangesAbroad().pull(pull));
     host.serve(MirrorApi.SEAL, (from, seal) -> replica(seal.partition()).seal());
-    host.serve(MirrorApi.PULL_BACK, (from, pull) -> replica(pull.partition()).rangesAbroad().pullBack(pull));
+    host.serve(
+        MirrorApi.PULL_BACK,
+        (from, pull) -> replica(pull.partition()).rangesAbroad().pullBack(pull));
   }
 
   private Replica replica(int partition) {

@@ -1,8 +1,5 @@
 package feedshift.log;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import feedshift.core.EventView;
 import feedshift.core.Role;
 import feedshift.runtime.ByteReader;
@@ -10,6 +7,9 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,12 @@ final class Mirror {
   private boolean pulling;
   private boolean stopped;
 
-  Mirror(Partition partition, Loop loop, LogPoint start, BooleanSupplier isAllowed, Runnable onArrival) {
+  Mirror(
+      Partition partition,
+      Loop loop,
+      LogPoint start,
+      BooleanSupplier isAllowed,
+      Runnable onArrival) {
     this.isAllowed = isAllowed;
     this.partition = partition;
     this.loop = loop;
@@ -77,7 +82,8 @@ final class Mirror {
   /** See {@link MirrorApi#SEAL}. The proof is an empty entry, behind the events that wait here. */
   void seal(CompletableFuture<MirrorApi.Sealed> answer) {
     if (seals.size() == MOST_SEALS) {
-      answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, "the mirror stands still"));
+      answer.completeExceptionally(
+          new Refused(Refused.Reason.NOT_READY, "the mirror stands still"));
       return;
     }
     sealCount++;

@@ -95,7 +95,8 @@ final class Provenance {
   void requireLinked() {
     requireServing();
     if (!hasBeenLinked) {
-      throw new Refused(Refused.Reason.NOT_READY, "the data centers have yet to recognize each other");
+      throw new Refused(
+          Refused.Reason.NOT_READY, "the data centers have yet to recognize each other");
     }
   }
 

@@ -280,7 +280,9 @@ final class Replica implements ReplicatedLog.Listener {
     }
   }
 
-  /** The leadership that this ends has nothing in flight, since it could neither write nor mirror. */
+  /**
+   * The leadership that this ends has nothing in flight, since it could neither write nor mirror.
+   */
   private void startCopyBack() {
     leading(false);
     copyBack =

@@ -2,13 +2,13 @@ package feedshift.log;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import feedshift.core.DcState;
-import feedshift.core.DcApi;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.LogOrders;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.Layout;

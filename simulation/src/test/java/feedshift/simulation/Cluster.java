@@ -1,19 +1,19 @@
 package feedshift.simulation;
 
-import feedshift.runtime.ForeignData;
-import feedshift.runtime.Method;
-import feedshift.core.DcApi;
-import feedshift.core.NodeApi;
 import feedshift.cli.Roles;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
 import feedshift.core.Layout;
+import feedshift.core.NodeApi;
 import feedshift.core.Role;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.GatewayNode;
 import feedshift.runtime.Disk;
+import feedshift.runtime.ForeignData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;

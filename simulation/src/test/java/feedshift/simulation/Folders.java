@@ -29,7 +29,9 @@ record Folders(StoredCluster files) {
     for (Dc dc : Dc.values()) {
       // In many writes, so that control has a checkpoint.
       for (long first = 0; first < checkIns; first += 5) {
-        app.save(dc, App.each(dc.ordinal() * (long) checkIns + first, 5, id -> app.checkin(id % 8, id, 1)));
+        app.save(
+            dc,
+            App.each(dc.ordinal() * (long) checkIns + first, 5, id -> app.checkin(id % 8, id, 1)));
         world.runFor(Duration.ofMillis(30));
       }
     }
@@ -47,7 +49,9 @@ record Folders(StoredCluster files) {
         .flatMap(path -> {
           int first = path.indexOf('/');
           int second = path.indexOf('/', first + 1);
-          return List.of(first, second).stream().filter(end -> end > 0).map(end -> path.substring(0, end));
+          return List.of(first, second).stream()
+              .filter(end -> end > 0)
+              .map(end -> path.substring(0, end));
         })
         .filter(folder -> folder.matches(pattern))
         .distinct()
@@ -90,6 +94,8 @@ record Folders(StoredCluster files) {
 
   private static Disk parentOf(Disk disk, String path) {
     int slash = path.indexOf('/');
-    return slash < 0 ? disk : parentOf(disk.folder(path.substring(0, slash)), path.substring(slash + 1));
+    return slash < 0
+        ? disk
+        : parentOf(disk.folder(path.substring(0, slash)), path.substring(slash + 1));
   }
 }

@@ -56,7 +56,8 @@ class ForeignDataTest {
     saveRound(EAST);
     cluster.cutLink();
     restore(EAST, old);
-    app.save(EAST, App.each(0, 2 * USERS * CHECK_INS, id -> app.like(id % USERS, 1_000_000 + id, 1, 1)));
+    app.save(
+        EAST, App.each(0, 2 * USERS * CHECK_INS, id -> app.like(id % USERS, 1_000_000 + id, 1, 1)));
     world.heal();
     world.runFor(Duration.ofSeconds(5));
 
@@ -298,7 +299,8 @@ class ForeignDataTest {
         cluster.send(
             app.gateway(dc),
             call,
-            reply -> assertThat(reply.status()).as("%s: %s", call.uri(), reply.text()).isIn(0, 503));
+            reply ->
+                assertThat(reply.status()).as("%s: %s", call.uri(), reply.text()).isIn(0, 503));
       }
       world.runFor(Duration.ofMillis(50));
     }
@@ -311,7 +313,8 @@ class ForeignDataTest {
     saveRound(dc);
     world.runFor(Duration.ofSeconds(2));
     for (int user = 0; user < USERS; user++) {
-      assertThat(app.counter(dc, "/v1/users/" + user, "checkins")).isEqualTo((long) rounds * CHECK_INS);
+      assertThat(app.counter(dc, "/v1/users/" + user, "checkins"))
+          .isEqualTo((long) rounds * CHECK_INS);
       assertThat(app.feed(dc, "/v1/users/" + user + "/posts")).hasSize(rounds * CHECK_INS);
     }
   }

@@ -64,7 +64,8 @@ class StalledLinkTest {
       Scenario s, int node, IntFunction<Http.Call> requests, Consumer<Http.Reply> check) {
     int gateway = s.east(Role.GATEWAY)[0];
     List<Long> millis = new ArrayList<>();
-    s.cluster.slowDown(gateway, node, STALL);
+    // In full for every message, so that the stall outlasts the requests whatever the seed draws.
+    s.world.setDelay(gateway, node, STALL, Duration.ZERO);
     for (int i = 0; i < REQUESTS; i++) {
       long sent = s.world.nanoTime();
       s.cluster.send(

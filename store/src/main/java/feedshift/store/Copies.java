@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import java.util.function.IntToLongFunction;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package feedshift.store;
 
-import feedshift.runtime.Bytes;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Codec;
 import feedshift.runtime.NewerFormat;
 

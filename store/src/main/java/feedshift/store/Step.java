@@ -261,7 +261,8 @@ final class Step {
               new ShardAdvance(
                       copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
                   .build(copy.store, manner.setsOldPostsApart());
-          copy.store.appendTogether(result.runs(), Mark.encode(reached, directory.size(), copy.owner));
+          copy.store.appendTogether(
+              result.runs(), Mark.encode(reached, directory.size(), copy.owner));
           if (manner.isReplay()) {
             // Left to the first live step, a list store's folding would hold up cuts for seconds.
             copy.store.forgetBefore(copy.oldestStoreVersion());

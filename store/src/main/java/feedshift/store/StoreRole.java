@@ -1,9 +1,9 @@
 package feedshift.store;
 
-import feedshift.core.DcWatch;
-import feedshift.core.DcState;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
+import feedshift.core.DcState;
+import feedshift.core.DcWatch;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Host;

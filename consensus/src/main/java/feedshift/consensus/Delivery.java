@@ -1,11 +1,7 @@
 package feedshift.consensus;
 
-import java.util.List;
-
 /** Tells the listener of each entry once, whether it came through Raft or was copied. */
 final class Delivery {
-  private static final int SLICE_BYTES = 256 << 10;
-
   private final SegmentLog log;
   private final ReplicatedLog.Listener listener;
   private volatile long delivered;
@@ -54,9 +50,19 @@ final class Delivery {
     delivered = entry.index();
   }
 
-  /** The next few committed entries that the listener has not had. */
-  List<Entry> backlogSlice() {
-    return log.someEntries(delivered + 1, log.committed(), SLICE_BYTES);
+  /** Whether entries that the listener has not had are deleted, so that it needs a snapshot. */
+  boolean hasMissedEntries() {
+    return log.firstIndex() > 1 && delivered <= log.firstIndex();
+  }
+
+  byte[] snapshot() {
+    return listener.snapshot(delivered);
+  }
+
+  void restore(long index, byte[] snapshot) {
+    truncatedFrom(delivered + 1);
+    listener.restore(index, snapshot);
+    delivered = index;
   }
 
   long newLineage() {

@@ -11,6 +11,8 @@ final class RaftApi {
       Method.of(2, "raft.survey", Survey.class, Surveyed.class);
   static final Method<Copy, Entries> COPY = Method.of(3, "raft.copy", Copy.class, Entries.class);
   static final Method<Mend, Entries> MEND = Method.of(4, "raft.mend", Mend.class, Entries.class);
+  static final Method<AskSnapshot, Snapshot> SNAPSHOT =
+      Method.of(5, "raft.snapshot", AskSnapshot.class, Snapshot.class);
 
   /** A message takes no more entries once it has this many bytes. */
   static final int BATCH_BYTES = 2 << 20;
@@ -62,6 +64,7 @@ final class RaftApi {
   /**
    * One replica's state.
    *
+   * @param firstIndex the entries before it have been deleted
    * @param isBlank it has no ballot, so its disk has not been in Raft yet
    * @param mayFound the node is marked as part of a new cluster
    * @param lineage see {@link ReplicatedLog#lineage}
@@ -69,13 +72,14 @@ final class RaftApi {
   record Status(
       Standing standing,
       int term,
+      long firstIndex,
       Position last,
       long committed,
       boolean isBlank,
       boolean mayFound,
       long lineage) {
     static final Status OF_EMPTY_DISK =
-        new Status(Standing.RESTARTED, 0, Position.START, 0, true, false, 0);
+        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0);
 
     boolean isOfOtherLineageThan(long other) {
       return lineage != other && lineage != 0 && other != 0;
@@ -87,6 +91,11 @@ final class RaftApi {
 
   /** Asks for committed entries that are damaged in a log that ends in {@code lastTerm}. */
   record Mend(int group, long from, long through, int lastTerm) {}
+
+  record AskSnapshot(int group) {}
+
+  /** The listener's state after the second of two committed entries. */
+  record Snapshot(Status source, List<Entry> entries, byte[] state) {}
 
   record Entries(Status source, List<Entry> entries) {}
 }

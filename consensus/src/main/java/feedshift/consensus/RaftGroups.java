@@ -52,9 +52,12 @@ public final class RaftGroups {
         RaftApi.SURVEY,
         (from, survey) -> ask(survey.group(), from, replica -> replica.serveSurvey(survey)));
     host.serve(
-        RaftApi.COPY, (from, copy) -> ask(copy.group(), from, replica -> replica.serveCopy(copy)));
+        RaftApi.COPY,
+        (from, copy) -> askLater(copy.group(), from, replica -> replica.serveCopy(copy)));
     host.serve(
-        RaftApi.MEND, (from, mend) -> ask(mend.group(), from, replica -> replica.serveMend(mend)));
+        RaftApi.MEND,
+        (from, mend) -> askLater(mend.group(), from, replica -> replica.serveMend(mend)));
+    host.serve(RaftApi.SNAPSHOT, (from, asked) -> ask(asked.group(), from, Replica::serveSnapshot));
   }
 
   /**
@@ -114,6 +117,18 @@ public final class RaftGroups {
       Disk folder,
       long deliveredIndex,
       ReplicatedLog.Listener listener) {
+    return open(groupId, members, loop, folder, new Retention.Local(), deliveredIndex, listener);
+  }
+
+  /** The same for a log whose old segments leave the disk. */
+  public ReplicatedLog open(
+      int groupId,
+      int[] members,
+      Loop loop,
+      Disk folder,
+      Retention retention,
+      long deliveredIndex,
+      ReplicatedLog.Listener listener) {
     Group group = new Group(groupId, members.clone(), host, loop);
     if (Arrays.stream(members).distinct().count() != MEMBERS
         || group.peers().length != MEMBERS - 1) {
@@ -126,7 +141,8 @@ public final class RaftGroups {
         new Replica(
             group,
             folder,
-            segmentBytes,
+            segmentBytesFor(retention),
+            retention,
             refill != 0 || isMarked(),
             ballot,
             deliveredIndex,
@@ -136,6 +152,15 @@ public final class RaftGroups {
     }
     loop.execute(replica::start);
     return replica;
+  }
+
+  /** Segments are the unit in which a log leaves the disk, so a small log has small ones. */
+  private long segmentBytesFor(Retention retention) {
+    return switch (retention) {
+      case Retention.Local _ -> segmentBytes;
+      case Retention.Snapshots _ -> Math.max(segmentBytes / 16, 1024);
+      case Retention.Archiving settings -> Math.min(segmentBytes, settings.segmentBytes());
+    };
   }
 
   private boolean isMarked() {
@@ -155,12 +180,17 @@ public final class RaftGroups {
   }
 
   private <R> CompletableFuture<R> ask(int groupId, int from, Function<Replica, R> question) {
+    return askLater(groupId, from, question.andThen(CompletableFuture::completedFuture));
+  }
+
+  private <R> CompletableFuture<R> askLater(
+      int groupId, int from, Function<Replica, CompletableFuture<R>> question) {
     Replica replica = replicas.get(groupId);
     if (replica == null || !replica.isPeer(from)) {
       throw new Refused(
           Refused.Reason.NOT_READY, "Raft group " + groupId + " is not open to node " + from);
     }
-    CompletableFuture<R> answer = new CompletableFuture<>();
+    CompletableFuture<CompletableFuture<R>> answer = new CompletableFuture<>();
     replica
         .loop()
         .execute(() -> {
@@ -172,6 +202,6 @@ public final class RaftGroups {
             answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, e.toString()));
           }
         });
-    return answer;
+    return answer.thenCompose(Function.identity());
   }
 }

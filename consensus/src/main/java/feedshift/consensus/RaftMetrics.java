@@ -28,6 +28,18 @@ final class RaftMetrics {
         "committed_index",
         "The last entry that this replica has delivered",
         Replica::committedIndex);
+    gauge(
+        host,
+        replicas,
+        "local_bytes",
+        "The size of the segments on this node's disk",
+        Replica::localBytes);
+    gauge(
+        host,
+        replicas,
+        "first_local_index",
+        "Entries before this one are archived or deleted",
+        Replica::firstLocalIndex);
   }
 
   private static void gauge(

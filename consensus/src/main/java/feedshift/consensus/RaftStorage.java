@@ -83,7 +83,7 @@ final class RaftStorage implements RaftStore {
     }
   }
 
-  // The ballot holds the members, snapshots have no content, and entries are kept for ever.
+  // The ballot holds the members, and MicroRaft's snapshots have no content and remove no entries.
 
   @Override
   public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}

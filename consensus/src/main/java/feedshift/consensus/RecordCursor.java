@@ -16,14 +16,14 @@ final class RecordCursor {
   private static final int FIRST_READ_BYTES = SparseIndex.SPACING_BYTES + 4096;
   private static final int LARGEST_READ_BYTES = 384 << 10;
 
-  private final Segment segment;
+  private final Records segment;
   private byte[] buffer = new byte[0];
   private long bufferStart;
   private int buffered;
   private int readBytes = FIRST_READ_BYTES;
   private long offset;
 
-  RecordCursor(Segment segment, long offset) {
+  RecordCursor(Records segment, long offset) {
     this.segment = segment;
     this.offset = offset;
   }
@@ -54,6 +54,11 @@ final class RecordCursor {
     return load(HEADER_BYTES)
         && Bytes.getInt(buffer, at()) == headerChecksum(buffer, at())
         && length() <= Entry.MAX_BYTES;
+  }
+
+  /** Whether the whole record with this index starts here. */
+  boolean holds(long index) {
+    return hasHeader() && index() == index && hasBody();
   }
 
   boolean hasBody() {

@@ -10,16 +10,25 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to enter Raft: survey the peers, copy what is missing, and deliver the backlog. */
 final class Rejoin {
   private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ROOM_PERIOD = Duration.ofMillis(20);
+  private static final int SLICE_BYTES = 256 << 10;
 
   /** The replica, which hears of exactly one outcome unless it cancels the attempt. */
   interface Owner {
     Status status();
+
+    /** Whether its retention is {@link Retention.Snapshots}. */
+    boolean takesSnapshots();
+
+    /** Whether segments are on their way to the archive, which a copy should not outrun. */
+    boolean isMakingRoom();
 
     void mustWait(String reason);
 
@@ -51,7 +60,8 @@ final class Rejoin {
   void start() {
     if (onDisk(log::settle)) {
       delivery.truncatedFrom(log.last().index() + 1);
-      deliverBacklog(this::survey);
+      // With snapshots, a backlog that cannot be read is no obstacle.
+      deliverBacklog(this::survey, owner.takesSnapshots() ? _ -> survey() : owner::storageFailed);
     }
   }
 
@@ -112,14 +122,72 @@ final class Rejoin {
         return;
       }
     }
-    if (plan.source().node() == group.self()) {
+    long needed = Math.max(log.firstIndex(), plan.source().status().firstIndex());
+    if (delivery.hasMissedEntries()
+        || delivery.delivered() < log.committed()
+        || (needed > 1 && log.committed() <= needed)) {
+      fetchSnapshot(needed);
+    } else if (plan.source().node() == group.self()) {
       finish(plan);
     } else {
       onDisk(() -> copy(plan, new Position(log.termAt(log.committed()), log.committed())));
     }
   }
 
+  /** Gets past entries that are deleted or damaged, and then tries again from the start. */
+  private void fetchSnapshot(long after) {
+    List<Answer> sources =
+        answers.stream()
+            .filter(
+                peer -> !peer.conflictsWith(owner.status()) && peer.status().committed() > after)
+            .toList();
+    if (sources.isEmpty() || !owner.takesSnapshots()) {
+      mustWait("it cannot read its own log, and no member that answers has a snapshot for it");
+      return;
+    }
+    int source = sources.get(group.loop().random().nextInt(sources.size())).node();
+    group
+        .loop()
+        .call(
+            source,
+            RaftApi.SNAPSHOT,
+            new RaftApi.AskSnapshot(group.id()),
+            COPY_TIMEOUT,
+            snapshot -> {
+              if (snapshot.source().isOfOtherLineageThan(state.ballot().lineage())) {
+                mustWait("the log of node " + source + " has been replaced");
+              } else if (onDisk(() -> install(snapshot))) {
+                mustWait("it has taken a snapshot from node " + source);
+              }
+            },
+            refusal -> mustWait("node " + source + " gave no snapshot: " + refusal.getMessage()));
+  }
+
+  /** A log that holds the snapshot's last entry is kept, since later ones may be committed too. */
+  private void install(RaftApi.Snapshot snapshot) {
+    Entry last = snapshot.entries().getLast();
+    if (last.index() <= log.firstIndex()) {
+      return;
+    }
+    boolean isHeld = last.index() <= log.last().index() && log.termAt(last.index()) == last.term();
+    if (!isHeld && last.index() <= log.committed()) {
+      throw new DamagedData("a peer's committed entry " + last.index() + " differs");
+    }
+    if (last.index() > delivery.delivered()) {
+      delivery.restore(last.index(), snapshot.state());
+    }
+    if (isHeld) {
+      log.commitThrough(last.index());
+    } else {
+      log.restartFrom(snapshot.entries());
+    }
+  }
+
   private void copy(Adopt plan, Position agreed) {
+    if (!cancelled && owner.isMakingRoom()) {
+      group.loop().schedule(ROOM_PERIOD, () -> copy(plan, agreed));
+      return;
+    }
     int source = plan.source().node();
     group
         .loop()
@@ -150,7 +218,9 @@ final class Rejoin {
             : new Position(entries.getLast().term(), entries.getLast().index());
     if (store(entries)) {
       log.commitThrough(Math.min(source.committed(), agreed.index()));
-      deliverBacklog(agreed.equals(source.last()) ? () -> finish(plan) : () -> copy(plan, agreed));
+      deliverBacklog(
+          agreed.equals(source.last()) ? () -> finish(plan) : () -> copy(plan, agreed),
+          owner::storageFailed);
     }
   }
 
@@ -204,17 +274,32 @@ final class Rejoin {
     }
   }
 
-  private void deliverBacklog(Runnable then) {
-    List<Entry> slice = new ArrayList<>();
-    if (onDisk(() -> slice.addAll(delivery.backlogSlice()))) {
-      slice.forEach(delivery::committed);
-      if (delivery.delivered() >= log.committed()) {
-        then.run();
-      } else {
-        // Unlike a queued task, a timer lets the loop turn to its sockets first.
-        group.loop().schedule(Duration.ZERO, () -> deliverBacklog(then));
-      }
+  private void deliverBacklog(Runnable then, Consumer<RuntimeException> onFailure) {
+    if (cancelled) {
+      return;
     }
+    Slices.read(
+        state,
+        delivery.delivered() + 1,
+        log.committed(),
+        SLICE_BYTES,
+        slice -> {
+          if (cancelled) {
+            return;
+          }
+          slice.forEach(delivery::committed);
+          if (delivery.delivered() >= log.committed()) {
+            then.run();
+          } else {
+            // Unlike a queued task, a timer lets the loop turn to its sockets first.
+            group.loop().schedule(Duration.ZERO, () -> deliverBacklog(then, onFailure));
+          }
+        },
+        failure -> {
+          if (!cancelled) {
+            onFailure.accept(failure);
+          }
+        });
   }
 
   private void mustWait(String reason) {
@@ -223,7 +308,10 @@ final class Rejoin {
     }
   }
 
-  /** Whether the work was done. It never calls the listener, whose failures must stop the node. */
+  /**
+   * Whether the work was done. The listener's failures must stop the node, so only its restore is
+   * called here.
+   */
   private boolean onDisk(Runnable work) {
     if (cancelled) {
       return false;

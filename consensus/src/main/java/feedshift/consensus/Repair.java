@@ -1,6 +1,7 @@
 package feedshift.consensus;
 
 import feedshift.consensus.SegmentLog.Damage;
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.ForeignData;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -90,10 +91,10 @@ final class Repair {
   private void overwrite(Damage damage, List<Entry> entries) {
     try {
       if (entries.getLast().index() <= log.committed()) {
-        damage.segment().overwrite(damage.offset(), entries);
+        log.mend(damage, entries);
         LOG.info("{} repaired entries {} to {}", group, damage.index(), entries.getLast().index());
       }
-    } catch (UncheckedIOException e) {
+    } catch (UncheckedIOException | DamagedData e) {
       retryLater(e);
       return;
     }

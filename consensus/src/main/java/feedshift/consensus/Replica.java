@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,8 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   private final SegmentLog log;
   private final ReplicaState state;
   private final Repair repair;
+  private final Upkeep upkeep;
+  private final boolean takesSnapshots;
   private final boolean mayFound;
   private @Nullable Rejoin rejoin;
   private volatile @Nullable RaftMembership membership;
@@ -44,17 +48,23 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
       Group group,
       Disk folder,
       long segmentBytes,
+      Retention retention,
       boolean mayFound,
       Ballot ballot,
       long deliveredIndex,
       Listener listener) {
     this.group = group;
     this.mayFound = mayFound;
-    log = new SegmentLog(folder, segmentBytes, this::reportDamage);
+    log = new SegmentLog(folder, segmentBytes, retention, this::reportDamage);
+    takesSnapshots = retention instanceof Retention.Snapshots;
+    if (takesSnapshots && deliveredIndex > log.firstIndex()) {
+      log.commitFirstTwo();
+    }
     state =
         new ReplicaState(
             group, log, ballot, new Delivery(log, listener, deliveredIndex), new Fitness(group));
     repair = new Repair(group, log, ballot, this::dropDamagedTail);
+    upkeep = new Upkeep(group, log, folder, retention, repair::suspect);
     complainAt = group.millis() + 1000;
   }
 
@@ -62,7 +72,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     Arrays.stream(group.peers()).forEach(group.loop()::keepWarm);
     rejoinAfter(Duration.ZERO);
     log.damagedAtOpening().forEach(repair::suspect);
-    log.startUpkeep(group);
+    upkeep.start();
   }
 
   Loop loop() {
@@ -121,6 +131,46 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   }
 
   @Override
+  public void readSlice(
+      long fromIndex, Visitor visitor, Runnable onEnd, Consumer<RuntimeException> onFailure) {
+    Slices.read(
+        state,
+        fromIndex,
+        log.committed(),
+        RaftApi.BATCH_BYTES,
+        entries -> {
+          for (Entry entry : entries) {
+            if (!entry.internal()
+                && !visitor.visit(entry.index(), entry.bytes(), 0, entry.bytes().length)) {
+              break;
+            }
+          }
+          onEnd.run();
+        },
+        onFailure);
+  }
+
+  @Override
+  public long firstLocalIndex() {
+    return log.firstLocalIndex();
+  }
+
+  @Override
+  public long localBytes() {
+    return log.bytes();
+  }
+
+  @Override
+  public boolean takesSnapshots() {
+    return takesSnapshots;
+  }
+
+  @Override
+  public boolean isMakingRoom() {
+    return upkeep.isMakingRoom();
+  }
+
+  @Override
   public void handOver() {
     state.fitness().gaveUpLeading();
     RaftMembership inRaft = membership;
@@ -148,6 +198,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     return new Status(
         standing,
         state.term(),
+        log.firstIndex(),
         log.last(),
         log.committed(),
         state.ballot().term() == 0,
@@ -161,24 +212,56 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         status(), Fingerprint.of(log, Math.min(survey.committed(), log.committed())));
   }
 
-  Entries serveCopy(RaftApi.Copy request) {
+  CompletableFuture<Entries> serveCopy(RaftApi.Copy request) {
     Position after = request.after();
-    if (after.index() > log.last().index() || log.termAt(after.index()) != after.term()) {
-      throw new Refused(Refused.Reason.NOT_READY, "the logs differ at entry " + after.index());
+    Refused differs =
+        new Refused(Refused.Reason.NOT_READY, "the logs differ at entry " + after.index());
+    if (after.index() > log.last().index()) {
+      throw differs;
     }
-    return new Entries(
-        status(), log.someEntries(after.index() + 1, log.last().index(), RaftApi.BATCH_BYTES));
+    if (after.index() == 0 || after.index() >= log.firstLocalIndex()) {
+      if (log.termAt(after.index()) != after.term()) {
+        throw differs;
+      }
+      return serve(after.index() + 1, log.last().index());
+    }
+    return serve(after.index(), after.index())
+        .thenCompose(agreed ->
+            agreed.entries().getFirst().term() == after.term()
+                ? serve(after.index() + 1, log.last().index())
+                : CompletableFuture.failedFuture(differs));
   }
 
-  Entries serveMend(RaftApi.Mend request) {
+  CompletableFuture<Entries> serveMend(RaftApi.Mend request) {
     // Logs that end in the same term agree on all that both hold.
     long shared = request.lastTerm() == log.last().term() ? log.last().index() : log.committed();
     if (request.from() > shared) {
       throw new Refused(Refused.Reason.NOT_READY, "entry " + request.from() + " is not here");
     }
-    return new Entries(
-        status(),
-        log.someEntries(request.from(), Math.min(request.through(), shared), RaftApi.BATCH_BYTES));
+    return serve(request.from(), Math.min(request.through(), shared));
+  }
+
+  private CompletableFuture<Entries> serve(long from, long through) {
+    CompletableFuture<Entries> answer = new CompletableFuture<>();
+    Slices.read(
+        state,
+        from,
+        through,
+        RaftApi.BATCH_BYTES,
+        entries -> answer.complete(new Entries(status(), entries)),
+        failure ->
+            answer.completeExceptionally(
+                new Refused(Refused.Reason.NOT_READY, failure.toString())));
+    return answer;
+  }
+
+  RaftApi.Snapshot serveSnapshot() {
+    long index = state.delivery().delivered();
+    if (!takesSnapshots || index <= log.firstIndex() || index > log.committed()) {
+      throw new Refused(Refused.Reason.NOT_READY, "this replica has no snapshot to give");
+    }
+    return new RaftApi.Snapshot(
+        status(), log.entries(index - 1, index), state.delivery().snapshot());
   }
 
   @Override
@@ -213,7 +296,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   }
 
   private void reportDamage(long index) {
-    group.loop().execute(() -> repair.suspect(index));
+    group.loop().execute(() -> upkeep.suspect(index));
   }
 
   /** Losing entries breaks promises as an old disk does, so the restart rule applies again. */

@@ -1,9 +1,12 @@
 package feedshift.consensus;
 
+import feedshift.runtime.archive.Archived;
+import java.util.function.Consumer;
+
 /**
- * One replica of a Raft group's log, which is kept for ever. Indexes start at 1. Some hold Raft's
- * own records, which the listener and readers never see. Use it on the loop that it was opened on,
- * except where a method says otherwise.
+ * One replica of a Raft group's log, which is kept as its {@link Retention} says. Indexes start at
+ * 1. Some hold Raft's own records, which the listener and readers never see. Use it on the loop
+ * that it was opened on, except where a method says otherwise.
  *
  * <p>A replica cannot tell an old disk from a current one. So after every start it neither votes
  * nor counts toward a majority until it is <em>current</em>: it has copied the log of a leader that
@@ -28,6 +31,19 @@ public interface ReplicatedLog {
     /** The lineage for a group that has none, or 0 to ask again. Only the first member is asked. */
     default long newLineage() {
       return 1;
+    }
+
+    /** The state after all entries so far. Only for {@link Retention.Snapshots}. */
+    default byte[] snapshot(long index) {
+      throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Durably takes a peer's {@link #snapshot} in place of the entries up to this index. It may
+     * throw {@link java.io.UncheckedIOException} if it has changed nothing.
+     */
+    default void restore(long index, byte[] snapshot) {
+      throw new UnsupportedOperationException();
     }
 
     /** Called once for each entry after the index given at opening, in order. */
@@ -72,9 +88,22 @@ public interface ReplicatedLog {
   /**
    * Reads committed entries from disk, from an index on, until the visitor stops or they end. Safe
    * on any thread. On a damaged entry it throws {@link DamagedData} and starts a repair from a
-   * peer.
+   * peer. On an archived one it throws {@link Archived}, except on the archive's threads.
    */
   void read(long fromIndex, Visitor visitor);
+
+  /**
+   * Like {@link #read}, for use on the loop. It fetches about 2 MiB of entries from wherever they
+   * are, shows them to the visitor on the loop, and then calls one of the callbacks there.
+   */
+  void readSlice(
+      long fromIndex, Visitor visitor, Runnable onEnd, Consumer<RuntimeException> onFailure);
+
+  /** Entries before this one may be archived or deleted. Safe on any thread. */
+  long firstLocalIndex();
+
+  /** The size of the segments on the local disk, within the last second. Safe on any thread. */
+  long localBytes();
 
   /** Asks another member to lead, because this one cannot do its job. */
   void handOver();

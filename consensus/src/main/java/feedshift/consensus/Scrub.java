@@ -5,8 +5,11 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
 import feedshift.runtime.SmallFile;
+import feedshift.runtime.archive.Archived;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * damage could wait unseen until every replica had some in the same place. A failed read starts the
  * {@link Repair}.
  *
- * <p>A pass ends where the log ended when it began, and reads fast enough to get there in a day. It
- * saves its place, so that a restart does not send it back to the start.
+ * <p>A pass ends where the log ended when it began, and reads fast enough to get there in its
+ * period. It saves its place, so that a restart does not send it back to the start.
  */
 final class Scrub {
   static final Duration FIRST_DELAY = Duration.ofMinutes(10);
@@ -25,8 +28,6 @@ final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
   private static final int SLICE_BYTES = 1 << 20;
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
-  private static final Duration PASS = Duration.ofDays(1);
-  private static final Duration BETWEEN_PASSES = Duration.ofDays(1);
   private static final long SAVE_EVERY_MILLIS = 60_000;
 
   /** The entries that a pass has yet to read. */
@@ -36,15 +37,31 @@ final class Scrub {
     }
   }
 
+  /**
+   * The part of the log that one scrub reads.
+   *
+   * @param file where it saves its place
+   * @param period the longest that a pass takes, and the rest after it
+   */
+  record Scope(
+      String file,
+      LongSupplier first,
+      LongSupplier last,
+      LongSupplier bytes,
+      Duration period,
+      Executor threads) {}
+
+  private final Scope scope;
   private final Group group;
   private final SegmentLog log;
   private final SmallFile<Pass> file;
   private volatile long savedAt;
 
-  Scrub(Group group, SegmentLog log, Disk folder) {
+  Scrub(Group group, SegmentLog log, Disk folder, Scope scope) {
+    this.scope = scope;
     this.group = group;
     this.log = log;
-    file = new SmallFile<>(folder, "scrub", 1, Codec.of(Pass.class));
+    file = new SmallFile<>(folder, scope.file(), 1, Codec.of(Pass.class));
     savedAt = group.millis();
   }
 
@@ -53,8 +70,8 @@ final class Scrub {
   }
 
   /** How long to rest after each slice of a log of this size. Reading gets half of the time. */
-  static Duration restFor(long logBytes) {
-    Duration rest = PASS.dividedBy(2 * (logBytes / SLICE_BYTES + 1));
+  static Duration restFor(long logBytes, Duration period) {
+    Duration rest = period.dividedBy(2 * (logBytes / SLICE_BYTES + 1));
     return rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST;
   }
 
@@ -71,32 +88,35 @@ final class Scrub {
   }
 
   private Pass newPass() {
-    return new Pass(1, log.committed());
+    return new Pass(scope.first().getAsLong(), scope.last().getAsLong());
   }
 
   private void after(Duration delay, Supplier<Pass> step) {
     Loop loop = group.loop();
     loop.schedule(
-        delay,
-        () -> loop.offload(group.host().background(), step, this::goOn, group.host()::crash));
+        delay, () -> loop.offload(scope.threads(), step, this::goOn, group.host()::crash));
   }
 
   private void goOn(Pass pass) {
     if (pass.isOver()) {
-      after(BETWEEN_PASSES, this::newPass);
+      after(scope.period(), this::newPass);
     } else {
-      after(restFor(log.bytes()), () -> save(readSlice(pass)));
+      after(restFor(scope.bytes().getAsLong(), scope.period()), () -> save(readSlice(pass)));
     }
   }
 
   private Pass readSlice(Pass pass) {
-    long last = Math.min(pass.last(), log.committed());
+    long next = Math.max(pass.next(), scope.first().getAsLong());
+    long last = Math.min(pass.last(), scope.last().getAsLong());
     try {
-      return new Pass(pass.next() + log.someEntries(pass.next(), last, SLICE_BYTES).size(), last);
+      return new Pass(next + log.someEntries(next, last, SLICE_BYTES).size(), last);
     } catch (DamagedData | UncheckedIOException e) {
+      if (!log.isLocal(next) && (e instanceof Archived || e instanceof UncheckedIOException)) {
+        return pass; // the archive is busy or out of reach
+      }
       // It moves on, so that an entry which no peer can mend does not hide the rest.
-      LOG.warn("{} cannot read entry {}: {}", group, pass.next(), e.getMessage());
-      return new Pass(pass.next() + 1, last);
+      LOG.warn("{} cannot read entry {}: {}", group, next, e.getMessage());
+      return new Pass(next + 1, last);
     }
   }
 

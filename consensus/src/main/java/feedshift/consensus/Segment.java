@@ -3,7 +3,6 @@ package feedshift.consensus;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
-import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -19,12 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One file of records, open only while it is in use. One thread writes, and any may read. */
-final class Segment {
+final class Segment implements Records {
   static final int HEADER_BYTES = 12;
   static final String SUFFIX = ".log";
+  static final String INDEX_SUFFIX = ".idx";
   private static final int MAGIC = 0x46535246;
-  private static final int VERSION = 1;
-  private static final Codec<SparseIndex.Saved> INDEX_CODEC = Codec.of(SparseIndex.Saved.class);
+  static final int VERSION = 1;
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
 
   private final Disk folder;
@@ -36,6 +35,7 @@ final class Segment {
   private volatile long size;
   private volatile boolean headerIsIntact;
   private volatile boolean wasRead;
+  private volatile boolean isGone;
 
   Segment(Disk folder, long firstIndex, Consumer<Segment> onOpen) {
     this.onOpen = onOpen;
@@ -43,21 +43,48 @@ final class Segment {
     this.firstIndex = firstIndex;
   }
 
-  long firstIndex() {
+  @Override
+  public long firstIndex() {
     return firstIndex;
   }
 
-  String name() {
-    return String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX);
+  @Override
+  public String name() {
+    return nameOf(firstIndex, SUFFIX);
   }
 
-  long size() {
-    file();
+  static String nameOf(long firstIndex, String suffix) {
+    return String.format(Locale.ROOT, "%020d%s", firstIndex, suffix);
+  }
+
+  @Override
+  public long size() {
+    return size > 0 ? size : measure();
+  }
+
+  private synchronized long measure() {
+    if (size == 0 && !isGone) {
+      try (DiskFile open = openAgain()) {
+        size = Math.max(HEADER_BYTES, open.size());
+      }
+    }
     return size;
   }
 
-  /** Reads up to {@code length} bytes, and returns how many there were. */
-  int read(long offset, byte[] into, int length) {
+  /** A descriptor of the caller's own. Throws {@link DamagedData} once the file is deleted. */
+  synchronized DiskFile openAgain() {
+    if (isGone) {
+      throw new DamagedData(name() + " has left the disk");
+    }
+    return folder.open(name());
+  }
+
+  boolean isGone() {
+    return isGone;
+  }
+
+  @Override
+  public int read(long offset, byte[] into, int length) {
     wasRead = true;
     shrinking.readLock().lock();
     try {
@@ -140,7 +167,8 @@ final class Segment {
     return scan;
   }
 
-  SparseIndex index() {
+  @Override
+  public SparseIndex index() {
     SparseIndex known = index;
     return known != null ? known : loadIndex();
   }
@@ -162,7 +190,7 @@ final class Segment {
   }
 
   private SmallFile<SparseIndex.Saved> indexFile() {
-    return new SmallFile<>(folder, name().replace(SUFFIX, ".idx"), VERSION, INDEX_CODEC);
+    return new SmallFile<>(folder, nameOf(firstIndex, INDEX_SUFFIX), VERSION, SparseIndex.CODEC);
   }
 
   /**
@@ -192,8 +220,17 @@ final class Segment {
     }
   }
 
+  /** Safe on any thread, once the segment is full. Reads that are under way find nothing. */
   void delete() {
-    close();
+    synchronized (this) {
+      isGone = true;
+    }
+    shrinking.writeLock().lock();
+    try {
+      close();
+    } finally {
+      shrinking.writeLock().unlock();
+    }
     folder.delete(indexFile().name());
     folder.delete(name());
     folder.sync();
@@ -207,9 +244,9 @@ final class Segment {
   private synchronized DiskFile open() {
     DiskFile open = file;
     if (open == null) {
-      open = folder.open(name());
+      open = openAgain();
       checkHeader(open);
-      size = Math.max(HEADER_BYTES, open.size());
+      size = size > 0 ? size : Math.max(HEADER_BYTES, open.size());
       file = open;
       onOpen.accept(this);
     }

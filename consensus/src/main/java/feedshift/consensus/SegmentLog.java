@@ -2,9 +2,12 @@ package feedshift.consensus;
 
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
-import java.time.Duration;
+import feedshift.runtime.ForeignData;
+import feedshift.runtime.archive.Archived;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -13,17 +16,22 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica's entries on disk. One thread changes it, and any may read what is committed. Opening
  * it reads only the newest segment and writes nothing; call {@link #settle} before other changes,
  * and again after one has failed.
+ *
+ * <p>Its {@link Retention} may take the oldest segments away. The first two entries that stay are
+ * then always committed, since Raft restarts from the one before the last that is.
  */
 final class SegmentLog {
   /** The first record that a read could not trust. */
   record Damage(Segment segment, long index, long offset) {}
 
-  private static final Duration RELEASE_PERIOD = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
   private final Disk folder;
   private final long segmentBytes;
@@ -31,17 +39,24 @@ final class SegmentLog {
   private final ConcurrentSkipListMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final TreeMap<Long, Segment> discarded = new TreeMap<>();
   private final Queue<Segment> opened = new ConcurrentLinkedQueue<>();
+  private final boolean dropsOld;
+  private final @Nullable OldSegments old;
   private final List<Long> damagedAtOpening;
   private Position last = Position.START;
   private long synced;
   private boolean syncFailed;
   private boolean settled;
   private volatile long committed;
+  private volatile long bytes;
 
   /**
    * {@code onDamage} gets the index of each bad record that a read meets, on the reader's thread.
    */
   SegmentLog(Disk folder, long segmentBytes, LongConsumer onDamage) {
+    this(folder, segmentBytes, new Retention.Local(), onDamage);
+  }
+
+  SegmentLog(Disk folder, long segmentBytes, Retention retention, LongConsumer onDamage) {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.onDamage = onDamage;
@@ -51,18 +66,87 @@ final class SegmentLog {
         segments.put(first, segmentAt(first));
       }
     }
-    damagedAtOpening = findEnd();
+    dropsOld = retention instanceof Retention.Snapshots;
+    old =
+        retention instanceof Retention.Archiving settings
+            ? new OldSegments(folder, settings, segments, this::segmentAt)
+            : null;
+    if (old == null && ArchiveCatalog.hasRows(folder)) {
+      throw new ForeignData(
+          "a part of this node's log is in an archive, but the cluster file names none: put the setting back");
+    }
+    damagedAtOpening = new ArrayList<>(findEnd());
     synced = last.index();
-    if (synced > 0) {
+    if (old != null && synced == 0) {
+      old.clear();
+    } else if (old != null) {
+      if (old.closeGap()) {
+        damagedAtOpening.add(firstLocalIndex());
+      }
+      commitFirstTwo();
+    } else if (synced > 0 && !dropsOld) {
       // If the first file is lost, its entries are damaged like any others.
       segments.putIfAbsent(1L, segmentAt(1));
     }
   }
 
-  /** Starts the scrub, and the release of idle segments. */
-  void startUpkeep(Group group) {
-    new Scrub(group, this, folder).start();
-    group.loop().every(RELEASE_PERIOD, this::releaseIdle);
+  /** Restores what was known when the segments before the local ones were taken away. */
+  void commitFirstTwo() {
+    if (firstLocalIndex() > 1) {
+      commitThrough(Math.min(firstLocalIndex() + 1, last.index()));
+    }
+  }
+
+  @Nullable OldSegments old() {
+    return old;
+  }
+
+  /** From here on, the log is on the local disk. Safe on any thread. */
+  long firstLocalIndex() {
+    Long first = segments.ceilingKey(0L);
+    return first == null ? 1 : first;
+  }
+
+  /** The first entry that has not been deleted. */
+  long firstIndex() {
+    return dropsOld ? firstLocalIndex() : 1;
+  }
+
+  boolean isLocal(long index) {
+    return localSegmentOf(index) != null;
+  }
+
+  /** The oldest local segment, if it ends before that entry and so many segments follow it. */
+  @Nullable Segment oldestBefore(long index, int following) {
+    if (segments.size() <= following) {
+      return null;
+    }
+    Segment oldest = segments.firstEntry().getValue();
+    long firstTwoEnd = lastIndexOf(oldest) + 2;
+    return firstTwoEnd <= Math.min(index, committed) && firstTwoEnd < segments.lastKey()
+        ? oldest
+        : null;
+  }
+
+  void drop(Segment oldest) {
+    segments.remove(oldest.firstIndex());
+    discarded.put(oldest.firstIndex(), oldest);
+    deleteDiscarded();
+  }
+
+  /** Durably replaces the whole log with a few committed entries from further on. */
+  void restartFrom(List<Entry> entries) {
+    endBefore(1);
+    settle();
+    try {
+      last = new Position(0, entries.getFirst().index() - 1);
+      append(entries);
+    } catch (RuntimeException e) {
+      endBefore(1);
+      throw e;
+    }
+    sync();
+    commitThrough(last.index());
   }
 
   private Segment segmentAt(long firstIndex) {
@@ -74,16 +158,25 @@ final class SegmentLog {
     for (int left = opened.size(); left > 0; left--) {
       Segment segment = opened.remove();
       // A discarded segment is closed when it is deleted.
-      if (segment.equals(segments.get(segment.firstIndex()))
+      if (segment.equals(localSegmentOf(segment.firstIndex()))
           && (segment.equals(newest()) || !segment.releaseIfIdle())) {
         opened.add(segment);
       }
     }
   }
 
-  /** About how large the log is. Safe on any thread. */
+  /** The local log's size when it was last measured. Safe on any thread. */
   long bytes() {
-    return segments.size() * segmentBytes;
+    return bytes;
+  }
+
+  long measure() {
+    try {
+      bytes = segments.values().stream().mapToLong(Segment::size).sum();
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot measure a log: {}", e.getMessage());
+    }
+    return bytes;
   }
 
   private List<Long> findEnd() {
@@ -124,14 +217,30 @@ final class SegmentLog {
       throw new IllegalStateException(
           "entry " + entries.getFirst().index() + " cannot follow " + last);
     }
+    for (int done = 0; done < entries.size(); ) {
+      done += appendToNewest(entries.subList(done, entries.size()));
+    }
+  }
+
+  /**
+   * Returns how many entries it took. A segment ends at the same entry however they arrive, so a
+   * replica that is refilled archives the same files again and leaves no others behind.
+   */
+  private int appendToNewest(List<Entry> entries) {
     settled = false;
     if (segments.isEmpty() || newest().size() >= segmentBytes) {
       startSegment();
     }
-    newest().append(entries);
+    int count = 0;
+    for (long size = newest().size(); count < entries.size() && size < segmentBytes; count++) {
+      size += entries.get(count).size();
+    }
+    newest().append(entries.subList(0, count));
     settled = true;
-    last = new Position(entries.getLast().term(), entries.getLast().index());
-    commitThrough(entries.getLast().committed());
+    Entry end = entries.get(count - 1);
+    last = new Position(end.term(), end.index());
+    commitThrough(end.committed());
+    return count;
   }
 
   private void startSegment() {
@@ -169,7 +278,7 @@ final class SegmentLog {
   private void endBefore(long index) {
     Position kept = Position.START;
     if (index > 1) {
-      Segment segment = segmentOf(index - 1);
+      Segment segment = Objects.requireNonNull(localSegmentOf(index - 1));
       RecordCursor cursor = seek(segment, index - 1);
       kept = new Position(cursor.term(), index - 1);
       cursor.nextRecord();
@@ -194,15 +303,19 @@ final class SegmentLog {
       endBefore(synced + 1);
       syncFailed = false;
     }
-    while (!discarded.isEmpty()) {
-      discarded.lastEntry().getValue().delete();
-      discarded.pollLastEntry();
-    }
+    deleteDiscarded();
     sync();
     if (!settled && !segments.isEmpty()) {
       newest().settle();
     }
     settled = true;
+  }
+
+  private void deleteDiscarded() {
+    while (!discarded.isEmpty()) {
+      discarded.lastEntry().getValue().delete();
+      discarded.pollLastEntry();
+    }
   }
 
   int termAt(long index) {
@@ -231,7 +344,7 @@ final class SegmentLog {
             room[0] -= entries.getLast().size();
             return room[0] > 0;
           });
-    } catch (DamagedData e) {
+    } catch (DamagedData | UncheckedIOException e) {
       if (entries.isEmpty()) {
         throw e;
       }
@@ -242,10 +355,10 @@ final class SegmentLog {
   /** Shows each record in a range to the visitor, until it returns false. */
   void read(long from, long through, Predicate<RecordCursor> visitor) {
     for (long index = from; index <= through; ) {
-      Segment segment = segmentOf(index);
+      Records segment = segmentOf(index);
       long end = Math.min(through, lastIndexOf(segment));
       for (RecordCursor cursor = seek(segment, index); index <= end; index++) {
-        if (!isIntact(cursor, index)) {
+        if (!cursor.holds(index)) {
           throw damaged(segment, index);
         }
         if (!visitor.test(cursor)) {
@@ -258,16 +371,16 @@ final class SegmentLog {
 
   /** The first bad record near this index, or from it to the end of its segment. */
   @Nullable Damage findDamage(long near) {
-    if (near > last.index()) {
+    Segment segment = localSegmentOf(near);
+    if (segment == null || near > last.index()) {
       return null;
     }
-    Segment segment = segmentOf(near);
     SparseIndex.Mark mark = segment.index().atOrBefore(near);
     RecordCursor cursor = new RecordCursor(segment, mark.offset());
     for (long index = mark.index(), end = Math.min(last.index(), lastIndexOf(segment));
         index <= end;
         index++) {
-      if (!isIntact(cursor, index)) {
+      if (!cursor.holds(index)) {
         return new Damage(segment, index, cursor.offset());
       }
       cursor.nextRecord();
@@ -275,18 +388,45 @@ final class SegmentLog {
     return null;
   }
 
+  /** Durably writes a peer's copies over damaged records. */
+  void mend(Damage damage, List<Entry> entries) {
+    Segment segment = damage.segment();
+    long next = entries.getLast().index() + 1;
+    if (!segment.equals(localSegmentOf(next - 1))) {
+      return; // it has left the disk meanwhile
+    }
+    segment.overwrite(damage.offset(), entries);
+    // Many files may be lost, and their entries must not all go into one.
+    long end = damage.offset() + entries.stream().mapToLong(Entry::size).sum();
+    if (end >= Math.max(segmentBytes, segment.size())
+        && segment.equals(segments.get(segment.firstIndex()))
+        && next <= lastIndexOf(segment)
+        && next < segments.lastKey()) {
+      segments.put(next, segmentAt(next));
+      onDamage.accept(next);
+    }
+  }
+
   /** The last index that the segment is meant to hold. The newest has no limit. */
-  long lastIndexOf(Segment segment) {
+  long lastIndexOf(Records segment) {
+    if (segment instanceof ArchivedSegment archived) {
+      return archived.lastIndex();
+    }
+    Long ofRecalled = old == null ? null : old.lastIndexOf(segment);
+    if (ofRecalled != null) {
+      return ofRecalled;
+    }
     Long next = segments.higherKey(segment.firstIndex());
     return next == null ? Long.MAX_VALUE : next - 1;
   }
 
-  private static boolean isIntact(RecordCursor cursor, long index) {
-    return cursor.hasHeader() && cursor.index() == index && cursor.hasBody();
-  }
-
-  private RecordCursor seek(Segment segment, long wanted) {
-    SparseIndex.Mark mark = segment.index().atOrBefore(wanted);
+  private RecordCursor seek(Records segment, long wanted) {
+    SparseIndex.Mark mark;
+    try {
+      mark = segment.index().atOrBefore(wanted);
+    } catch (DamagedData e) {
+      throw damaged(segment, wanted);
+    }
     RecordCursor cursor = new RecordCursor(segment, mark.offset());
     for (long index = mark.index(); ; index++) {
       if (!cursor.hasHeader() || cursor.index() != index) {
@@ -299,13 +439,33 @@ final class SegmentLog {
     }
   }
 
-  private DamagedData damaged(Segment segment, long index) {
+  private DamagedData damaged(Records segment, long index) {
+    if (segment instanceof Segment local && local.isGone()) {
+      return new Archived(segment.name());
+    }
+    if (segment instanceof ArchivedSegment archived) {
+      archived.archive().reportDamage();
+    }
     onDamage.accept(index);
     return new DamagedData("entry " + index + " in " + segment.name() + " is damaged");
   }
 
-  private Segment segmentOf(long index) {
-    return Objects.requireNonNull(segments.floorEntry(index)).getValue();
+  private Records segmentOf(long index) {
+    Records found = localSegmentOf(index);
+    if (found == null && old != null) {
+      old.catalog().settings().archive().requireOwnThread("entry " + index);
+      found = old.find(index);
+      found = found != null ? found : localSegmentOf(index);
+    }
+    if (found == null) {
+      throw new DamagedData("entry " + index + " is no longer in the log");
+    }
+    return found;
+  }
+
+  private @Nullable Segment localSegmentOf(long index) {
+    Map.Entry<Long, Segment> found = segments.floorEntry(index);
+    return found != null ? found.getValue() : old != null ? old.recalledWith(index) : null;
   }
 
   private Segment newest() {

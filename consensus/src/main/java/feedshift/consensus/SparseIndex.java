@@ -1,5 +1,7 @@
 package feedshift.consensus;
 
+import feedshift.runtime.Codec;
+import feedshift.runtime.SmallFile;
 import java.util.Arrays;
 
 /** Where some of a segment's records start. Safe on any thread. */
@@ -10,6 +12,8 @@ final class SparseIndex {
 
   /** The index of a full segment, which holds only while the segment has this size. */
   record Saved(long segmentBytes, long[] indexes, long[] offsets) {}
+
+  static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   private long[] indexes;
   private long[] offsets;
@@ -48,6 +52,15 @@ final class SparseIndex {
     while (count > 1 && offsets[count - 1] >= offset) {
       count--;
     }
+  }
+
+  /** The content of the index's file. */
+  byte[] encode(long segmentBytes) {
+    return SmallFile.encode(Segment.VERSION, CODEC, save(segmentBytes));
+  }
+
+  static SparseIndex decode(byte[] bytes) {
+    return new SparseIndex(SmallFile.decode("an index", Segment.VERSION, CODEC, bytes));
   }
 
   synchronized Saved save(long segmentBytes) {

@@ -2,7 +2,10 @@ package feedshift.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.consensus.TestGroup.Keeping;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimObjectStore;
+import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,8 +35,37 @@ class RandomFaultsTest {
     assertThat(run(1).world.traceHash()).isEqualTo(run(1).world.traceHash());
   }
 
+  static IntStream fewerSeeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 18));
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void anArchiveThatFailsInEveryWayLosesNothing(int seed) {
+    TestGroup group = run(seed, Keeping.ARCHIVE);
+
+    assertThat(group.archive.keys()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void aLogThatDeletesOldSegmentsSkipsNoEntry(int seed) {
+    TestGroup group = run(seed, Keeping.SNAPSHOTS);
+
+    assertThat(group.members).allMatch(member -> member.log.firstLocalIndex() > 1);
+  }
+
   private static TestGroup run(int seed) {
+    return run(seed, Keeping.LOCAL);
+  }
+
+  private static TestGroup run(int seed, Keeping keeping) {
     TestGroup group = new TestGroup(seed);
+    group.keeping = keeping;
+    if (keeping == Keeping.ARCHIVE) {
+      group.segmentBytes = 8 << 10;
+      group.localBytes = 16 << 10;
+    }
     // A small heap makes followers fall behind what the leader keeps in memory.
     group.world.setMachine(2, seed % 2 == 0 ? 256 << 10 : 256 << 20);
     Faults faults = new Faults(group.form());
@@ -66,6 +98,9 @@ class RandomFaultsTest {
     }
 
     void injectOne() {
+      if (group.keeping == Keeping.ARCHIVE) {
+        troubleTheArchive();
+      }
       int node = random.nextInt(3);
       int other = (node + 1 + random.nextInt(2)) % 3;
       SimDisk disk = world.disk(node);
@@ -96,6 +131,22 @@ class RandomFaultsTest {
         case 14 -> restart(node);
         case 15, 16 -> hideTheOnlyFullLog(node, other);
         default -> healAll();
+      }
+    }
+
+    private void troubleTheArchive() {
+      SimObjectStore archive = group.archive;
+      State[] states = State.values();
+      archive.setState(random.nextBoolean() ? State.UP : states[random.nextInt(states.length)]);
+      archive.setDelay(Duration.ofMillis(1L << random.nextInt(10)));
+      List<String> keys =
+          archive.keys().stream().filter(key -> key.startsWith("node-" + rottingNode)).toList();
+      if (!keys.isEmpty() && random.nextInt(4) == 0) {
+        String key = keys.get(random.nextInt(keys.size()));
+        archive.damage(key, random.nextInt(archive.size(key)));
+        if (random.nextBoolean()) {
+          archive.delete(key);
+        }
       }
     }
 
@@ -164,6 +215,8 @@ class RandomFaultsTest {
     }
 
     void stop() {
+      group.archive.setState(State.UP);
+      group.archive.setDelay(Duration.ofMillis(2));
       for (int node : TestGroup.MEMBERS) {
         world.disk(node).cutPowerAfter(Long.MAX_VALUE);
       }

@@ -3,17 +3,25 @@ package feedshift.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.runtime.Bytes;
+import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.SmallFile;
+import feedshift.runtime.archive.Archive;
+import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimWorld;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /**
@@ -29,9 +37,20 @@ final class TestGroup {
   /** Every entry that any replica has delivered. */
   final TreeMap<Long, byte[]> history = new TreeMap<>();
 
+  /** What becomes of old segments. */
+  enum Keeping {
+    LOCAL,
+    ARCHIVE,
+    SNAPSHOTS
+  }
+
+  final SimObjectStore archive = new SimObjectStore();
+  Keeping keeping = Keeping.LOCAL;
+  long localBytes = 100 << 10;
   UnaryOperator<Host> adapter = UnaryOperator.identity();
   long segmentBytes = 48 << 10;
   int leaderships;
+  int restores;
   private long serial;
 
   TestGroup(long seed) {
@@ -107,10 +126,12 @@ final class TestGroup {
       for (int tries = 0; tries < 200 && !member.readInto(found); tries++) {
         world.runFor(Duration.ofMillis(100));
       }
-      assertThat(found.keySet().equals(history.keySet()))
+      Map<Long, byte[]> kept =
+          history.tailMap(found.isEmpty() || keeping != Keeping.SNAPSHOTS ? 0 : found.firstKey());
+      assertThat(found.keySet().equals(kept.keySet()))
           .as("seed %d: indexes of node %d", world.seed(), member.node)
           .isTrue();
-      history.forEach(
+      kept.forEach(
           (index, entry) -> check(Arrays.equals(found.get(index), entry), "a disk differs"));
     }
   }
@@ -128,26 +149,79 @@ final class TestGroup {
     }
   }
 
+  record Saved(long index) {}
+
   final class Member implements ReplicatedLog.Listener {
     final int node;
     final ReplicatedLog log;
     final ArrayDeque<byte[]> inFlight = new ArrayDeque<>();
     private final TreeMap<Long, byte[]> tentative = new TreeMap<>();
+    private final Loop loop;
+    private final SmallFile<Saved> savedFile;
+    private long saved;
     long delivered;
     int leadership;
 
     Member(Host host, long deliveredIndex) {
       node = host.node();
-      delivered = deliveredIndex;
+      loop = host.newLoop("raft");
+      savedFile = new SmallFile<>(host.disk(), "saved", 1, Codec.of(Saved.class));
+      delivered = keeping == Keeping.SNAPSHOTS ? readSaved() : deliveredIndex;
       log =
           new RaftGroups(host, segmentBytes)
-              .open(
-                  7,
-                  MEMBERS,
-                  host.newLoop("raft"),
-                  host.disk().folder("raft"),
-                  deliveredIndex,
-                  this);
+              .open(7, MEMBERS, loop, host.disk().folder("raft"), retention(host), delivered, this);
+    }
+
+    private Retention retention(Host host) {
+      return switch (keeping) {
+        case LOCAL -> new Retention.Local();
+        case SNAPSHOTS -> new Retention.Snapshots(this::save);
+        case ARCHIVE ->
+            new Retention.Archiving(
+                new Archive(host, archive.connect(host), "node-" + node),
+                "raft",
+                segmentBytes,
+                () -> localBytes,
+                () -> delivered);
+      };
+    }
+
+    private long readSaved() {
+      try {
+        Saved found = savedFile.read();
+        saved = found == null ? 0 : found.index();
+      } catch (DamagedData e) {
+        saved = 0;
+      }
+      return saved;
+    }
+
+    private long save() {
+      try {
+        savedFile.replaceDurably(new Saved(delivered));
+        saved = delivered;
+      } catch (UncheckedIOException diskFull) {
+        // The earlier state stays.
+      }
+      return saved;
+    }
+
+    @Override
+    public byte[] snapshot(long index) {
+      check(
+          history.floorKey(index).equals(history.floorKey(delivered)),
+          "a snapshot of another index");
+      return history.floorEntry(index).getValue();
+    }
+
+    @Override
+    public void restore(long index, byte[] snapshot) {
+      check(index > delivered && tentative.isEmpty(), "a snapshot goes back");
+      check(Arrays.equals(history.floorEntry(index).getValue(), snapshot), "a wrong snapshot");
+      savedFile.replaceDurably(new Saved(index));
+      saved = index;
+      delivered = index;
+      restores++;
     }
 
     void offer(int bytes) {
@@ -162,6 +236,9 @@ final class TestGroup {
 
     /** Reads on from the last entry found, and returns false at damage. */
     boolean readInto(NavigableMap<Long, byte[]> found) {
+      if (keeping != Keeping.LOCAL) {
+        return readSlicesInto(found);
+      }
       try {
         log.read(
             found.isEmpty() ? 1 : found.lastKey() + 1,
@@ -173,6 +250,24 @@ final class TestGroup {
       } catch (DamagedData e) {
         return false;
       }
+    }
+
+    private boolean readSlicesInto(NavigableMap<Long, byte[]> found) {
+      long first = keeping == Keeping.SNAPSHOTS ? log.firstLocalIndex() : 1;
+      while (found.isEmpty() || found.lastKey() < lastIndex()) {
+        CompletableFuture<Boolean> wasRead = new CompletableFuture<>();
+        loop.execute(() ->
+            log.readSlice(
+                found.isEmpty() ? first : found.lastKey() + 1,
+                (index, bytes, offset, length) -> found.put(index, bytes) == null,
+                () -> wasRead.complete(true),
+                _ -> wasRead.complete(false)));
+        world.runUntil(wasRead::isDone, PATIENCE);
+        if (!wasRead.resultNow()) {
+          return false;
+        }
+      }
+      return true;
     }
 
     @Override

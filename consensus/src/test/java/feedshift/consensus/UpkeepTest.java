@@ -64,7 +64,8 @@ class UpkeepTest {
                   log[0] = new SegmentLog(disk, 8 << 20, _ -> {});
                   log[0].settle();
                   Group group = new Group(7, TestGroup.MEMBERS, host, host.newLoop("raft"));
-                  group.loop().execute(() -> log[0].startUpkeep(group));
+                  Upkeep upkeep = new Upkeep(group, log[0], disk, new Retention.Local(), _ -> {});
+                  group.loop().execute(upkeep::start);
                 });
     boot.run();
     world.runFor(Duration.ofSeconds(1));
@@ -93,7 +94,7 @@ class UpkeepTest {
   @Test
   void theScrubOfAnyLogRestsForUnderADay() {
     for (long mebibytes = 1; mebibytes < 1L << 26; mebibytes *= 3) {
-      assertThat(Scrub.restFor(mebibytes << 20).multipliedBy(mebibytes))
+      assertThat(Scrub.restFor(mebibytes << 20, Duration.ofDays(1)).multipliedBy(mebibytes))
           .isLessThanOrEqualTo(Duration.ofHours(12));
     }
   }

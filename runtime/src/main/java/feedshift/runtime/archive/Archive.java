@@ -1,0 +1,209 @@
+package feedshift.runtime.archive;
+
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.archive.ObjectStore.Source;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * One node's files in an object store. A file's key ends in a hash of its content, so no upload
+ * ever replaces other content, and an old disk's references stay good. Safe on any thread.
+ *
+ * <p>Only {@link #threads} reach the store. On any other thread a call throws {@link Archived}, so
+ * an archive that hangs can hold up nothing else.
+ */
+public final class Archive {
+  private static final int MOST_TASKS = 64;
+  private static final int MOST_BLOCK_BYTES = 1 << 20;
+  private static final int COPY_BYTES = 4 << 20;
+
+  /** An archived file. Its owner keeps this, since the archive is never listed. */
+  public record Copy(String name, long size, long hash) {}
+
+  @SuppressWarnings("ThreadLocalUsage") // a simulation has many nodes on one thread
+  private final ThreadLocal<Boolean> mayWait = ThreadLocal.withInitial(() -> false);
+
+  private final Host host;
+  private final ObjectStore store;
+  private final String prefix;
+  private final ReadCache cache;
+  private final int blockBytes;
+  private final AtomicInteger tasks = new AtomicInteger();
+  private final Counter bytes;
+  private final Counter failures;
+
+  /** The prefix starts every key. No other node may use it. */
+  public Archive(Host host, ObjectStore store, String prefix) {
+    this.host = host;
+    this.store = store;
+    this.prefix = prefix;
+    cache = new ReadCache(Math.min(host.heapBytes() / 16, 64 << 20));
+    blockBytes = Math.clamp(host.heapBytes() / 256, 512, MOST_BLOCK_BYTES);
+    bytes = counter("bytes", "Bytes that went to and from the archive", "direction");
+    failures = counter("failures", "Calls that found the archive out of reach or damaged", "cause");
+    failures.initLabelValues("unreachable");
+    failures.initLabelValues("damaged");
+  }
+
+  private Counter counter(String name, String help, String label) {
+    return Counter.builder()
+        .name("feedshift_archive_" + name + "_total")
+        .help(help)
+        .labelNames(label)
+        .withoutExemplars()
+        .register(host.metrics());
+  }
+
+  /** Runs tasks that may use the archive. If too many wait, a task runs without that right. */
+  public Executor threads() {
+    return task -> {
+      if (tasks.incrementAndGet() > MOST_TASKS) {
+        tasks.decrementAndGet();
+        host.background().execute(task);
+        return;
+      }
+      store
+          .threads()
+          .execute(() -> {
+            mayWait.set(true);
+            try {
+              task.run();
+            } finally {
+              mayWait.set(false);
+              tasks.decrementAndGet();
+            }
+          });
+    };
+  }
+
+  /** Starts work on its usual threads, and again on the archive's if it turns out to need them. */
+  public <T> CompletableFuture<T> retrying(
+      Executor usual, Function<Executor, CompletableFuture<T>> work) {
+    return work.apply(usual)
+        .exceptionallyCompose(failure ->
+            Archived.isCauseOf(failure)
+                ? work.apply(threads())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Uploads a file, reads all of it back, and returns only if that gave the same bytes. */
+  public Copy put(String name, Source content, long size) {
+    requireOwnThread(name);
+    Copy copy = new Copy(name, size, hashOf(content, size));
+    counting(() -> store.put(keyOf(copy), content, size));
+    bytes.labelValues("up").inc(size);
+    if (!isIntact(copy)) {
+      throw new UncheckedIOException(
+          new IOException(keyOf(copy) + " differs from what was uploaded"));
+    }
+    return copy;
+  }
+
+  /** Reads the whole copy from the store, and compares its hash. */
+  public boolean isIntact(Copy copy) {
+    try {
+      if (hashOf(uncached(copy), copy.size()) == copy.hash()) {
+        return true;
+      }
+      reportDamage();
+    } catch (Archived wrongThread) {
+      throw wrongThread;
+    } catch (DamagedData missing) {
+      cache.clear();
+    }
+    return false;
+  }
+
+  /** A reader has found bytes that fail their checksum. They must not stay in the cache. */
+  public void reportDamage() {
+    failures.labelValues("damaged").inc();
+    cache.clear();
+  }
+
+  /** Reads straight from the store. The bytes are not checked. */
+  public Source uncached(Copy copy) {
+    return (position, into, offset, length) -> {
+      requireOwnThread(copy.name());
+      counting(() -> store.read(keyOf(copy), position, into, offset, length));
+      bytes.labelValues("down").inc(length);
+    };
+  }
+
+  /** Reads and caches just what is asked for. The bytes are not checked. */
+  public Source forLookups(Copy copy) {
+    return (position, into, offset, length) ->
+        System.arraycopy(part(copy, position, length), 0, into, offset, length);
+  }
+
+  /** Reads and caches large blocks. The bytes are not checked. */
+  public Source forScans(Copy copy) {
+    return (position, into, offset, length) -> {
+      for (int done = 0; done < length; ) {
+        long start = (position + done) / blockBytes * blockBytes;
+        byte[] block = part(copy, start, (int) Math.min(blockBytes, copy.size() - start));
+        int skipped = (int) (position + done - start);
+        int count = Math.min(length - done, block.length - skipped);
+        System.arraycopy(block, skipped, into, offset + done, count);
+        done += count;
+      }
+    };
+  }
+
+  private byte[] part(Copy copy, long position, int length) {
+    requireOwnThread(copy.name());
+    ReadCache.Part part = new ReadCache.Part(keyOf(copy), position, length);
+    byte[] content = cache.get(part);
+    if (content == null) {
+      content = new byte[length];
+      uncached(copy).read(position, content, 0, length);
+      cache.put(part, content);
+    }
+    return content;
+  }
+
+  private String keyOf(Copy copy) {
+    return prefix + "/" + copy.name() + "." + HexFormat.of().toHexDigits(copy.hash());
+  }
+
+  /** Throws {@link Archived} unless this thread may wait for the store. */
+  public void requireOwnThread(String name) {
+    if (!mayWait.get()) {
+      throw new Archived(name);
+    }
+  }
+
+  private void counting(Runnable call) {
+    try {
+      call.run();
+    } catch (UncheckedIOException | DamagedData e) {
+      failures.labelValues(e instanceof DamagedData ? "damaged" : "unreachable").inc();
+      throw e;
+    }
+  }
+
+  private long hashOf(Source content, long size) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+    byte[] buffer = new byte[(int) Math.min(size, Math.min(COPY_BYTES, 4L * blockBytes))];
+    for (long position = 0; position < size; position += buffer.length) {
+      int length = (int) Math.min(buffer.length, size - position);
+      content.read(position, buffer, 0, length);
+      digest.update(buffer, 0, length);
+    }
+    return Bytes.getLong(digest.digest(), 0);
+  }
+}

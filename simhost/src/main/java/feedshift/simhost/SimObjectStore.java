@@ -1,0 +1,104 @@
+package feedshift.simhost;
+
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.archive.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** An object store in memory, which all nodes share and which can fail in each way. */
+public final class SimObjectStore {
+  /** What becomes of calls. */
+  public enum State {
+    UP,
+    DOWN,
+    /** Uploads are acknowledged, and not stored. */
+    DROPS_WRITES,
+    /** Uploads are acknowledged, and stored with a wrong byte. */
+    GARBLES_WRITES,
+    /** Every read has a wrong byte, though the objects are whole. */
+    GARBLES_READS,
+    /** Every object seems to be missing, as in the wrong bucket. */
+    HIDES_OBJECTS
+  }
+
+  private final TreeMap<String, byte[]> objects = new TreeMap<>();
+  private State state = State.UP;
+  private Duration delay = Duration.ofMillis(2);
+
+  public void setState(State state) {
+    this.state = state;
+  }
+
+  /** How long each task that uses the store waits before it runs. */
+  public void setDelay(Duration delay) {
+    this.delay = delay;
+  }
+
+  public List<String> keys() {
+    return List.copyOf(objects.keySet());
+  }
+
+  public int size(String key) {
+    return object(key).length;
+  }
+
+  public void damage(String key, int position) {
+    object(key)[position] ^= -1;
+  }
+
+  public void delete(String key) {
+    objects.remove(key);
+  }
+
+  private byte[] object(String key) {
+    return Objects.requireNonNull(objects.get(key), key);
+  }
+
+  /** The store as one run of a node sees it. */
+  public ObjectStore connect(Host host) {
+    Loop loop = host.newLoop("archive");
+    return new ObjectStore() {
+      @Override
+      public void put(String key, Source content, long size) {
+        requireUp();
+        byte[] bytes = new byte[Math.toIntExact(size)];
+        content.read(0, bytes, 0, bytes.length);
+        if (state == State.GARBLES_WRITES) {
+          bytes[bytes.length / 2] ^= -1;
+        }
+        if (state != State.DROPS_WRITES) {
+          objects.put(key, bytes);
+        }
+      }
+
+      @Override
+      public void read(String key, long position, byte[] into, int offset, int length) {
+        requireUp();
+        byte[] bytes = objects.get(key);
+        if (bytes == null || position + length > bytes.length || state == State.HIDES_OBJECTS) {
+          throw new DamagedData(key + " is missing");
+        }
+        System.arraycopy(bytes, (int) position, into, offset, length);
+        if (state == State.GARBLES_READS) {
+          into[offset + length / 2] ^= -1;
+        }
+      }
+
+      @Override
+      public Executor threads() {
+        return task -> loop.execute(() -> loop.schedule(delay, task));
+      }
+    };
+  }
+
+  private void requireUp() {
+    if (state == State.DOWN) {
+      throw Volume.failure("the archive is down");
+    }
+  }
+}

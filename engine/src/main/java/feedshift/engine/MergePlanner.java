@@ -19,6 +19,7 @@ final class MergePlanner {
   private final long memoryBudget;
   private final List<MergeJob> jobs = new ArrayList<>();
   private boolean flushWanted;
+  private boolean fullCompactionWanted;
 
   MergePlanner(RunStack stack, long memoryBudget) {
     this.stack = stack;
@@ -28,6 +29,15 @@ final class MergePlanner {
   /** Asks for the memory runs to be flushed, however small they are. */
   void wantFlush() {
     flushWanted = stack.leadingFiles() < stack.runs().size();
+  }
+
+  /** Asks for all files to be merged into one, once no other compaction runs. */
+  void wantFullCompaction() {
+    fullCompactionWanted = true;
+  }
+
+  boolean isCompacting() {
+    return running(Kind.COMPACTION) > 0;
   }
 
   boolean isBehind() {
@@ -107,6 +117,12 @@ final class MergePlanner {
     }
     // A merge across this point would leave no set of files that matches the saved position.
     int to = stack.durableFiles();
+    if (fullCompactionWanted && running == 0) {
+      fullCompactionWanted = false;
+      if (to > 1) {
+        return new MergeJob(Kind.COMPACTION, stack.runs().subList(0, to));
+      }
+    }
     int from = to;
     while (from > 0 && isFree(stack.runs().get(from - 1))) {
       from--;

@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
+  private static final int FLUSHES_PER_SURVEY = 10;
+
+  /** The share of a store's files that may be garbage before they are merged for that alone. */
+  private static final double MOST_GARBAGE = 0.25;
 
   private final Host host;
   private final List<Table> tables;
@@ -33,6 +39,9 @@ final class Upkeep {
   private Loop.Timer nextFlush = () -> {}; // only the timers' loop uses it
   private boolean preloadWanted;
   private boolean preloading;
+  private boolean surveyWanted = true;
+  private boolean surveying;
+  private long flushesSinceSurvey;
   private boolean saveWanted;
   private boolean saveQueued;
   private boolean saving;
@@ -78,6 +87,7 @@ final class Upkeep {
     files.forEach(FileRun::release);
     saveWanted |= !files.isEmpty();
     preloadWanted |= !files.isEmpty();
+    surveyWanted |= !files.isEmpty();
     startWork();
   }
 
@@ -119,6 +129,7 @@ final class Upkeep {
   private synchronized void flushNow() {
     planner.wantFlush();
     saveWanted = true;
+    flushesSinceSurvey++;
     startWork();
   }
 
@@ -140,36 +151,71 @@ final class Upkeep {
     for (MergeJob job = planner.next(!diskResting); job != null; job = planner.next(!diskResting)) {
       launch(job);
     }
+    if (surveyWanted
+        && !surveying
+        && flushesSinceSurvey >= FLUSHES_PER_SURVEY
+        && !planner.isCompacting()) {
+      startSurvey();
+    }
   }
 
   private void startPreload(Store.Cache wanted) {
     preloadWanted = false;
     preloading = true;
+    readFiles(
+        (files, pacer) -> Preloader.load(folder.cache(), wanted, files, pacer),
+        () -> preloading = false);
+  }
+
+  /** Deletes free space only when they meet what they cancel, which may lie in the oldest file. */
+  private void startSurvey() {
+    surveyWanted = false;
+    surveying = true;
+    flushesSinceSurvey = 0;
+    AtomicBoolean isWorthMerging = new AtomicBoolean();
+    readFiles(
+        (files, pacer) -> {
+          long bytes = files.stream().mapToLong(FileRun::bytes).sum();
+          isWorthMerging.set(
+              files.size() > 1
+                  && folder.freeBytes() > bytes
+                  && Garbage.estimate(tables, files, pacer) > bytes * MOST_GARBAGE);
+        },
+        () -> {
+          surveying = false;
+          if (isWorthMerging.get()) {
+            planner.wantFullCompaction();
+          }
+        });
+  }
+
+  /** Reads the present files in the background, and then ends the task under the store's lock. */
+  private void readFiles(BiConsumer<List<FileRun>, Pacer> task, Runnable end) {
     List<FileRun> files = FileRun.among(stack.runs());
     files.forEach(FileRun::retain);
     host.background()
         .execute(() -> {
           try {
             Pacer pacer = options.pacers().get();
-            Preloader.load(
-                folder.cache(),
-                wanted,
+            task.accept(
                 files,
                 () -> {
                   folder.checkOpen();
                   pacer.step();
                 });
-          } catch (DamagedData | CancellationException e) {
-            LOG.debug("Preloading ends, since the store has failed or closed", e);
+          } catch (DamagedData damage) {
+            folder.report(damage);
+          } catch (CancellationException | UncheckedIOException e) {
+            LOG.debug("A background read ends early", e);
           } finally {
             files.forEach(FileRun::release);
-            onWorker(true, this::endPreload);
+            onWorker(true, () -> endReading(end));
           }
         });
   }
 
-  private synchronized void endPreload() {
-    preloading = false;
+  private synchronized void endReading(Runnable end) {
+    end.run();
     startWork();
   }
 
@@ -209,6 +255,7 @@ final class Upkeep {
       stack.replace(job.inputs, merged);
       saveWanted |= job.kind != Kind.MEMORY;
       preloadWanted |= job.kind != Kind.MEMORY;
+      surveyWanted |= job.kind != Kind.MEMORY;
     }
     if (merged instanceof FileRun file) {
       file.release();

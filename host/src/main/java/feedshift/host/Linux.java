@@ -72,6 +72,8 @@ final class Linux {
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int POSIX_FADV_WILLNEED = 3;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SC_PAGESIZE = 30;
+  private static final int SC_PHYS_PAGES = 85;
   private static final int AT_FDCWD = -100;
   private static final int STATX_BYTES = 256;
   private static final int STATX_BLOCKS = 0x400;
@@ -278,6 +280,15 @@ final class Linux {
       call("statx", AT_FDCWD, arena.allocateFrom(file.toString()), 0, STATX_BLOCKS, status);
       return status.get(JAVA_LONG, STATX_BLOCKS_OFFSET) * SECTOR_BYTES;
     }
+  }
+
+  /** The machine's memory, whatever a cgroup allows of it. */
+  static long machineBytes() {
+    return sysconf(SC_PHYS_PAGES) * sysconf(SC_PAGESIZE);
+  }
+
+  private static long sysconf(int name) {
+    return wideCall("sysconf", name);
   }
 
   /** How many mappings a process may have, or no limit if the system does not say. */

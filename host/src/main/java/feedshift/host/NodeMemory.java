@@ -10,9 +10,9 @@ import java.util.List;
 /**
  * How a node's settings fit its machine.
  *
- * @param limitMb the machine's memory, or its cgroup's limit if that is less
+ * @param limitMb the machine's memory, or the process's cgroup's limit if that is less
  */
-public record NodeMemory(long limitMb, long mostMappings) {
+public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
   /** The least that a JVM needs beside its heap, for code, threads and network buffers. */
   private static final int RUNTIME_MB = 128;
 
@@ -26,7 +26,7 @@ public record NodeMemory(long limitMb, long mostMappings) {
   public static NodeMemory ofThisMachine() {
     long bytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return new NodeMemory(bytes >> 20, Linux.mostMappings());
+    return new NodeMemory(Linux.machineBytes() >> 20, bytes >> 20, Linux.mostMappings());
   }
 
   /**
@@ -42,10 +42,15 @@ public record NodeMemory(long limitMb, long mostMappings) {
     }
     List<Node> onHost =
         config.nodes().stream().filter(other -> other.host().equals(node.host())).toList();
-    long spare = limitMb - onHost.stream().mapToLong(NodeMemory::settledMb).sum();
+    long settled = onHost.stream().mapToLong(NodeMemory::settledMb).sum();
     long sharers =
         onHost.stream().filter(other -> other.hasCache() && other.cacheMb() == null).count();
-    return Math.max(LEAST_CACHE_MB, spare / 2 / sharers);
+    // A cgroup that is too small for all of the host's nodes must be this node's own.
+    long spare =
+        settled <= limitMb
+            ? (limitMb - settled) / sharers
+            : Math.min(limitMb - settledMb(node), (machineMb - settled) / sharers);
+    return Math.max(LEAST_CACHE_MB, spare / 2);
   }
 
   private static long settledMb(Node node) {

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeMemoryTest {
-  private static final NodeMemory MACHINE = new NodeMemory(12_000, 65_530);
+  private static final NodeMemory MACHINE = new NodeMemory(12_000, 12_000, 65_530);
 
   private static Node node(String host, Role role, int heapMb) {
     return Node.unplaced("n", Dc.EAST, List.of(role), 1, heapMb).withAddress(host, 1, 0, null);
@@ -37,6 +37,17 @@ class NodeMemoryTest {
   }
 
   @Test
+  void aCgroupLimitsTheCacheWhetherOrNotItsNeighboursAreInIt() {
+    Node row = node("a", Role.ROW, 372);
+    ClusterConfig cluster = cluster(row, node("a", Role.LIST, 3872));
+    assertThat(new NodeMemory(64_000, 1000, 65_530).cacheMb(cluster, row)).isEqualTo(250);
+    assertThat(new NodeMemory(64_000, 6500, 65_530).cacheMb(cluster, row)).isEqualTo(1000);
+    assertThat(new NodeMemory(4000, 4000, 65_530).cacheMb(cluster, row)).isEqualTo(8);
+    NodeMemory real = NodeMemory.ofThisMachine();
+    assertThat(real.limitMb()).isBetween(100L, real.machineMb());
+  }
+
+  @Test
   void whatCannotFitIsRefusedByName() {
     Node list = node("a", Role.LIST, 11_900);
     assertThatThrownBy(() -> MACHINE.check(cluster(list), list))
@@ -46,14 +57,14 @@ class NodeMemoryTest {
     assertThatThrownBy(() -> MACHINE.check(cluster(row), row))
         .hasMessageContaining("cache_mb 10000");
     Node large = node("a", Role.LIST, 200_000);
-    assertThatThrownBy(() -> new NodeMemory(256_000, 65_530).check(cluster(large), large))
+    assertThatThrownBy(() -> new NodeMemory(256_000, 256_000, 65_530).check(cluster(large), large))
         .hasMessageContaining("vm.max_map_count of at least 104096");
   }
 
   @Test
   void theHeapsOfEarlierClusterFilesFit() {
     Node row = node("a", Role.ROW, 4096 * 80 / 100);
-    assertThatCode(() -> new NodeMemory(3800, 65_530).check(cluster(row), row))
+    assertThatCode(() -> new NodeMemory(3800, 3800, 65_530).check(cluster(row), row))
         .doesNotThrowAnyException();
   }
 

@@ -29,8 +29,6 @@ final class CellCache {
   /** A read that is further behind than this does not fill the cache. */
   private static final int MOST_RECENT_APPENDS = 32;
 
-  private static final byte[] NO_BYTES = {};
-
   /** The runs of the last appends, oldest first, of which the last made the newest version. */
   private record Recent(long newest, List<List<Run>> appends) {}
 
@@ -99,13 +97,13 @@ final class CellCache {
           || partition.find(hash, owner, row, column) != Ring.NOWHERE) {
         return;
       }
-      long position = write(partition, owner, row, column, version, Ring.NOWHERE, value);
+      long position = partition.write(owner, row, column, version, value);
       for (long later = version + 1; later <= known.newest && position != Ring.NOWHERE; later++) {
         List<Run> runs = known.appends.get(known.appends.size() - 1 - (int) (known.newest - later));
         ByteReader change = valueIn(runs, table, row, column);
         if (change != null) {
           ByteReader sum = new Adder(table).add(partition, position, change);
-          position = write(partition, owner, row, column, later, position, sum);
+          position = partition.update(position, later, sum);
         }
       }
       // Not sooner, or a reader at a later version could take an unfinished sum for its own.
@@ -166,35 +164,16 @@ final class CellCache {
             long position = partition.find(hash, owner, row, column);
             if (position != Ring.NOWHERE && partition.versionOf(position) < version) {
               ByteReader sum = adder.add(partition, position, change.wrap(value, offset, length));
-              partition.publish(
-                  hash, position, write(partition, owner, row, column, version, position, sum));
+              long updated = partition.update(position, version, sum);
+              if (updated != position) {
+                partition.publish(hash, position, updated);
+              }
             }
           } finally {
             partition.ring().unlock();
           }
         },
         Pacer.NONE);
-  }
-
-  private static long write(
-      Partition partition,
-      long owner,
-      long row,
-      long column,
-      long version,
-      long previous,
-      @Nullable ByteReader value) {
-    return value == null
-        ? partition.write(owner, row, column, version, previous, NO_BYTES, 0, Partition.ABSENT)
-        : partition.write(
-            owner,
-            row,
-            column,
-            version,
-            previous,
-            value.array(),
-            value.position(),
-            value.remaining());
   }
 
   /** Adds a change to a cached value. */

@@ -2,8 +2,8 @@ package feedshift.engine;
 
 import feedshift.engine.cache.Partition;
 import feedshift.engine.cache.ReadCache;
-import feedshift.engine.cache.Ring;
 import feedshift.engine.cache.Values;
+import feedshift.runtime.ByteReader;
 
 /**
  * A cursor's own copy of part of a file. It holds one block for a point read, and more the longer
@@ -106,8 +106,7 @@ final class FileWindow {
       try {
         long known = partition.find(hash, owner, block.position, 0);
         long written =
-            partition.write(
-                owner, block.position, 0, 0, Ring.NOWHERE, copy.array(), at, block.length);
+            partition.write(owner, block.position, 0, 0, new ByteReader(bytes(), at, block.length));
         partition.publish(hash, known, written);
       } finally {
         partition.ring().unlock();

@@ -127,6 +127,17 @@ class CellCacheTest {
   }
 
   @Test
+  void aCellThatChangesOftenEvictsNoOther() {
+    raise(7, 8);
+    read(1, 7);
+    read(1, 8);
+    IntStream.range(0, 2000).forEach(_ -> raise(7));
+    assertThat(read(2000, 7) + read(2000, 8)).isEqualTo(2001);
+    assertThat(cache.cellMisses.sum()).isEqualTo(2);
+    assertThat(read(100, 7)).as("older than the history").isEqualTo(100);
+  }
+
+  @Test
   void aCellInUseOutlivesAStreamOfOthers() {
     raise(0);
     for (int row = 1; row < 5000; row++) {

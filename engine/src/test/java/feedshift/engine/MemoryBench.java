@@ -28,7 +28,7 @@ final class MemoryBench {
   private static final int POSTS = 880_000;
   private static final int RESTAURANTS = 40_000;
   private static final int PAGES_PER_CUT = 3;
-  private static final int CUTS = 20_000;
+  private static final int CUTS = Integer.getInteger("cuts", 20_000);
 
   private static final Table.CellMerger NEWEST =
       (_, newer, out) -> out.put(newer.array(), newer.position(), newer.remaining());

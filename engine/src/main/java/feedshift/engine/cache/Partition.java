@@ -1,12 +1,15 @@
 package feedshift.engine.cache;
 
+import feedshift.runtime.ByteReader;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One part of the cache: a ring, and a hash index of its keyed entries. A key is an owner, a row
- * and a column. An entry names the version from which it holds, and the entry that held before.
+ * and a column. An entry names the version from which it holds. A newer value overwrites it in
+ * place, and the older one moves to a small second ring, since reads want it for only a moment.
  *
  * <p>The index has buckets of one cache line, and a full bucket forgets its oldest entry.
  */
@@ -19,6 +22,7 @@ public final class Partition {
 
   private static final int BUCKET_BYTES = 64;
   private static final int INDEX_SHARE = 10;
+  private static final int HISTORY_SHARE = 32;
 
   /** A slot is a tag from the key's hash, above the entry's position in units of eight bytes. */
   private static final int POSITION_BITS = 52;
@@ -26,28 +30,43 @@ public final class Partition {
   private static final int OWNER = 0;
   private static final int ROW = 8;
   private static final int COLUMN = 16;
-  private static final int VERSION = 24;
-  private static final int DISTANCE_TO_PREVIOUS = 32;
-  private static final int LENGTH = 36;
-  private static final int HEADER_BYTES = 40;
+  private static final int KEY_BYTES = 24;
+
+  /** After the key comes a record, which is all that the history keeps: these, then the value. */
+  private static final int STAMP = 0;
+
+  private static final int PREVIOUS = 8;
+  private static final int RECORD_BYTES = 16;
+
+  /** A stamp is a version above a length. A reader checks that it has not changed meanwhile. */
+  private static final int LENGTH_BITS = 20;
+
+  private static final int LONGEST_VALUE = (1 << LENGTH_BITS) - 2;
+  private static final long CHANGING = -1;
 
   private final ByteBuffer index;
   private final int buckets;
   private final Ring ring;
+  private final Ring history;
   private final ByteBuffer bytes;
 
   /** Takes zeroed memory. */
   Partition(ByteBuffer memory) {
     buckets = Math.max(1, memory.capacity() / INDEX_SHARE / BUCKET_BYTES);
     int indexBytes = buckets * BUCKET_BYTES;
-    index = memory.slice(0, indexBytes).order(ByteOrder.LITTLE_ENDIAN);
-    bytes =
-        memory
-            .slice(indexBytes, (memory.capacity() - indexBytes) & -BUCKET_BYTES)
-            .order(ByteOrder.LITTLE_ENDIAN);
+    int historyBytes = (memory.capacity() / HISTORY_SHARE) & -BUCKET_BYTES;
+    int rest = (memory.capacity() - indexBytes - historyBytes) & -BUCKET_BYTES;
+    index = part(memory, 0, indexBytes);
+    history = new Ring(part(memory, indexBytes, historyBytes));
+    bytes = part(memory, indexBytes + historyBytes, rest);
     ring = new Ring(bytes);
   }
 
+  private static ByteBuffer part(ByteBuffer memory, int start, int length) {
+    return memory.slice(start, length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The entries' ring. Its lock guards all of the partition. */
   public Ring ring() {
     return ring;
   }
@@ -69,7 +88,7 @@ public final class Partition {
     return 0;
   }
 
-  /** The position of the key's newest entry, or {@link Ring#NOWHERE}. */
+  /** The position of the key's entry, or {@link Ring#NOWHERE}. */
   public long find(long hash, long owner, long row, long column) {
     for (int slot = bucketOf(hash), end = slot + BUCKET_BYTES; slot < end; slot += Long.BYTES) {
       long content = index.getLong(slot);
@@ -89,94 +108,141 @@ public final class Partition {
   }
 
   /**
-   * Copies the value that held at a version, starting from a key's newest entry. Returns its
+   * Copies the value that held at a version, from a key's entry or its history. Returns its
    * length, ABSENT or MISS.
    */
-  public int read(long newest, long version, Values into) {
-    for (long position = newest; position != Ring.NOWHERE; ) {
-      int at = ring.offsetOf(position);
-      long since = bytes.getLong(at + VERSION);
-      int distance = bytes.getInt(at + DISTANCE_TO_PREVIOUS);
-      int length = bytes.getInt(at + LENGTH);
-      if (!ring.stillHolds(position)) {
+  public int read(long entry, long version, Values into) {
+    Ring source = ring;
+    int skipped = KEY_BYTES;
+    for (long position = entry; position != Ring.NOWHERE; ) {
+      ByteBuffer memory = source.bytes();
+      int at = source.offsetOf(position) + skipped;
+      long stamp = memory.getLong(at + STAMP);
+      VarHandle.loadLoadFence();
+      long previous = memory.getLong(at + PREVIOUS);
+      if (stamp == CHANGING || !isUnchanged(source, position, at, stamp)) {
         return MISS;
       }
-      if (since <= version) {
-        return length <= 0 ? length : copy(position, at, length, into);
+      if (stamp >>> LENGTH_BITS <= version) {
+        return copy(source, position, at, stamp, into);
       }
-      position = distance == 0 ? Ring.NOWHERE : position - distance;
+      position = previous;
+      source = history;
+      skipped = 0;
     }
     return MISS;
   }
 
-  private int copy(long position, int at, int length, Values into) {
+  private static int copy(Ring source, long position, int at, long stamp, Values into) {
+    int length = lengthIn(stamp);
+    if (length <= 0) {
+      return length;
+    }
     int start = into.extend(length);
-    bytes.get(at + HEADER_BYTES, into.array(), start, length);
-    if (ring.stillHolds(position)) {
+    source.bytes().get(at + RECORD_BYTES, into.array(), start, length);
+    if (isUnchanged(source, position, at, stamp)) {
       return length;
     }
     into.truncate(start);
     return MISS;
   }
 
+  private static boolean isUnchanged(Ring source, long position, int at, long stamp) {
+    VarHandle.loadLoadFence();
+    return source.bytes().getLong(at + STAMP) == stamp && source.stillHolds(position);
+  }
+
+  private static int lengthIn(long stamp) {
+    return (int) (stamp & ((1 << LENGTH_BITS) - 1)) - 1;
+  }
+
+  /** The room for a record, in whole words. */
+  private static int recordBytes(int length) {
+    return RECORD_BYTES + ((length + Long.BYTES - 1) & -Long.BYTES);
+  }
+
+  private long stampOf(long entry) {
+    return bytes.getLong(ring.offsetOf(entry) + KEY_BYTES + STAMP);
+  }
+
   /** The version from which an entry holds. The caller has had the lock since it found it. */
-  public long versionOf(long position) {
-    return bytes.getLong(ring.offsetOf(position) + VERSION);
+  public long versionOf(long entry) {
+    return stampOf(entry) >>> LENGTH_BITS;
   }
 
   /**
    * Under the lock, writes an entry that readers do not find until it is published. Returns its
-   * position, or {@link Ring#NOWHERE} if it is too large.
+   * position, or {@link Ring#NOWHERE} if it is too large. A null value is one that does not exist.
    */
-  public long write(
-      long owner,
-      long row,
-      long column,
-      long version,
-      long previous,
-      byte[] value,
-      int offset,
-      int length) {
-    long position = ring.reserve(HEADER_BYTES + Math.max(0, length), Long.BYTES);
-    if (position != Ring.NOWHERE) {
-      int at = ring.offsetOf(position);
+  public long write(long owner, long row, long column, long version, @Nullable ByteReader value) {
+    return write(owner, row, column, version, Ring.NOWHERE, value);
+  }
+
+  private long write(
+      long owner, long row, long column, long version, long previous, @Nullable ByteReader value) {
+    int length = value == null ? ABSENT : value.remaining();
+    long entry =
+        length > LONGEST_VALUE
+            ? Ring.NOWHERE
+            : ring.reserve(KEY_BYTES + recordBytes(length), Long.BYTES);
+    if (entry != Ring.NOWHERE) {
+      int at = ring.offsetOf(entry);
       bytes.putLong(at + OWNER, owner).putLong(at + ROW, row).putLong(at + COLUMN, column);
-      bytes.putLong(at + VERSION, version).putInt(at + LENGTH, length);
-      linkTo(previous, position);
-      bytes.put(at + HEADER_BYTES, value, offset, Math.max(0, length));
+      writeRecord(at + KEY_BYTES, version, previous, value);
     }
-    return position;
+    return entry;
+  }
+
+  private void writeRecord(int at, long version, long previous, @Nullable ByteReader value) {
+    bytes.putLong(at + STAMP, CHANGING);
+    VarHandle.storeStoreFence();
+    bytes.putLong(at + PREVIOUS, previous);
+    if (value != null) {
+      bytes.put(at + RECORD_BYTES, value.array(), value.position(), value.remaining());
+    }
+    VarHandle.storeStoreFence();
+    bytes.putLong(at + STAMP, version << LENGTH_BITS | (value == null ? 0 : value.remaining() + 1));
+  }
+
+  /**
+   * Under the lock, gives an entry its value from a later version on. Returns its position, which
+   * must be published if it has changed, as it does when the value needs other room.
+   */
+  public long update(long entry, long version, ByteReader value) {
+    int at = ring.offsetOf(entry);
+    int room = recordBytes(lengthIn(stampOf(entry)));
+    long previous = history.reserve(room, Long.BYTES);
+    if (previous != Ring.NOWHERE) {
+      history.bytes().put(history.offsetOf(previous), bytes, at + KEY_BYTES, room);
+    }
+    if (recordBytes(value.remaining()) == room && value.remaining() <= LONGEST_VALUE) {
+      writeRecord(at + KEY_BYTES, version, previous, value);
+      return entry;
+    }
+    long owner = bytes.getLong(at + OWNER);
+    return write(
+        owner, bytes.getLong(at + ROW), bytes.getLong(at + COLUMN), version, previous, value);
   }
 
   /** Writes the key's entry again if it is about to be evicted, unless that would have to wait. */
-  public void keep(long hash, long owner, long row, long column, long position) {
-    if (!ring.isAging(position) || !ring.tryLock()) {
+  public void keep(long hash, long owner, long row, long column, long entry) {
+    if (!ring.isAging(entry) || !ring.tryLock()) {
       return;
     }
     try {
-      if (find(hash, owner, row, column) != position) {
-        return;
+      if (find(hash, owner, row, column) == entry) {
+        int length = KEY_BYTES + recordBytes(lengthIn(stampOf(entry)));
+        long renewed = ring.reserve(length, Long.BYTES);
+        bytes.put(ring.offsetOf(renewed), bytes, ring.offsetOf(entry), length);
+        publish(hash, entry, renewed);
       }
-      int from = ring.offsetOf(position);
-      int distance = bytes.getInt(from + DISTANCE_TO_PREVIOUS);
-      int length = HEADER_BYTES + Math.max(0, bytes.getInt(from + LENGTH));
-      long renewed = ring.reserve(length, Long.BYTES);
-      bytes.put(ring.offsetOf(renewed), bytes, from, length);
-      linkTo(distance == 0 ? Ring.NOWHERE : position - distance, renewed);
-      publish(hash, position, renewed);
     } finally {
       ring.unlock();
     }
   }
 
-  private void linkTo(long previous, long position) {
-    bytes.putInt(
-        ring.offsetOf(position) + DISTANCE_TO_PREVIOUS,
-        ring.holds(previous) ? (int) (position - previous) : 0);
-  }
-
   /**
-   * Under the lock, makes an entry the key's newest in place of what {@link #find} gave. A new key
+   * Under the lock, makes an entry the key's own in place of what {@link #find} gave. A new key
    * takes the oldest slot in its bucket, and a position of NOWHERE leaves the key uncached.
    */
   public void publish(long hash, long previous, long position) {

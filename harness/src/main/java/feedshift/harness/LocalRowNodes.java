@@ -123,7 +123,8 @@ final class LocalRowNodes implements RowNodes {
     JsonNode cluster = Json.MAPPER.readTree(clusterFile);
     for (JsonNode node : cluster.path("nodes")) {
       if (node.path("roles").valueStream().anyMatch(role -> role.asString().equals("row"))) {
-        ((ObjectNode) node).put("heap_mb", heapMb);
+        // The node then sizes its cache by its cgroup.
+        ((ObjectNode) node).put("heap_mb", heapMb).remove("cache_mb");
       }
     }
     try {

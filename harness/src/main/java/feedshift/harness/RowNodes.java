@@ -25,7 +25,7 @@ interface RowNodes extends AutoCloseable {
 
   /** The resident memory of any node that no file backs, or null if that is not known. */
   default @Nullable Double anonymousBytes(ClusterFile.Node node, Map<String, Double> metrics) {
-    return metrics.get("feedshift_node_anonymous_bytes");
+    return metrics.get("feedshift_node_resident_bytes");
   }
 
   @Override

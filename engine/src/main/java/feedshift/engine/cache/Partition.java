@@ -108,8 +108,8 @@ public final class Partition {
   }
 
   /**
-   * Copies the value that held at a version, from a key's entry or its history. Returns its
-   * length, ABSENT or MISS.
+   * Copies the value that held at a version, from a key's entry or its history. Returns its length,
+   * ABSENT or MISS.
    */
   public int read(long entry, long version, Values into) {
     Ring source = ring;

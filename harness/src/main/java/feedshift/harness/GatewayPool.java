@@ -34,6 +34,7 @@ final class GatewayPool {
   private static final int MAX_ANSWER_BYTES = 16 << 20;
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final long SHUN_NANOS = 1_000_000_000;
+  private static final long SILENCE_NANOS = 1_000_000_000;
 
   private static final Request HEALTH_CHECK = Request.get("/readyz", "none", Duration.ofSeconds(1));
 
@@ -47,6 +48,7 @@ final class GatewayPool {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private byte[] scratch = new byte[0];
   private int connections;
+  private long heardAt = System.nanoTime();
   private boolean down;
   private boolean checking;
   private long shunnedUntil = System.nanoTime();
@@ -58,9 +60,14 @@ final class GatewayPool {
     address = new InetSocketAddress(url.getHost(), url.getPort());
   }
 
-  /** False from when the gateway fails to answer until it passes a health check. */
+  /**
+   * False from when the gateway fails to answer until it passes a health check. One that has gone
+   * silent is checked too, since a read takes long to time out.
+   */
   boolean seemsUp() {
-    if (down && !checking && System.nanoTime() - shunnedUntil >= 0) {
+    long now = System.nanoTime();
+    boolean silent = connections > idle.size() && now - heardAt > SILENCE_NANOS;
+    if (!checking && (down ? now - shunnedUntil >= 0 : silent)) {
       checking = true;
       send(
           HEALTH_CHECK,
@@ -83,6 +90,9 @@ final class GatewayPool {
 
   /** Calls back exactly once, on the loop. The answer's body is good only during that call. */
   void send(Request request, Consumer<Answer> callback) {
+    if (connections == idle.size()) {
+      heardAt = System.nanoTime();
+    }
     Connection connection = idle.pollLast();
     if (connection != null) {
       connection.send(request, callback);
@@ -167,6 +177,7 @@ final class GatewayPool {
         fail(Answer.BROKEN, host + " sent a broken response");
         return;
       }
+      heardAt = System.nanoTime();
       int length = response.content().readableBytes();
       if (scratch.length < length) {
         scratch = new byte[2 * length];

@@ -3,6 +3,7 @@ package feedshift.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,7 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -220,6 +224,29 @@ class BenchCommandTest {
           traffic.checkRunning();
           assertThat(rig.findings().get(Findings.Count.FAILED_READS)).isZero();
           Threads.sleep(Duration.ofMillis(50));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSilentGatewayIsLeftOutBeforeItsReadsTimeOut() throws IOException {
+    try (MockCluster well = new MockCluster();
+        MockCluster silent = new MockCluster()) {
+      silent.ignores = _ -> true;
+      List<ClusterFile.Node> both =
+          Stream.of(well, silent).flatMap(cluster -> cluster.file().nodes().stream()).toList();
+      try (Rig rig = MockCluster.quietRig(new ClusterFile("app", "admin", both))) {
+        EventLoop loop = rig.nextLoop();
+        Client client = new Client(loop, rig.cluster(), 0);
+        Request read = Request.get("/v1/users/1/feed", "app", Duration.ofHours(1));
+        Semaphore answers = new Semaphore(0);
+        // Of each two reads, one goes to the silent gateway until the client leaves it out.
+        for (int tries = 0; answers.drainPermits() < 10; tries++) {
+          assertThat(tries).isLessThan(20);
+          IntStream.range(0, 10)
+              .forEach(_ -> loop.execute(() -> client.send(read, _ -> answers.release())));
+          Threads.sleep(Duration.ofMillis(500));
         }
       }
     }

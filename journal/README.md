@@ -64,6 +64,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [review](review.md) | the code, read against what it relies on |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
+| [shapes](shapes.md) | workloads that are harder than the standard one, and how 0.1.0 failed on them |
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |

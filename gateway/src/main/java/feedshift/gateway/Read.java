@@ -54,7 +54,7 @@ final class Read {
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();
-    times = new ReadTimes(reads.node.host()::nanoTime);
+    times = new ReadTimes(reads.node.host()::nanoTime, reads.node.host()::collectorPauseMillis);
     ticket =
         reads.admission.ticket(
             query.slots(),

@@ -101,6 +101,11 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
+  public long collectorPauseMillis() {
+    return CollectorPauses.totalMillis();
+  }
+
+  @Override
   public long cacheBytes() {
     return cacheBytes;
   }

@@ -32,6 +32,11 @@ public interface Host {
   /** Monotonic time. Only timeouts and pacing may depend on it. Safe on any thread. */
   long nanoTime();
 
+  /** How long garbage collection has stopped this node in all. A simulation has no such pauses. */
+  default long collectorPauseMillis() {
+    return 0;
+  }
+
   /** Unix time, which may jump. Safe on any thread. */
   long wallMillis();
 

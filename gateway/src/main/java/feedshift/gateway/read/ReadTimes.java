@@ -34,23 +34,31 @@ public final class ReadTimes {
     /** A call that failed, and the pause before the next attempt. */
     RETRY,
     /** Writing the answer. In a read that failed, the wait for what never came. */
-    ANSWER;
+    ANSWER,
+    /** The gateway's own pauses for garbage collection. */
+    COLLECTION;
 
     private final String label = name().toLowerCase(Locale.ROOT);
   }
 
   private final LongSupplier clock;
-
+  private final LongSupplier pausedMillis;
   private final long[] nanos = new long[STAGES.length];
   private final long start;
-
+  private final long pausedAtStart;
   private long last;
 
-  /** Starts the read's clock. */
-  public ReadTimes(LongSupplier clock) {
+  /**
+   * Starts the read's clock.
+   *
+   * @param pausedMillis how long the collector has stopped this process in all
+   */
+  public ReadTimes(LongSupplier clock, LongSupplier pausedMillis) {
     this.clock = clock;
+    this.pausedMillis = pausedMillis;
     start = clock.getAsLong();
     last = start;
+    pausedAtStart = pausedMillis.getAsLong();
   }
 
   public void waitedFor(Stage stage) {
@@ -65,7 +73,7 @@ public final class ReadTimes {
     if (last - start < SLOW_NANOS) {
       return null;
     }
-
+    chargeCollection();
     StringJoiner header = new StringJoiner(", ");
     for (Stage stage : STAGES) {
       if (nanos[stage.ordinal()] >= LEAST_SHOWN_NANOS) {
@@ -74,5 +82,16 @@ public final class ReadTimes {
       }
     }
     return header.toString();
+  }
+
+  /** A pause lengthens whichever stage it falls in, which is most likely the longest. */
+  private void chargeCollection() {
+    int longest = 0;
+    for (int stage = 1; stage < nanos.length; stage++) {
+      longest = nanos[stage] > nanos[longest] ? stage : longest;
+    }
+    long paused = Math.min(nanos[longest], (pausedMillis.getAsLong() - pausedAtStart) * 1_000_000);
+    nanos[longest] -= paused;
+    nanos[Stage.COLLECTION.ordinal()] += paused;
   }
 }

@@ -26,7 +26,21 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>journal/**</include>
+        <include>results/**</include>
       </includes>
     </fileSet>
   </fileSets>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib/client</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>compile</scope>
+      <includes>
+        <include>feedshift:feedshift-client</include>
+        <include>tools.jackson.core:*</include>
+        <include>com.fasterxml.jackson.core:jackson-annotations</include>
+      </includes>
+    </dependencySet>
+  </dependencySets>
 </component>

@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The certificates in a cluster file, and the authority's key that lies beside it. */
 final class Certificates {
@@ -63,6 +65,11 @@ final class Certificates {
         ? config
         : config.withTls(
             config.tls(), authority(gateways, clusterFile).issueForGateways(httpsHosts(config)));
+  }
+
+  static boolean hasEnded(@Nullable Tls tls) {
+    return tls != null
+        && Pem.certificate(tls.certificate()).getNotAfter().toInstant().isBefore(Instant.now());
   }
 
   /** Makes this process accept the gateways' authority, and no other. */

@@ -33,6 +33,10 @@ final class ClusterWatch {
     this.file = file;
     this.followed = followed;
     this.host = host;
+    if (!followed.adminToken().isEmpty() && !LocalPlan.isLocal(followed)) {
+      LOG.warn(
+          "{} has the tokens themselves; feedshift tokens hash leaves only their hashes", file);
+    }
     GaugeWithCallback.builder()
         .name("feedshift_node_cluster_file_refused")
         .help("1 while the node cannot read or follow its cluster file, and keeps an earlier one")

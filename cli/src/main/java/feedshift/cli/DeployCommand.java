@@ -54,7 +54,8 @@ final class DeployCommand implements Callable<Integer> {
         new String(Files.readAllBytes(hosts), StandardCharsets.UTF_8).lines().toList();
     ClusterConfig config =
         Certificates.create(planner.plan(Machine.parse(hosts.toString(), lines)), out, !noTls);
-    ClusterFile.write(out, config);
+    ClusterFile.check(config); // before the tokens of an earlier cluster are replaced
+    ClusterFile.write(out, TokensCommand.moveOut(config, out));
     System.out.printf(
         "%s: %d partitions, %d shards, %d row copies, a cut every %d ms%n",
         out, config.partitions(), config.shards(), config.rowCopies(), config.cutIntervalMs());
@@ -67,11 +68,16 @@ final class DeployCommand implements Callable<Integer> {
                 TreeMap::new,
                 Collectors.counting()))
         .forEach((kind, count) -> System.out.printf("%5d x %s%n", count, kind));
+    System.out.println(
+        "Keep "
+            + Credentials.file(out)
+            + " off the nodes. It has the tokens, which commands need.");
     if (config.tls() != null || config.gatewayTls() != null) {
       System.out.println(
           "Keep " + Certificates.keyFile(out) + " off the nodes. It renews their certificates.");
     }
-    System.out.println("Copy it to each machine and run: feedshift node --config FILE --name NAME");
+    System.out.println(
+        "Copy " + out + " to each machine and run: feedshift node --config FILE --name NAME");
     System.out.println("Add --new-cluster to the very first start of each node, and never again.");
     return 0;
   }

@@ -60,7 +60,7 @@ final class ExportCommand implements Callable<Integer> {
     Gateways gateways =
         new Gateways(
             Gateways.urls(config, dc),
-            config.adminToken(),
+            target.credentials().adminToken(),
             Duration.ofSeconds(60),
             Duration.ofSeconds(10));
     List<String> query = new ArrayList<>();

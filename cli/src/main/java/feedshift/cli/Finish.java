@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * What one {@code migrate finish} reaches. Control takes the wish only for shards that the row
@@ -29,19 +31,40 @@ record Finish(Map<Dc, MigrationStatus> before) {
 
   List<String> describe(MigrationStatus status) {
     List<String> lines = new ArrayList<>();
-    BitSet freed = status.numbersOf(this::isReached);
-    lines.add(
-        freed.isEmpty()
-            ? "nothing is freed, since none of these shards was on the row store"
-            : "frees the list copies of shards "
-                + ShardList.format(freed)
-                + "; a rollback must now rebuild them from the log first");
-    BitSet kept = status.numbersOf(shard -> !isReached(shard));
-    if (!kept.isEmpty()) {
-      lines.add(
-          "keep the list nodes running: shards " + ShardList.format(kept) + " are not finished");
+    BiConsumer<String, Predicate<Shard>> tell =
+        (sentence, test) -> {
+          BitSet shards = status.numbersOf(test);
+          if (!shards.isEmpty()) {
+            lines.add(sentence.replace("SHARDS", ShardList.format(shards)));
+          }
+        };
+    if (status.numbersOf(this::isReached).isEmpty()) {
+      lines.add("nothing is freed");
     }
+    tell.accept(
+        "frees the list copies of shards SHARDS; a rollback must now rebuild them from the log first",
+        shard -> isReached(shard) && !isPaused(shard));
+    tell.accept(
+        "shards SHARDS are paused, and keep their list copies until migrate resume",
+        shard -> isReached(shard) && isPaused(shard));
+    tell.accept(
+        "warning: shards SHARDS have fewer than two live row copies",
+        shard -> isReached(shard) && shard.liveRowCopies() < 2);
+    tell.accept(
+        "shards SHARDS are on the row store, but rolling back; migrate cutover calls that off",
+        shard -> shard.serving().equals("row") && shard.isIn("rolling_back"));
+    tell.accept(
+        "shards SHARDS are on the row store, but keep their list copies while the copies differ",
+        shard -> shard.isIn("moved") && shard.hasMismatch());
+    tell.accept("shards SHARDS are on the list store", shard -> shard.serving().equals("list"));
+    tell.accept(
+        "keep the list nodes running: shards SHARDS are not finished",
+        shard -> !isReached(shard) || isPaused(shard));
     return lines;
+  }
+
+  private static boolean isPaused(Shard shard) {
+    return shard.paused() && shard.isIn("moved");
   }
 
   private boolean isReached(Shard shard) {

@@ -9,10 +9,13 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -100,6 +103,7 @@ final class Gateways {
   private <T> T call(String path, @Nullable String contentType, byte[] body, Reader<T> reader)
       throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
+    int untrusted = 0;
     for (int attempt = 1, gateway = preferred.get();
         ;
         attempt++, gateway = (gateway + 1) % urls.size()) {
@@ -128,9 +132,12 @@ final class Gateways {
         restMillis = Math.clamp(1000 * connection.getHeaderFieldLong("Retry-After", 1), 50, 10_000);
         trouble = status + " " + detail(answer.json());
       } catch (IOException e) {
-        trouble = String.valueOf(e.getMessage());
+        boolean isUntrusted = e.getCause() instanceof CertificateException;
+        untrusted += isUntrusted ? 1 : 0;
+        trouble = isUntrusted ? "its certificate " + faultOf(e) : String.valueOf(e.getMessage());
       }
-      if (attempt >= urls.size() && deadline.hasPassed()) {
+      // Waiting does not mend a certificate.
+      if (attempt >= urls.size() && (deadline.hasPassed() || untrusted == attempt)) {
         throw new Failure(
             Failure.UNREACHABLE,
             "no gateway could answer; the last was " + url + " (" + trouble + ")");
@@ -139,6 +146,13 @@ final class Gateways {
         Thread.sleep(restMillis);
       }
     }
+  }
+
+  private static String faultOf(Throwable handshake) {
+    return Stream.iterate(handshake, Objects::nonNull, Throwable::getCause)
+            .anyMatch(CertificateExpiredException.class::isInstance)
+        ? "has ended"
+        : "is not trusted: " + handshake.getMessage();
   }
 
   private static HttpURLConnection open(String url, String path, Duration timeout)

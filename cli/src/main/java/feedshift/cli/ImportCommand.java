@@ -69,7 +69,9 @@ final class ImportCommand implements Callable<Integer> {
       requireWhole(EventBatches.scan(files, idsAreExact), position, "Nothing is saved. ");
     }
     Importer importer =
-        new Importer(senders(config), gateways(Gateways.urls(config, dc), config.adminToken()));
+        new Importer(
+            senders(config),
+            gateways(Gateways.urls(config, dc), target.credentials().adminToken()));
     EventBatches batches = new EventBatches(files, idsAreExact);
     try (batches;
         ProgressLine progress = new ProgressLine()) {
@@ -105,7 +107,7 @@ final class ImportCommand implements Callable<Integer> {
     List<String> urls = new ArrayList<>(Gateways.urls(config, dc));
     List<Gateways> senders = new ArrayList<>();
     for (int i = 0; i < parallel; i++) {
-      senders.add(gateways(List.copyOf(urls), config.appToken()));
+      senders.add(gateways(List.copyOf(urls), target.credentials().appToken()));
       Collections.rotate(urls, 1);
     }
     return senders;

@@ -10,6 +10,7 @@ import feedshift.core.Role;
 import feedshift.host.ToolClient;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +32,18 @@ final class Inventory implements AutoCloseable {
    * @param copies the shards that it should hold, or -1 if its data center gave no status
    * @param live those of them that keep up
    * @param serving those of them that only it can serve
+   * @param trouble why it gave no answer, or empty
    */
   record Entry(
-      Node node, Probe.Health health, long pid, boolean stale, int copies, int live, int serving) {
+      Node node,
+      Probe.Health health,
+      long pid,
+      boolean stale,
+      int copies,
+      int live,
+      int serving,
+      String release,
+      String trouble) {
     /** A store node that holds nothing may be stopped for good. */
     boolean isNeeded() {
       return copies != 0 || !List.of(Role.LIST, Role.ROW).containsAll(node.roles());
@@ -45,11 +55,16 @@ final class Inventory implements AutoCloseable {
   }
 
   private final ClusterConfig config;
+  private final List<String> tokens;
   private final long digest;
   private final ToolClient client;
 
-  Inventory(ClusterConfig config) {
-    this.config = config;
+  Inventory(Target target) {
+    config = target.read();
+    // On a node's machine there are no tokens. The nodes can still be asked, but not their copies.
+    boolean hasTokens =
+        !config.adminToken().isEmpty() || Files.exists(Credentials.file(target.file()));
+    tokens = hasTokens ? target.credentials().adminTokens() : List.of();
     digest = ClusterFile.digest(config);
     client = new ToolClient(new Layout(config));
   }
@@ -101,9 +116,20 @@ final class Inventory implements AutoCloseable {
           stale,
           copies,
           live,
-          serving);
+          serving,
+          info.release(),
+          "");
     } catch (Refused e) {
-      return new Entry(node, Probe.Health.of(e), 0, false, copies, live, serving);
+      return new Entry(
+          node,
+          Probe.Health.of(e),
+          0,
+          false,
+          copies,
+          live,
+          serving,
+          "?",
+          String.valueOf(e.getMessage()));
     }
   }
 
@@ -125,10 +151,13 @@ final class Inventory implements AutoCloseable {
 
   /** The previous token is tried too, for gateways that have yet to get a rotation. */
   private @Nullable JsonNode shards(Dc dc) throws InterruptedException {
-    JsonNode shards = shards(dc, config.adminToken());
-    return shards != null || config.previous() == null
-        ? shards
-        : shards(dc, config.previous().adminToken());
+    for (String token : tokens) {
+      JsonNode shards = shards(dc, token);
+      if (shards != null) {
+        return shards;
+      }
+    }
+    return null;
   }
 
   private @Nullable JsonNode shards(Dc dc, String token) throws InterruptedException {

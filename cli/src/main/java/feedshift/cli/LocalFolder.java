@@ -11,10 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** The files of a local cluster. */
 record LocalFolder(Path dir) {
   static final String CLUSTER_FILE = "cluster.json";
+
+  private static final Pattern NO_CAUSE =
+      Pattern.compile(
+          "\t|\\S+ (INFO|WARN|DEBUG|TRACE) |Error: (Could not create the Java|A fatal exception)");
 
   /** Resolves links, since processes are recognized by the path on their command line. */
   static LocalFolder at(Path dir) throws IOException {
@@ -68,13 +73,19 @@ record LocalFolder(Path dir) {
   Failure exited(String process) throws IOException {
     try (InputStream in = Files.newInputStream(log(process))) {
       in.skipNBytes(Math.max(0, Files.size(log(process)) - 16_384));
-      String last =
-          new String(in.readAllBytes(), StandardCharsets.UTF_8)
-              .lines()
-              .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-              .reduce("no output", (_, line) -> line);
+      String cause = causeIn(new String(in.readAllBytes(), StandardCharsets.UTF_8));
       return Failure.failed(
-          process + " stopped: " + Gateways.printable(last) + " (see " + log(process) + ")");
+          process + " stopped: " + Gateways.printable(cause) + " (see " + log(process) + ")");
     }
+  }
+
+  /** The last run's last line that is neither routine nor part of a stack trace. */
+  static String causeIn(String log) {
+    return log.lines().toList().reversed().stream()
+        .takeWhile(line -> !line.contains("NodeCommand: Starting "))
+        .filter(line -> !line.isBlank() && !NO_CAUSE.matcher(line).lookingAt())
+        .findFirst()
+        .map(line -> line.replaceFirst("^feedshift: ", ""))
+        .orElse("it logged no cause, so it was probably killed");
   }
 }

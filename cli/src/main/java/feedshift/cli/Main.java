@@ -4,6 +4,7 @@ import feedshift.core.ClusterFile;
 import feedshift.harness.BenchCommand;
 import feedshift.harness.DemoCommand;
 import feedshift.harness.chaos.ChaosCommand;
+import feedshift.host.Release;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.NewerFormat;
@@ -97,7 +98,7 @@ public final class Main {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"feedshift " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"feedshift " + Release.NAME};
     }
   }
 }

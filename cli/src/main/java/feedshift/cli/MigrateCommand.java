@@ -44,7 +44,7 @@ final class MigrateCommand {
       ClusterConfig config = target.read();
       BitSet chosen =
           ShardList.parse(shards == null ? "0-" + (config.shards() - 1) : shards, config.shards());
-      return new Migration(config, dc == null ? List.of(Dc.values()) : List.of(dc), chosen, json);
+      return new Migration(target, dc == null ? List.of(Dc.values()) : List.of(dc), chosen, json);
     }
   }
 
@@ -120,7 +120,7 @@ final class MigrateCommand {
     }
   }
 
-  @Command(description = "Hands ready shards to the row store.")
+  @Command(description = "Hands ready shards to the row store, or calls off a rollback that waits.")
   void cutover(@Mixin Wish wish) throws InterruptedException {
     noteIdle(
         run(wish, "cutover", Map.of(), shard -> isOnRowStore(shard) || shard.isIn("idle")),

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,17 +31,16 @@ final class Migration {
     void run(Dc dc, Gateways gateways) throws InterruptedException;
   }
 
-  Migration(ClusterConfig config, List<Dc> dcs, BitSet shards, boolean json) {
+  Migration(Target target, List<Dc> dcs, BitSet shards, boolean json) {
+    ClusterConfig config = target.read();
+    String token = target.credentials().adminToken();
     this.shards = shards;
     this.json = json;
     for (Dc dc : dcs) {
       gateways.put(
           dc,
           new Gateways(
-              Gateways.urls(config, dc),
-              config.adminToken(),
-              Duration.ofSeconds(6),
-              Duration.ofSeconds(10)));
+              Gateways.urls(config, dc), token, Duration.ofSeconds(6), Duration.ofSeconds(10)));
     }
   }
 
@@ -54,7 +54,7 @@ final class Migration {
   /** The same, for a wish that names no shards. */
   void send(String action, Map<String, Object> request) throws InterruptedException {
     byte[] body = JsonMapper.shared().writeValueAsBytes(request);
-    inEachDc((_, dcGateways) ->
+    inEachDc((dc, dcGateways) ->
         dcGateways.post(
             PATH + "/" + action,
             "application/json",
@@ -63,7 +63,12 @@ final class Migration {
               if (answer.status() != 202) {
                 throw answer.refusal();
               }
-              answer.body().close();
+              JsonNode audit = answer.json().path("audit");
+              JsonNode last = audit.path(audit.size() - 1);
+              if (last.path("action").asString("").equals(action)
+                  && last.path("shards").isEmpty()) {
+                System.err.println(dc + ": " + action + " changed no shard");
+              }
               return answer;
             }));
   }

@@ -25,6 +25,8 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       boolean paused,
       boolean relocating,
       boolean hasMismatch,
+      boolean isHeld,
+      long liveRowCopies,
       String detail) {
     boolean isIn(String... states) {
       return List.of(states).contains(state);
@@ -56,9 +58,16 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("paused").asBoolean(false),
                     shard.path("relocating").asBoolean(false),
                     !shard.path("mismatch").asString("").isEmpty(),
+                    shard.path("goal").asString("").equals("ready"),
+                    liveRowCopies(shard),
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
+  }
+
+  private static long liveRowCopies(JsonNode shard) {
+    List<JsonNode> rows = shard.path("rows").valueStream().toList();
+    return shard.path("live").valueStream().filter(rows::contains).count();
   }
 
   BitSet numbersOf(Predicate<Shard> test) {
@@ -127,6 +136,14 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                 100 * json.path("pace").asDouble(1)));
     String heldBy = json.path("pace_held_by").asString("");
     out.append(heldBy.isEmpty() ? "" : " (held by " + heldBy + ")").append('\n');
+    for (String kind : List.of("reads", "writes")) {
+      long failed = json.path("requests").path("failed_" + kind).asLong(0);
+      if (failed > 0) {
+        out.append(
+            "  %d of %d %s FAILED in the last 5 s%n"
+                .formatted(failed, json.path("requests").path(kind).asLong(0), kind));
+      }
+    }
     Map<String, BitSet> alike = new LinkedHashMap<>();
     for (Shard shard : shards) {
       String line =
@@ -136,7 +153,8 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                   shard.epoch(),
                   shard.state(),
                   shard.isWorking() ? ProgressLine.bar(shard.progress()) + "  " : "",
-                  shard.paused() ? "paused  " : "",
+                  (shard.paused() ? "paused  " : "")
+                      + (shard.isHeld() ? "held until cutover  " : ""),
                   shard.detail());
       alike.computeIfAbsent(line.stripTrailing(), _ -> new BitSet()).set(shard.number());
     }

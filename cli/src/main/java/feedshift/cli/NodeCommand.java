@@ -7,6 +7,7 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.GatewayRole;
 import feedshift.host.RealHost;
+import feedshift.host.Release;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -56,13 +57,14 @@ final class NodeCommand implements Callable<Integer> {
     Node node = layout.node(number);
     Logger log = LoggerFactory.getLogger(NodeCommand.class);
     log.info(
-        "Starting {} in {} as {} on {}:{}, pid {}",
+        "Starting {} in {} as {} on {}:{}, pid {}, release {}",
         node.name(),
         node.dc(),
         node.roles(),
         node.host(),
         node.port(),
-        ProcessHandle.current().pid());
+        ProcessHandle.current().pid(),
+        Release.NAME);
     RealHost host = new RealHost(layout, number);
     host.tuneProcess();
     AtomicBoolean isRunning = new AtomicBoolean();

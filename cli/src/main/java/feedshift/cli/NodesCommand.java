@@ -46,13 +46,15 @@ final class NodesCommand {
   }
 
   @Command(
-      description = "Shows each node's state and copies, and whether it has this cluster file.")
+      description =
+          "Shows each node's release, state and copies, and whether it has this cluster file.")
   void list(@Mixin Scope scope) throws InterruptedException {
     ClusterConfig config = scope.target.read();
     List<List<String>> rows =
         new ArrayList<>(
-            List.of(List.of("node", "dc", "roles", "address", "state", "live/copies", "")));
-    try (Inventory inventory = new Inventory(config)) {
+            List.of(
+                List.of("node", "dc", "roles", "address", "release", "state", "live/copies", "")));
+    try (Inventory inventory = new Inventory(scope.target)) {
       for (Dc dc : scope.dcs()) {
         inventory.take(dc).forEach(entry -> rows.add(describe(config, entry)));
       }
@@ -103,7 +105,7 @@ final class NodesCommand {
       throws IOException {
     requireNotLocal(target, "stop the node, empty its data folder and run local start");
     ClusterConfig before = target.read();
-    try (Inventory inventory = new Inventory(before)) {
+    try (Inventory inventory = new Inventory(target)) {
       if (inventory.ask(before.nodes().get(Target.nodeNumber(before, name))).health()
           != Probe.Health.SILENT) {
         throw Failure.failed(name + " still answers; stop it first");
@@ -132,14 +134,14 @@ final class NodesCommand {
           boolean wait)
       throws InterruptedException {
     ClusterConfig config = scope.target.read();
-    try (Inventory inventory = new Inventory(config)) {
+    try (Inventory inventory = new Inventory(scope.target)) {
       for (Dc dc : scope.dcs()) {
         requireFitToRebalance(config, inventory, dc);
       }
     }
     BitSet shards = new BitSet();
     shards.set(0, config.shards());
-    Migration migration = new Migration(config, scope.dcs(), shards, false);
+    Migration migration = new Migration(scope.target, scope.dcs(), shards, false);
     migration.send("rebalance", Map.of());
     migration.print(wait ? migration.await(shard -> !shard.relocating()) : migration.status());
     migration.throwIfIncomplete();
@@ -170,11 +172,12 @@ final class NodesCommand {
             : names.stream()
                 .map(name -> config.nodes().get(Target.nodeNumber(config, name)))
                 .toList();
+    Credentials _ = scope.target.credentials(); // it must see the copies catch up
     RollingRestart.Starter starter =
         LocalPlan.isLocal(config)
             ? node -> new LocalCluster(LocalFolder.existing(scope.target)).start(node.name())
             : _ -> {};
-    try (Inventory inventory = new Inventory(config)) {
+    try (Inventory inventory = new Inventory(scope.target)) {
       new RollingRestart(inventory, starter, Duration.ofSeconds(timeoutSeconds))
           .run(named.stream().filter(node -> scope.dcs().contains(node.dc())).toList(), withList);
     }
@@ -218,7 +221,7 @@ final class NodesCommand {
     requireNone(
         entries,
         entry ->
-            entry.health() == Probe.Health.SILENT
+            (entry.health() == Probe.Health.SILENT || entry.health() == Probe.Health.EXPIRED)
                 && config.activeRoles(entry.node()).contains(Role.ROW),
         "these row nodes do not answer; start or drain them");
   }
@@ -271,12 +274,21 @@ final class NodesCommand {
     if (entry.stale()) {
       notes.add("has another cluster file");
     }
+    if (entry.health() == Probe.Health.EXPIRED) {
+      notes.add("its certificate has ended; copy the renewed cluster file to it");
+    } else if (entry.health() == Probe.Health.SILENT && entry.isNeeded()) {
+      notes.add(Gateways.printable(entry.trouble()));
+    }
+    if (node.servesHttps() && Certificates.hasEnded(config.gatewayTls())) {
+      notes.add("the certificate for apps has ended; run feedshift tls renew");
+    }
     boolean stores = node.roles().contains(Role.LIST) || node.roles().contains(Role.ROW);
     return List.of(
         node.name(),
         node.dc().toString(),
         roles(node),
         DeployPlanner.address(node.host(), node.port()),
+        Gateways.printable(entry.release()),
         entry.health().name().toLowerCase(Locale.ROOT),
         !stores ? "" : entry.copies() < 0 ? "?" : entry.live() + "/" + entry.copies(),
         String.join(", ", notes));

@@ -29,9 +29,14 @@ final class Probe implements AutoCloseable {
   enum Health {
     READY,
     WAITING,
-    SILENT;
+    SILENT,
+    /** It runs, but its certificate has ended. */
+    EXPIRED;
 
     static Health of(Refused refusal) {
+      if (String.valueOf(refusal.getMessage()).contains(ToolClient.CERTIFICATE_ENDED)) {
+        return EXPIRED;
+      }
       return refusal.reason() == Refused.Reason.NOT_READY ? WAITING : SILENT;
     }
   }

@@ -7,6 +7,7 @@ import feedshift.core.Layout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -47,11 +48,19 @@ final class Target {
     }
   }
 
+  Credentials credentials() {
+    return Credentials.of(ClusterFile.read(file()), file());
+  }
+
   static void printHowToSpread(ClusterConfig edited) {
-    if (!LocalPlan.isLocal(edited)) {
-      System.out.println(
-          "Copy the file to every machine. Running nodes take it over within a second.");
-    }
+    howToSpread(edited).ifPresent(System.out::println);
+  }
+
+  static Optional<String> howToSpread(ClusterConfig edited) {
+    return LocalPlan.isLocal(edited)
+        ? Optional.empty()
+        : Optional.of(
+            "Copy the file to every machine. Running nodes take it over within a second.");
   }
 
   static int nodeNumber(ClusterConfig config, String name) {

@@ -14,11 +14,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code migrate finish --wait} against a stand-in gateway, whose shard 1 follows a script. */
 @Timeout(30)
@@ -59,6 +62,28 @@ class FinishTest {
   @Test
   void doesNotWaitForAShardThatMovedAfterTheCommand() throws IOException {
     assertMissed(finish(SENT_BACK, MOVED_AGAIN));
+  }
+
+  @Test
+  void tellsTrulyWhereShardsAreThatItDoesNotFree() {
+    String json =
+        """
+        {"shards": [
+          {"shard": 0, "serving": "row", "epoch": 2, "state": "rolling_back"},
+          {"shard": 1, "serving": "row", "epoch": 2, "state": "moved", "paused": true,
+           "rows": ["a", "b", "c"], "live": ["list", "a"]},
+          {"shard": 2, "serving": "list", "epoch": 1, "state": "idle"}]}
+        """;
+    MigrationStatus status =
+        MigrationStatus.of(
+            Dc.EAST, JsonMapper.shared().readTree(json), BitSet.valueOf(new long[] {7}));
+    assertThat(new Finish(Map.of(Dc.EAST, status)).describe(status))
+        .containsExactly(
+            "shards 1 are paused, and keep their list copies until migrate resume",
+            "warning: shards 1 have fewer than two live row copies",
+            "shards 0 are on the row store, but rolling back; migrate cutover calls that off",
+            "shards 2 are on the list store",
+            "keep the list nodes running: shards 0-2 are not finished");
   }
 
   private void assertMissed(int exitCode) {

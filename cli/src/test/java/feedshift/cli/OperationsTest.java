@@ -8,6 +8,7 @@ import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Token;
 import feedshift.host.Pem;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -38,11 +39,14 @@ class OperationsTest {
   void aDeploymentHasTlsUnlessToldOtherwiseAndItsFilesArePrivate() throws IOException {
     deploy();
     assertThat(read().tls()).isNotNull();
-    assertThat(read().toString() + read().tls() + read().tokens())
-        .doesNotContain("PRIVATE", read().appToken());
+    assertThat(read().toString() + read().tls() + credentials())
+        .doesNotContain("PRIVATE", credentials().appToken());
     assertThat(Files.readString(file))
-        .doesNotContain(Files.readAllLines(Certificates.keyFile(file)).get(2));
-    for (Path secret : List.of(file, Certificates.keyFile(file))) {
+        .doesNotContain(
+            Files.readAllLines(Certificates.keyFile(file)).get(2),
+            credentials().appToken(),
+            credentials().adminToken());
+    for (Path secret : List.of(file, Certificates.keyFile(file), Credentials.file(file))) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
           .isEqualTo("rw-------");
     }
@@ -65,13 +69,73 @@ class OperationsTest {
   @Test
   void aSecondRotationWaitsForTheFirstToBeRetired() {
     deploy();
-    ClusterConfig.Tokens first = read().tokens();
+    Credentials first = credentials();
     assertThat(run("tokens", "rotate")).isZero();
-    assertThat(read().previous()).isEqualTo(first);
-    assertThat(read().tokens()).isNotEqualTo(first);
+    assertThat(nameOf(first.appToken())).isEqualTo("app-previous");
+    assertThat(credentials().adminTokens())
+        .map(this::nameOf)
+        .containsExactly("admin", "admin-previous");
     assertRefused("retire", "tokens", "rotate");
     assertThat(run("tokens", "retire")).isZero();
-    assertThat(read().previous()).isNull();
+    assertThat(nameOf(first.adminToken())).isEqualTo("refused");
+    assertThat(nameOf(credentials().appToken())).isEqualTo("app");
+  }
+
+  @Test
+  void aFileWithItsTokensInsideWorksAndCanBeHashed() throws IOException {
+    ClusterConfig plain = Plans.plan(Plans.hosts(8, 1));
+    ClusterFile.write(file, plain);
+    assertThat(run("tokens", "rotate")).isZero();
+    assertThat(read().previous()).isEqualTo(plain.tokens());
+    Credentials rotated = credentials();
+    assertThat(Files.readString(file))
+        .contains(rotated.adminToken())
+        .doesNotContain("token_hashes");
+
+    assertThat(run("tokens", "hash")).isZero();
+    assertThat(credentials()).isEqualTo(rotated);
+    assertThat(Files.readString(file))
+        .doesNotContain(
+            rotated.appToken(), rotated.adminToken(), plain.appToken(), plain.adminToken());
+    assertThat(Stream.of(rotated.adminToken(), plain.appToken()).map(this::nameOf))
+        .containsExactly("admin", "app-previous");
+  }
+
+  @Test
+  void aClientFileKnowsNoSecretButItsOwnToken() throws IOException {
+    deploy();
+    Path client = dir.resolve("backup.json");
+    assertThat(run("tokens", "add", "backup", "--scope=read", "--client-file=" + client)).isZero();
+    assertThat(Files.readString(client)).doesNotContain(read().secret(), "PRIVATE KEY");
+    String token = Credentials.of(ClusterFile.read(client), client).adminToken();
+    assertThat(nameOf(token)).isEqualTo("backup");
+
+    assertRefused("two tokens are named backup", "tokens", "add", "backup", "--scope=app");
+    assertRefused("letters", "tokens", "add", "a@b", "--scope=app");
+    assertRefused("rotate", "tokens", "remove", "admin");
+    assertThat(run("tokens", "remove", "backup")).isZero();
+    assertThat(nameOf(token)).isEqualTo("refused");
+  }
+
+  @Test
+  void lostTokensAreNamedAndARotationReplacesThem() throws IOException {
+    deploy();
+    Files.delete(Credentials.file(file));
+    assertRefused("cluster.json.tokens", "migrate", "status");
+    assertThat(run("tokens", "rotate")).isZero();
+    assertThat(nameOf(credentials().adminToken())).isEqualTo("admin");
+  }
+
+  private Credentials credentials() {
+    return Credentials.of(read(), file);
+  }
+
+  private String nameOf(String token) {
+    return Token.acceptedBy(read()).stream()
+        .filter(accepted -> accepted.sha256().equals(Token.hash(token)))
+        .map(Token::name)
+        .findFirst()
+        .orElse("refused");
   }
 
   @Test

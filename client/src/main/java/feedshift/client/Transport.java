@@ -4,13 +4,16 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +72,9 @@ final class Transport {
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
-      for (URI gateway : gateways.inOrder()) {
+      int untrusted = 0;
+      List<URI> round = gateways.inOrder();
+      for (URI gateway : round) {
         try {
           Answer answer = attempt(request.uri(gateway.resolve(path)).build());
           if (answer.status() != 429 && answer.status() < 500) {
@@ -83,10 +88,19 @@ final class Transport {
           }
         } catch (ExecutionException e) {
           troubles.add(gateway + ": " + e.getCause());
+          untrusted += isAboutCertificate(e) ? 1 : 0;
         } catch (TimeoutException e) {
           troubles.add(gateway + ": no answer in " + attemptTimeout.toMillis() + " ms");
         }
         gateways.failed(gateway);
+      }
+      // Waiting does not mend a certificate, but one bad gateway must not hide the others.
+      if (untrusted == round.size()) {
+        throw new UnavailableException(
+            "no gateway's certificate is trusted; give the builder an httpClient that trusts the"
+                + " cluster's authority, or renew the certificate ("
+                + String.join("; ", troubles)
+                + ")");
       }
       if (deadline - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(waitMillis)) {
         throw new UnavailableException(
@@ -94,6 +108,11 @@ final class Transport {
       }
       Thread.sleep(waitMillis + ThreadLocalRandom.current().nextLong(pause));
     }
+  }
+
+  private static boolean isAboutCertificate(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance);
   }
 
   /** The request's own timeout would cover only the headers, and not a body that stalls. */

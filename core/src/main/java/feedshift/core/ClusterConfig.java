@@ -1,5 +1,6 @@
 package feedshift.core;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The cluster file, which every node reads. A node's number is its place in {@code nodes}.
  *
  * @param id tells this cluster's data folders from any other's; fixed for the cluster's life
+ * @param appToken empty, like {@code adminToken}, if the file has only its hash
+ * @param tokenHashes the tokens whose text the file does not have
  * @param secret proves to a node that a peer belongs to the cluster
  * @param partitions log partitions in each data center; fixed for the cluster's life
  * @param shards shards in each data center; fixed for the cluster's life
@@ -25,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 public record ClusterConfig(
     int format,
     String id,
-    String appToken,
-    String adminToken,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String appToken,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String adminToken,
+    @Nullable List<Token> tokenHashes,
     String secret,
     int partitions,
     int shards,
@@ -47,6 +51,9 @@ public record ClusterConfig(
   public ClusterConfig {
     drained = drained == null ? List.of() : drained; // a file may leave it out
     id = id == null ? "" : id;
+    appToken = appToken == null ? "" : appToken;
+    adminToken = adminToken == null ? "" : adminToken;
+    tokenHashes = tokenHashes == null || tokenHashes.isEmpty() ? null : tokenHashes;
   }
 
   /** A cluster that is not split, without an id and without TLS. */
@@ -94,6 +101,7 @@ public record ClusterConfig(
         "",
         appToken,
         adminToken,
+        null,
         secret,
         partitions,
         sharding.count(),
@@ -249,6 +257,38 @@ public record ClusterConfig(
     return copy(id, tokens, previous, nodes, drained, tls, gatewayTls);
   }
 
+  public ClusterConfig withTokenHashes(List<Token> hashes) {
+    return withAccess(List.copyOf(hashes), secret);
+  }
+
+  /** For a client's copy of the file. No node takes this secret. */
+  public ClusterConfig withoutSecret() {
+    return withAccess(tokenHashes, "withheld");
+  }
+
+  private ClusterConfig withAccess(@Nullable List<Token> tokenHashes, String secret) {
+    return new ClusterConfig(
+        format,
+        id,
+        appToken,
+        adminToken,
+        tokenHashes,
+        secret,
+        partitions,
+        shards,
+        contentShards,
+        rowCopies,
+        cutIntervalMs,
+        listLatencyMicros,
+        rowLatencyMicros,
+        nodes,
+        drained,
+        previous,
+        tls,
+        gatewayTls,
+        recentIdentities);
+  }
+
   public ClusterConfig withNodes(List<Node> nodes) {
     return copy(id, tokens(), previous, List.copyOf(nodes), drained, tls, gatewayTls);
   }
@@ -275,6 +315,7 @@ public record ClusterConfig(
         id,
         tokens.appToken(),
         tokens.adminToken(),
+        tokenHashes,
         secret,
         partitions,
         shards,
@@ -297,6 +338,7 @@ public record ClusterConfig(
         id,
         appToken,
         adminToken,
+        tokenHashes,
         secret,
         partitions,
         shards,

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRules {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
   private static final Pattern TOKEN = Pattern.compile("[!-~]+");
+  private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+  private static final int MAX_TOKEN_NAME = 64;
   private static final int MAX_PORT = 65_535;
 
   private final Set<String> names = new HashSet<>();
@@ -25,12 +27,8 @@ final class ClusterRules {
 
   static void check(ClusterConfig config) {
     inRange("format", config.format(), 1, ClusterConfig.FORMAT);
-    token("app_token", config.appToken());
-    token("admin_token", config.adminToken());
     token("secret", config.secret());
-    require(
-        !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
-    checkPrevious(config);
+    checkTokens(config);
     checkTls("tls", config.tls());
     checkTls("gateway_tls", config.gatewayTls());
     inRange("partitions", config.partitions(), 1, 256);
@@ -65,6 +63,39 @@ final class ClusterRules {
         require(role != Role.CONTROL || count == least, has + ", but needs exactly " + least);
         require(count >= least, has + ", but needs at least " + least);
       }
+    }
+  }
+
+  private static void checkTokens(ClusterConfig config) {
+    List<Token> hashes = Objects.requireNonNullElse(config.tokenHashes(), List.of());
+    for (Token token : hashes) {
+      require(
+          token != null && token.name() != null && token.scope() != null && token.sha256() != null,
+          "each of token_hashes needs name, scope and sha256");
+      require(
+          NAME.matcher(token.name()).matches() && token.name().length() <= MAX_TOKEN_NAME,
+          "a token's name takes up to 64 letters, digits, '.', '_' and '-'");
+      require(
+          SHA_256.matcher(token.sha256()).matches(),
+          "token " + token.name() + ": sha256 must be 64 lower-case hex digits");
+    }
+    // A file has both tokens of the first pair, or else the hash of an admin token.
+    if (!config.appToken().isEmpty()
+        || !config.adminToken().isEmpty()
+        || hashes.stream().noneMatch(token -> token.scope() == Token.Scope.ADMIN)) {
+      token("app_token", config.appToken());
+      token("admin_token", config.adminToken());
+      require(
+          !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
+    }
+    checkPrevious(config);
+    Set<String> tokenNames = new HashSet<>();
+    Map<String, Token.Scope> scopes = new HashMap<>();
+    for (Token token : Token.acceptedBy(config)) {
+      require(tokenNames.add(token.name()), "two tokens are named " + token.name());
+      require(
+          scopes.computeIfAbsent(token.sha256(), _ -> token.scope()) == token.scope(),
+          "token " + token.name() + " equals one with another scope");
     }
   }
 

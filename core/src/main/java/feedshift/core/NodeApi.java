@@ -22,7 +22,8 @@ public final class NodeApi {
       long residentBytes,
       long diskBytes,
       long messages,
-      long networkBytes) {}
+      long networkBytes,
+      String release) {}
 
   public static final Method<Method.None, FileVersion> FILE_VERSION =
       Method.of(84, "file-version", Method.None.class, FileVersion.class);

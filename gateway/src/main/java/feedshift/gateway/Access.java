@@ -1,67 +1,77 @@
 package feedshift.gateway;
 
 import feedshift.core.ClusterConfig;
-import feedshift.core.Layout;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.util.List;
+import feedshift.core.Token;
+import feedshift.core.Token.Scope;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Checks bearer tokens, in a time that does not depend on the right ones. One loop uses it. */
+/**
+ * Checks bearer tokens. It looks up their hashes, so its timing tells nothing about a right token.
+ * One loop uses it.
+ */
 final class Access {
+  /** Stands for a token that a gateway of the other data center has checked. */
+  static final Token RELAYED = new Token("", Scope.ADMIN, "");
+
+  /** Stands for the caller of a path that needs no token. */
+  static final Token ANONYMOUS = new Token("", Scope.APP, "");
+
   private static final String SCHEME = "Bearer ";
 
-  /** The tokens of one version of the cluster file: the current ones, then any previous ones. */
-  private record Accepted(ClusterConfig config, byte[][] app, byte[][] admin) {}
-
-  private final Layout layout;
-  private Accepted accepted;
-
-  Access(Layout layout) {
-    this.layout = layout;
-    accepted = accepted(layout.config());
+  /** The tokens of one version of the cluster file. */
+  private record Accepted(ClusterConfig config, Map<String, Token> byHash) {
+    static Accepted by(ClusterConfig config) {
+      Map<String, Token> byHash = new HashMap<>();
+      Token.acceptedBy(config).forEach(token -> byHash.putIfAbsent(token.sha256(), token));
+      return new Accepted(config, byHash);
+    }
   }
 
-  /**
-   * Whether the request has the admin token. It throws a {@link Problem} if it has neither token.
-   */
+  private final GatewayNode node;
+  private Accepted accepted;
+
+  Access(GatewayNode node) {
+    this.node = node;
+    accepted = Accepted.by(node.layout().config());
+  }
+
+  /** The request's token. It throws a {@link Problem} if the cluster has no such token. */
   @SuppressWarnings("ReferenceEquality")
-  boolean isAdmin(Request request) {
+  Token identify(Request request) {
     String header = request.header("authorization");
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Problem(401, "send the header Authorization: Bearer TOKEN");
     }
-    if (accepted.config() != layout.config()) {
-      accepted = accepted(layout.config());
+    if (accepted.config() != node.layout().config()) {
+      accepted = Accepted.by(node.layout().config());
     }
-    byte[] token = bytes(header.substring(SCHEME.length()).strip());
-    boolean admin = isAmong(token, accepted.admin());
-    boolean app = isAmong(token, accepted.app());
-    if (token.length == 0 || !(admin || app)) {
+    String hash = Token.hash(header.substring(SCHEME.length()).strip());
+    Token own = node.ownToken();
+    Token token = own != null && own.sha256().equals(hash) ? own : accepted.byHash().get(hash);
+    if (token == null) {
       throw new Problem(401, "the token is wrong");
     }
-    return admin;
+    return token;
   }
 
-  private static boolean isAmong(byte[] token, byte[][] right) {
-    boolean found = false;
-    for (byte[] candidate : right) {
-      found |= MessageDigest.isEqual(token, candidate);
+  /** Throws a {@link Problem} unless the token's scope allows the call. */
+  static void authorize(Token token, String method, boolean isAdminCall) {
+    if (token.scope() == Scope.APP && isAdminCall) {
+      throw new Problem(403, "this call needs the admin token, or for a GET a read token");
     }
-    return found;
+    if (token.scope() == Scope.READ && !method.equals("GET")) {
+      throw new Problem(403, "the token " + token.name() + " can only read");
+    }
   }
 
-  private static Accepted accepted(ClusterConfig config) {
-    List<ClusterConfig.Tokens> all =
-        config.previous() == null
-            ? List.of(config.tokens())
-            : List.of(config.tokens(), config.previous());
-    return new Accepted(
-        config,
-        all.stream().map(tokens -> bytes(tokens.appToken())).toArray(byte[][]::new),
-        all.stream().map(tokens -> bytes(tokens.adminToken())).toArray(byte[][]::new));
+  /** Who sent a request, as the audit trail has it. A relayed one names its token already. */
+  static String sender(Token token, Request request) {
+    return token.equals(RELAYED) ? request.client() : token.name() + "@" + request.client();
   }
 
-  private static byte[] bytes(String token) {
-    return token.getBytes(StandardCharsets.UTF_8);
+  static Response describe(Token token) {
+    JsonOut json = new JsonOut().beginObject().name("name").string(token.name());
+    return Response.json(200, json.name("scope").string(token.scope().toString()).endObject());
   }
 }

@@ -1,13 +1,11 @@
 package feedshift.gateway;
 
-import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * can show and steer both.
  */
 final class AdminRelay {
-  /** A call whose admin token the first gateway has checked. */
+  /** A call whose token the first gateway has checked. Its path includes the query. */
   public record Call(String method, String path, byte[] body, String client) {}
 
   /** The other gateway's response. */
@@ -39,16 +37,15 @@ final class AdminRelay {
   /**
    * Answers relayed calls with one of this node's gateways. Only the cluster's nodes can send them.
    */
-  static void serve(Host host, Layout layout, Loop loop, Gateway gateway) {
+  static void serve(Host host, Loop loop, Gateway gateway) {
     host.serve(
         RELAY,
         (_, call) -> {
-          Map<String, String> headers =
-              Map.of("authorization", "Bearer " + layout.config().adminToken());
           Request request =
-              new Request(call.method(), call.path(), headers::get, call.body(), call.client());
+              new Request(call.method(), call.path(), _ -> null, call.body(), call.client());
           CompletableFuture<Reply> reply = new CompletableFuture<>();
-          loop.execute(() -> gateway.handle(request, response -> reply.complete(copy(response))));
+          loop.execute(
+              () -> gateway.handleRelayed(request, response -> reply.complete(copy(response))));
           return reply;
         });
   }
@@ -64,15 +61,18 @@ final class AdminRelay {
     return true;
   }
 
-  void forward(Exchange exchange, String method, String path) {
+  void forward(Exchange exchange, String method, String path, String sender) {
     Request request = exchange.request();
     if (path.equals(Export.PATH) || path.equals(WriteEndpoint.RESTORE_PATH)) {
       throw Problem.invalid("dc", "must be this gateway's own for an export or a restore");
     }
     MigrationEndpoint.checkSize(request.body());
-    String client = request.client() + " via " + node.layout().node(node.host().node()).name();
+    String client = sender + " via " + node.layout().node(node.host().node()).name();
     // A command is sent once, since a repeat that was held up could undo a later command.
-    send(exchange, new Call(method, path, request.body(), client), method.equals("GET") ? 2 : 1);
+    send(
+        exchange,
+        new Call(method, request.uri(), request.body(), client),
+        method.equals("GET") ? 2 : 1);
   }
 
   private void send(Exchange exchange, Call call, int tries) {

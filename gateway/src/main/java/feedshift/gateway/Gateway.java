@@ -5,6 +5,7 @@ import feedshift.core.FeedKind;
 import feedshift.core.Layout;
 import feedshift.core.NodeApi;
 import feedshift.core.Role;
+import feedshift.core.Token;
 import feedshift.gateway.GatewayMetrics.Kind;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,7 @@ public final class Gateway {
 
   /** A request that has found its endpoint. {@code ids} are the path's variable segments. */
   private record Call(
-      Exchange exchange, List<String> ids, Parameters parameters, boolean admin, boolean isEager) {
+      Exchange exchange, List<String> ids, Parameters parameters, Token token, boolean isEager) {
     long id(int index, String field) {
       return Decimals.id(field, ids.get(index));
     }
@@ -68,7 +70,7 @@ public final class Gateway {
     this.host = host;
     this.loop = loop;
     this.node = node;
-    access = new Access(layout);
+    access = new Access(node);
     reads = new ReadContext(node, loop);
     relay = new AdminRelay(node, loop);
     addAppEndpoints();
@@ -83,9 +85,17 @@ public final class Gateway {
 
   /** The same. Under overload, a read is served last if its client {@code isEager}. */
   void handle(Request request, boolean isEager, Consumer<Response> onResponse) {
-    Exchange exchange = new Exchange(request, node, onResponse);
+    handle(new Exchange(request, node, onResponse), isEager, access::identify);
+  }
+
+  /** The same, for a call whose token the other data center has checked. */
+  void handleRelayed(Request request, Consumer<Response> onResponse) {
+    handle(new Exchange(request, node, onResponse), false, _ -> Access.RELAYED);
+  }
+
+  private void handle(Exchange exchange, boolean isEager, Function<Request, Token> identify) {
     try {
-      route(exchange, isEager);
+      route(exchange, isEager, identify);
     } catch (Problem problem) {
       exchange.fail(problem);
     }
@@ -96,7 +106,7 @@ public final class Gateway {
     try {
       // On any path, or strangers could use up the memory for bodies.
       if (declaredBytes != 0) {
-        access.isAdmin(head);
+        access.identify(head);
       }
     } catch (Problem problem) {
       return problem;
@@ -107,7 +117,7 @@ public final class Gateway {
   /** Whether the request has one of the cluster's tokens. */
   boolean knows(Request request) {
     try {
-      access.isAdmin(request);
+      access.identify(request);
       return true;
     } catch (Problem _) {
       return false;
@@ -175,8 +185,30 @@ public final class Gateway {
           "POST",
           "/v1/admin/migration/" + action.name().toLowerCase(Locale.ROOT),
           Kind.ADMIN,
-          call -> migration.command(call.exchange, action));
+          call ->
+              migration.command(
+                  call.exchange, action, Access.sender(call.token, call.exchange.request())));
     }
+    AuditEndpoint audit = new AuditEndpoint(node, loop);
+    add(
+        "GET",
+        "/v1/admin/audit",
+        Kind.ADMIN,
+        AuditEndpoint.PARAMETERS,
+        call -> audit.page(call.exchange, call.parameters));
+    HistoryEndpoint history = new HistoryEndpoint(node);
+    add(
+        "GET",
+        "/v1/admin/history",
+        Kind.ADMIN,
+        HistoryEndpoint.PARAMETERS,
+        call -> history.send(call.exchange, call.parameters));
+    add(
+        "GET",
+        "/v1/admin/token",
+        Kind.ADMIN,
+        Parameters.NONE,
+        call -> call.exchange.send(Access.describe(call.token)));
     NodesEndpoint nodes = new NodesEndpoint(node, loop);
     add("GET", "/v1/admin/nodes", Kind.ADMIN, call -> nodes.list(call.exchange));
     add(
@@ -207,6 +239,12 @@ public final class Gateway {
         Kind.WRITE,
         WriteEndpoint.RESTORE_PARAMETERS,
         call -> restores.restore(call.exchange, call.parameters));
+    add("GET", "/", Kind.OTHER, call -> call.exchange.send(WebFile.redirect("dashboard")));
+    add(
+        "GET",
+        "/dashboard/",
+        Kind.OTHER,
+        call -> call.exchange.send(WebFile.redirect("../dashboard")));
     for (WebFile file : WebFile.ALL) {
       add("GET", file.path(), Kind.OTHER, call -> call.exchange.send(file.toResponse()));
     }
@@ -228,7 +266,7 @@ public final class Gateway {
     endpoints.add(new Endpoint(method, pattern.split("/", -1), kind, parameters, handler));
   }
 
-  private void route(Exchange exchange, boolean isEager) {
+  private void route(Exchange exchange, boolean isEager, Function<Request, Token> identify) {
     Request request = exchange.request();
     String path;
     Parameters parameters;
@@ -241,16 +279,17 @@ public final class Gateway {
     } catch (IllegalArgumentException e) {
       throw new Problem(400, "the URL has a bad percent escape");
     }
-    boolean admin = path.startsWith("/v1/") && access.isAdmin(request);
+    String method = request.method().equals("HEAD") ? "GET" : request.method();
     boolean isAdminCall = path.startsWith("/v1/admin");
-    if (isAdminCall && !admin) {
-      throw new Problem(403, "this call needs the admin token");
+    Token token = Access.ANONYMOUS;
+    if (path.startsWith("/v1/")) {
+      token = identify.apply(request);
+      Access.authorize(token, method, isAdminCall);
     }
     if (request.body().length > Request.MAX_BODY_BYTES) {
       throw Problem.bodyTooLarge();
     }
     String[] segments = path.split("/", -1);
-    String method = request.method().equals("HEAD") ? "GET" : request.method();
     for (Endpoint endpoint : endpoints) {
       List<String> ids = endpoint.match(segments);
       if (ids == null) {
@@ -260,9 +299,9 @@ public final class Gateway {
         exchange.countAs(endpoint.kind);
         parameters.allowOnly(endpoint.parameters);
         if (isAdminCall && relay.isForOther(parameters.dc())) {
-          relay.forward(exchange, method, path);
+          relay.forward(exchange, method, path, Access.sender(token, request));
         } else {
-          endpoint.handler.accept(new Call(exchange, ids, parameters, admin, isEager));
+          endpoint.handler.accept(new Call(exchange, ids, parameters, token, isEager));
         }
       } else {
         exchange.send(
@@ -276,7 +315,9 @@ public final class Gateway {
   }
 
   private void page(Call call, FeedKind kind, String subjectName) {
-    Query.Page page = call.parameters.page(kind, call.id(0, subjectName), call.admin);
+    Query.Page page =
+        call.parameters.page(
+            kind, call.id(0, subjectName), call.token.scope() == Token.Scope.ADMIN);
     long viewer = call.parameters.viewer();
     if (page.unbatched()) {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);

@@ -65,7 +65,7 @@ public final class GatewayRole {
                 new HttpConnections(
                     loop, node, new Gateway(host, loop, layout, node), limits, bytes, sockets))
             .toList();
-    AdminRelay.serve(host, layout, loops.getFirst(), servers.getFirst().gateway);
+    AdminRelay.serve(host, loops.getFirst(), servers.getFirst().gateway);
     ClusterConfig.Node self = layout.node(host.node());
     listen(shared, servers, self.servesHttps() ? host::secureHttp : _ -> {}, address(self));
     if (host.gainsFromRehearsal()) {

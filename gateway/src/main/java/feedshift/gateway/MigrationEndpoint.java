@@ -34,10 +34,10 @@ final class MigrationEndpoint {
     node.status().refresh(loop, () -> sendStatus(exchange, 200));
   }
 
-  void command(Exchange exchange, Action action) {
+  void command(Exchange exchange, Action action, String sender) {
     node.status()
         .command(
-            parse(exchange.request(), action),
+            parse(exchange.request(), action, sender),
             loop,
             refusal -> {
               if (refusal == null) {
@@ -56,7 +56,7 @@ final class MigrationEndpoint {
             });
   }
 
-  private ControlApi.Command parse(Request request, Action action) {
+  private ControlApi.Command parse(Request request, Action action, String sender) {
     int[] shards = IntStream.range(0, node.layout().shards()).toArray();
     boolean cutover = true;
     boolean throttle = true;
@@ -77,7 +77,7 @@ final class MigrationEndpoint {
         shards,
         cutover,
         throttle,
-        request.client() + " via " + node.layout().node(node.host().node()).name());
+        sender + " via " + node.layout().node(node.host().node()).name());
   }
 
   static void checkSize(byte[] command) {
@@ -138,8 +138,10 @@ final class MigrationEndpoint {
     json.name("visible_events").number(status.visible().events());
     json.name("page_p99_ms").decimal(status.pageP99Micros() / 1000.0);
     json.name("ack_p99_ms").decimal(status.ackP99Micros() / 1000.0);
-    json.name("audit").beginArray();
-    status.audit().forEach(entry -> writeAudit(json, entry));
+    json.name("requests").beginObject();
+    HistoryEndpoint.write(json, node.status().history().recent(node.host().wallMillis()));
+    json.endObject().name("audit").beginArray();
+    status.audit().forEach(entry -> AuditEndpoint.write(json, entry));
     exchange.send(Response.json(code, json.endArray().endObject()));
   }
 
@@ -163,13 +165,5 @@ final class MigrationEndpoint {
     json.beginArray();
     Arrays.stream(nodes).forEach(number -> json.string(node.layout().nameOf(number)));
     json.endArray();
-  }
-
-  private static void writeAudit(JsonOut json, ControlApi.AuditEntry entry) {
-    json.beginObject().name("time").number(entry.wallMillis());
-    json.name("action").string(entry.action().name().toLowerCase(Locale.ROOT));
-    json.name("origin").string(entry.origin()).name("shards").beginArray();
-    Arrays.stream(entry.shards()).forEach(json::number);
-    json.endArray().endObject();
   }
 }

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 final class NodesEndpoint {
   private static final Duration INFO_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(30);
-  private static final NodeApi.Info DOWN = new NodeApi.Info(false, 0, 0, 0, 0, 0, 0);
+  private static final NodeApi.Info DOWN = new NodeApi.Info(false, 0, 0, 0, 0, 0, 0, "");
 
   private final Loop loop;
   private final Layout layout;
@@ -102,6 +102,7 @@ final class NodesEndpoint {
     json.beginObject().name("name").string(node.name()).name("roles").beginArray();
     node.roles().forEach(role -> json.string(role.toString()));
     json.endArray().name("up").bool(up).name("ready").bool(info.ready());
+    json.name("release").string(info.release());
     json.name("cores").number(node.cores()).name("cpu_ms").number(info.cpuMillis());
     json.name("resident_bytes")
         .number(info.residentBytes())

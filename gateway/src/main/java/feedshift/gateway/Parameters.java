@@ -46,6 +46,18 @@ final class Parameters {
     return viewer == null ? Session.NOBODY : Decimals.id("viewer", viewer);
   }
 
+  long integer(String name, long least, long most, long ifAbsent) {
+    String text = single(name);
+    if (text == null) {
+      return ifAbsent;
+    }
+    long value = Decimals.parse(text);
+    if (value < least || value > most) {
+      throw Problem.invalid(name, "must be an integer from " + least + " to " + most);
+    }
+    return value;
+  }
+
   @Nullable String dc() {
     return single("dc");
   }

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +48,7 @@ final class Rehearsal {
   private static final int SHARED_PAGES_PER_SECOND = 800;
   private static final Duration LONGEST = Duration.ofSeconds(60);
 
+  private final String token = UUID.randomUUID().toString();
   private final GatewayNode node;
   private final AtomicLong ownPages = new AtomicLong();
   private final Loop loop;
@@ -57,6 +59,7 @@ final class Rehearsal {
 
   private Rehearsal(GatewayNode node, Loop loop, Supplier<Channel> listener) {
     this.node = node;
+    node.acceptOwnToken(token);
     this.loop = loop;
     this.listener = listener;
   }
@@ -129,8 +132,7 @@ final class Rehearsal {
 
   private void read(
       InetSocketAddress address, List<SampledPost> posts, RandomGenerator random, long deadline) {
-    try (RehearsalClient client =
-        new RehearsalClient(address, node.layout().config().tokens().appToken())) {
+    try (RehearsalClient client = new RehearsalClient(address, token)) {
       while (!isNeedless() && deadline - node.host().nanoTime() > 0) {
         SampledPost post = posts.get(random.nextInt(posts.size()));
         String user = "/v1/users/" + post.author();

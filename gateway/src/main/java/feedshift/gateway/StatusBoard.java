@@ -1,10 +1,13 @@
 package feedshift.gateway;
 
 import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.AuditPage;
+import feedshift.core.ControlApi.AuditQuery;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.gateway.admin.History;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
@@ -39,6 +42,7 @@ final class StatusBoard {
   private final Dc dc;
   private final GatewayMetrics metrics;
   private final LeaderFinder finder;
+  private final History history = new History();
   private volatile @Nullable Seen latest;
   private volatile StoreRoutes routes;
   private volatile Route control;
@@ -63,6 +67,10 @@ final class StatusBoard {
     return latest;
   }
 
+  History history() {
+    return history;
+  }
+
   /** Where to read the visible cut. */
   Route control() {
     return control;
@@ -82,12 +90,25 @@ final class StatusBoard {
    */
   void command(ControlApi.Command command, Loop caller, Consumer<@Nullable Refused> onDone) {
     loop.execute(() ->
-        callLeader(
+        askForStatus(
             ControlApi.COMMAND,
             command,
             COMMAND_TIMEOUT,
             host.nanoTime() + COMMAND_PATIENCE.toNanos(),
             refusal -> caller.execute(() -> onDone.accept(refusal))));
+  }
+
+  /** Reads a page of the audit trail, and calls back on the caller's loop. */
+  void audit(
+      AuditQuery query, Loop caller, Consumer<AuditPage> onPage, Consumer<Refused> onRefusal) {
+    loop.execute(() ->
+        callLeader(
+            ControlApi.AUDIT,
+            query,
+            COMMAND_TIMEOUT,
+            host.nanoTime() + STATUS_PATIENCE.toNanos(),
+            page -> caller.execute(() -> onPage.accept(page)),
+            refusal -> caller.execute(() -> onRefusal.accept(refusal))));
   }
 
   /** A shard whose serving store has no live copy, or -1. */
@@ -104,7 +125,7 @@ final class StatusBoard {
   }
 
   private void fetch(Consumer<@Nullable Refused> onDone) {
-    callLeader(
+    askForStatus(
         ControlApi.STATUS,
         metrics.takeReport(),
         STATUS_TIMEOUT,
@@ -112,22 +133,40 @@ final class StatusBoard {
         onDone);
   }
 
-  private <Q> void callLeader(
+  private <Q> void askForStatus(
       Method<Q, Status> method,
       Q request,
       Duration timeout,
       long deadlineNanos,
       Consumer<@Nullable Refused> onDone) {
+    callLeader(
+        method,
+        request,
+        timeout,
+        deadlineNanos,
+        status -> {
+          take(status);
+          onDone.accept(null);
+        },
+        onDone);
+  }
+
+  private <Q, R> void callLeader(
+      Method<Q, R> method,
+      Q request,
+      Duration timeout,
+      long deadlineNanos,
+      Consumer<R> onAnswer,
+      Consumer<? super Refused> onRefusal) {
     int leader = finder.leader();
     loop.call(
         leader,
         method,
         request,
         timeout,
-        status -> {
-          take(status);
+        answer -> {
           spare(leader);
-          onDone.accept(null);
+          onAnswer.accept(answer);
         },
         refusal -> {
           boolean turnedDown = refusal.reason() == Refused.Reason.FAILED;
@@ -135,9 +174,11 @@ final class StatusBoard {
             finder.refusedBy(leader, refusal);
           }
           if (turnedDown || host.nanoTime() - deadlineNanos > 0) {
-            onDone.accept(refusal);
+            onRefusal.accept(refusal);
           } else {
-            loop.schedule(RETRY, () -> callLeader(method, request, timeout, deadlineNanos, onDone));
+            loop.schedule(
+                RETRY,
+                () -> callLeader(method, request, timeout, deadlineNanos, onAnswer, onRefusal));
           }
         });
   }
@@ -161,6 +202,7 @@ final class StatusBoard {
       routes = new StoreRoutes(layout, dc, status);
     }
     latest = new Seen(status, host.nanoTime());
+    history.add(status, host.wallMillis());
   }
 
   private static boolean isRoutedOtherwise(

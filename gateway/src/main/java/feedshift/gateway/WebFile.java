@@ -24,12 +24,19 @@ record WebFile(String path, String contentType, byte[] bytes) {
           script("main.js"),
           script("actions.js"),
           script("api.js"),
+          script("audit.js"),
+          script("findings.js"),
           script("selection.js"),
           script("commands.js"),
           script("datacenter.js"),
           script("dom.js"),
           script("panel.js"),
           script("plot.js"));
+
+  /** Leads to the dashboard from a path that people try. It is relative, for proxies' sake. */
+  static Response redirect(String location) {
+    return Response.of(302, "text/plain", ByteBuffer.allocate(0)).with("Location", location);
+  }
 
   Response toResponse() {
     return Response.of(200, contentType, ByteBuffer.wrap(bytes))

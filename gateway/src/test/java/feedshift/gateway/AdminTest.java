@@ -3,7 +3,10 @@ package feedshift.gateway;
 import static feedshift.gateway.Fixtures.checkin;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi;
+import feedshift.core.Token;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +29,13 @@ class AdminTest {
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactly(
             new ControlApi.Command(
-                ControlApi.Action.START, new int[] {0, 3}, false, true, "test via n0"),
+                ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0"),
             new ControlApi.Command(
-                ControlApi.Action.ROLLBACK, new int[] {0, 1, 2, 3}, true, true, "test via n0"));
+                ControlApi.Action.ROLLBACK,
+                new int[] {0, 1, 2, 3},
+                true,
+                true,
+                "admin@test via n0"));
   }
 
   @ParameterizedTest
@@ -81,6 +88,42 @@ class AdminTest {
     assertThat(sim.get("/v1/users/1/feed").status()).isEqualTo(401);
     assertThat(sim.get("/metrics").text())
         .contains("feedshift_gateway_requests_total{kind=\"page\",status=\"200\"} 1");
+  }
+
+  @Test
+  void aReadTokenWatchesAndChangesNothing() {
+    ClusterConfig before = Fixtures.LAYOUT.config();
+    Fixtures.LAYOUT.update(
+        before.withTokenHashes(List.of(Token.of("eyes", Token.Scope.READ, "r"))));
+    try {
+      sim.headers.put("authorization", "Bearer r");
+      assertThat(sim.get("/v1/admin/token").text())
+          .isEqualTo("{\"name\":\"eyes\",\"scope\":\"read\"}");
+      for (String path : List.of("/v1/admin/migration", "/v1/admin/history", "/v1/users/1/feed")) {
+        assertThat(sim.get(path).status()).as(path).isEqualTo(200);
+      }
+      for (String path :
+          List.of(
+              "/v1/events",
+              "/v1/admin/restore",
+              "/v1/admin/migration/finish?dc=west",
+              "/v1/admin/nodes/n6/stop")) {
+        assertThat(sim.post(path, "").status()).as(path).isEqualTo(403);
+      }
+      sim.headers.put("authorization", "Bearer " + Token.hash("r"));
+      assertThat(sim.get("/v1/admin/migration").status()).isEqualTo(401);
+    } finally {
+      Fixtures.LAYOUT.update(before);
+    }
+  }
+
+  @Test
+  void anAuditEntryOfAnEarlierReleaseNamesNoToken() {
+    JsonOut json = new JsonOut();
+    AuditEndpoint.write(
+        json, new ControlApi.AuditEntry(1, ControlApi.Action.START, new int[0], "10.0.0.1 via g"));
+    assertThat(StandardCharsets.UTF_8.decode(json.view()).toString())
+        .contains("\"token\":\"\",\"origin\":\"10.0.0.1 via g\"");
   }
 
   @Test

@@ -120,7 +120,7 @@ final class FakeCluster {
               .forEach(shard -> requireServing(node, query.cut(), shard, query.epochs()[shard]));
           return storeAt(query.cut()).gather(query);
         });
-    serve(host, NodeApi.INFO, _ -> new NodeApi.Info(true, 1, 2, 3, 4, 5, 6));
+    serve(host, NodeApi.INFO, _ -> new NodeApi.Info(true, 1, 2, 3, 4, 5, 6, "7"));
     serve(host, NodeApi.EVICT, none -> none);
   }
 

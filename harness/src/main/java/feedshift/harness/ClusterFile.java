@@ -34,7 +34,16 @@ public record ClusterFile(String appToken, String adminToken, List<ClusterFile.N
           .anyMatch(node -> node.url() != null && node.url().startsWith("https:"))) {
         throw new RunFailed("the load generator speaks only plain HTTP; deploy with --no-https");
       }
-      return cluster;
+      if (cluster.adminToken != null) {
+        return cluster;
+      }
+      // A deployed cluster's file has only hashes of the tokens.
+      Path beside = Path.of(file + ".tokens");
+      if (!Files.isRegularFile(beside)) {
+        throw new RunFailed(beside + " is missing; deploy wrote it beside the cluster file");
+      }
+      ClusterFile tokens = Json.MAPPER.readValue(beside, ClusterFile.class);
+      return new ClusterFile(tokens.appToken, tokens.adminToken, cluster.nodes);
     } catch (JacksonException e) {
       throw new RunFailed(file + " is not a cluster file", e);
     }

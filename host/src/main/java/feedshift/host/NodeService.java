@@ -35,6 +35,12 @@ record NodeService(
     gauge("heap_live_bytes", "Heap in use after the last collection", NodeService::liveHeapBytes);
     long started = host.wallMillis() / 1000;
     gauge("start_time_seconds", "When it started, as Unix time", () -> started);
+    GaugeWithCallback.builder()
+        .name("feedshift_node_release")
+        .help("Always 1. Its label names the release that the node runs")
+        .labelNames("release")
+        .callback(out -> out.call(1, Release.NAME))
+        .register(metrics);
     CounterWithCallback.builder()
         .name("feedshift_node_cpu_seconds_total")
         .help("CPU time of the process")
@@ -85,7 +91,8 @@ record NodeService(
         ResidentMemory.bytes(),
         disk.usedBytes(),
         transport.traffic().messages(),
-        transport.traffic().bytes());
+        transport.traffic().bytes(),
+        Release.NAME);
   }
 
   NodeApi.Metrics metricsText() {

@@ -5,6 +5,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateExpiredException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to reach a peer, from connecting until it breaks. */
@@ -90,7 +93,10 @@ final class OutgoingConnection extends Connection {
 
   @Override
   void onBroken(Throwable cause) {
-    peer.lost(this, String.valueOf(cause.getMessage()));
+    boolean hasEnded =
+        Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+            .anyMatch(CertificateExpiredException.class::isInstance);
+    peer.lost(this, hasEnded ? ToolClient.CERTIFICATE_ENDED : String.valueOf(cause.getMessage()));
   }
 
   @Override

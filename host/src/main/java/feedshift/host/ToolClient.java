@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Calls nodes from outside the cluster, as node -1. Safe on any thread. */
 public final class ToolClient implements AutoCloseable {
+  /** What a refusal's message says of a node that answers, but with an ended certificate. */
+  public static final String CERTIFICATE_ENDED = "its certificate has ended";
+
   private final CompletableFuture<Throwable> ended = new CompletableFuture<>();
   private final Transport transport;
   private final NettyLoop loop;

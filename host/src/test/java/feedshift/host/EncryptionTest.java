@@ -18,13 +18,20 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +180,37 @@ class EncryptionTest {
     assertThatThrownBy(() -> server.follow(next)).hasMessageContainingAll("gateway_tls", message);
     cluster.tls = mistaken(mistake);
     assertThatThrownBy(() -> cluster.start(GATEWAY)).hasMessageContaining(message);
+  }
+
+  @Test
+  void saysSoWhenAPeersCertificateHasEnded() throws Exception {
+    Tls ended = mistaken("ended");
+    Node row = cluster.nodes.get(ROW);
+    KeyStore keys = KeyStore.getInstance("PKCS12");
+    keys.load(null, null);
+    keys.setKeyEntry(
+        "row",
+        Pem.privateKey(ended.key(), "EC"),
+        new char[0],
+        new Certificate[] {Pem.certificate(ended.certificate())});
+    KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
+    factory.init(keys, new char[0]);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(factory.getKeyManagers(), null, null);
+    ServerSocket listener =
+        cluster.closeLater(
+            context
+                .getServerSocketFactory()
+                .createServerSocket(row.port(), 1, InetAddress.ofLiteral(row.host())));
+    CompletableFuture<Void> server =
+        CompletableFuture.runAsync(() ->
+            Io.run(() -> {
+              try (Socket socket = listener.accept()) {
+                socket.getInputStream().readAllBytes();
+              }
+            }));
+    assertThat(assertUnreachable()).hasMessageContaining(ToolClient.CERTIFICATE_ENDED);
+    server.exceptionally(_ -> null).join();
   }
 
   private Tls mistaken(String mistake) {

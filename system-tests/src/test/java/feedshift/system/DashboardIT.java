@@ -2,18 +2,23 @@ package feedshift.system;
 
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -72,7 +77,7 @@ class DashboardIT {
     confirm("cutover", "east: 2", "west: 2");
     awaitCount(".shard.moved", 2);
     assertThat(cluster.shards("west", "serving")).startsWith("list", "list", "row", "list");
-    assertThat(text("#audit")).contains("cutover", "via east-gateway-1 via west-gateway-");
+    assertThat(text("#audit")).contains("cutover", "admin", "via east-gateway-1 via west-gateway-");
     click("[data-action=finish]");
     assertThat(text("#confirm")).contains("frees the list copies", "west: 2");
     click("#confirm-no");
@@ -90,6 +95,7 @@ class DashboardIT {
     eventually(() ->
         assertThat(text("#outcome"))
             .contains("east: pause is recorded", "west: pause was not sent"));
+    assertThat(text("#findings")).contains("No news", "Nodes are down");
     cluster.heal();
     awaitCount(".stale", 0);
 
@@ -134,10 +140,117 @@ class DashboardIT {
     assertThat(cluster.shards("east", "goal")).containsOnly("ready");
   }
 
+  @Test
+  void aMismatchAStopAndFailingReadsAreUnmissable(@TempDir Path temp) throws IOException {
+    long author = Events.newId();
+    String feed = "/v1/users/" + author + "/posts";
+    cluster.east().save(List.of(Events.review(author, FaultyListNode.TEXT)));
+    int shard = Integer.parseInt(cluster.east().read(feed).header("Feedshift-Shard"));
+    open();
+    awaitCount("#findings .about-well", 2);
+    try (var _ = new FaultyListNode(cluster, temp)) {
+      cluster.ask("pause", "{}");
+      cluster.ask("start", "{}");
+      cluster.ask("resume", "{\"shards\":[" + shard + "]}");
+      eventually(() ->
+          assertThat(text(".is-bad.about-mismatch.in-east"))
+              .contains("Shards " + shard + ":", "differs from"));
+      awaitCount(".is-bad.about-stopped.in-east", 1);
+      awaitCount(".about-paused", 2);
+      assertThat(browser.getTitle()).contains("Copies differ", "Cutovers have stopped");
+      click("[data-action=resume]");
+      assertThat(text("#confirm")).contains("lifts the stop");
+      click("#confirm-no");
+    }
+    awaitCount(".is-bad.about-unserved.in-east", 1);
+    eventually(() -> {
+      // Another gateway than the page's, whose failures must reach it through control.
+      cluster.gateway("east", 2).get(feed).problem(503);
+      assertThat(text(".is-bad.about-failed-reads.in-east")).contains("% of reads");
+    });
+    assertThat(text("#findings .in-east.is-good")).isEmpty();
+    screenshot("failing");
+
+    browser.navigate().refresh();
+    eventually(() -> {
+      assertThat(text("figure.reads figcaption")).contains("worst 100%");
+      assertThat(count("figure.pages .phase-backfill")).isPositive();
+      assertThat(count("figure.pages line.limit")).isOne();
+    });
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 375, "height", 2400, "deviceScaleFactor", 1, "mobile", false));
+    eventually(() ->
+        assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+            .isLessThanOrEqualTo(375));
+    screenshot("narrow");
+  }
+
+  @Test
+  void oneLiveCopyShowsAndFinishWarnsOfItAllByKeyboard() {
+    cluster.moveToRowStore();
+    cluster.kill("east-row-1");
+    cluster.kill("east-row-2");
+    open();
+    awaitCount(".is-bad.about-one-copy.in-east", 1);
+    browser.findElement(By.cssSelector("[data-action=rollback]")).sendKeys(Keys.TAB);
+    new Actions(browser)
+        .sendKeys(Keys.ARROW_RIGHT, Keys.SPACE)
+        .keyDown(Keys.SHIFT)
+        .sendKeys(Keys.TAB, Keys.TAB)
+        .keyUp(Keys.SHIFT)
+        .sendKeys(Keys.ENTER)
+        .perform();
+    assertThat(text("#confirm[open]"))
+        .contains("fewer than two live row copies.\neast: 1")
+        .doesNotContain("west");
+    new Actions(browser).sendKeys(Keys.ESCAPE).perform();
+    awaitCount("#confirm[open]", 0);
+    assertThat(cluster.shards("east", "goal")).containsOnly("row");
+  }
+
+  @Test
+  void aReadTokenWatchesAndPagesThroughTheAuditTrail() {
+    String token =
+        cluster.command("tokens", "add", "eyes", "--scope=read").succeeded().out().strip();
+    cluster.ask("pause", "{\"shards\":[1,3,5,7]}");
+    for (int i = 0; i < 52; i++) {
+      cluster.admin("east").post("/v1/admin/migration/finish", "{}").is(202);
+    }
+    eventually(() -> cluster.east().withToken(token).get("/v1/admin/token").ok());
+    browser = openBrowser();
+    browser.get(cluster.east().url() + "/");
+    browser.get(browser.getCurrentUrl() + "/");
+    signIn(token);
+    eventually(() -> assertThat(text("#who")).contains("eyes", "can only watch"));
+    assertThat(count("#commands[hidden]")).isOne();
+    awaitCount("#audit tr", 20);
+    assertThat(text("#audit tr:first-child")).contains("finish", "did nothing", "admin");
+    click("#older");
+    awaitCount("#audit tr", 40);
+    click("#older");
+    eventually(() -> assertThat(text("#audit")).containsPattern("east\\s+pause\\s+1,3,5,7"));
+
+    cluster.command("tokens", "remove", "eyes").succeeded();
+    eventually(() -> assertThat(text("#sign-in-error")).contains("the token is wrong"));
+  }
+
+  /** Left in the build folder, for people to look at. */
+  private void screenshot(String name) throws IOException {
+    Files.write(
+        Shell.ROOT.resolve("system-tests/target/dashboard-" + name + ".png"),
+        browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private int count(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+
   private void holdAllAtReady() {
     cluster.ask("start", "{\"cutover\":false}");
     open();
     awaitCount(".shard.ready", 2 * Cluster.SHARDS);
+    awaitCount(".about-hold", 2);
   }
 
   private void open() {
@@ -170,14 +283,13 @@ class DashboardIT {
   }
 
   private void awaitCount(String selector, int count) {
-    eventually(() ->
-        assertThat(browser.findElements(By.cssSelector(selector))).as(selector).hasSize(count));
+    eventually(() -> assertThat(count(selector)).as(selector).isEqualTo(count));
   }
 
   private static ChromeDriver openBrowser() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(onPath("chromium"))
+            .setBinary(Shell.onPath("chromium"))
             .addArguments(
                 "--headless",
                 "--window-size=1440,1200",
@@ -192,17 +304,9 @@ class DashboardIT {
       options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise
     }
     return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(Shell.onPath("chromedriver"))
+            .build(),
         options);
-  }
-
-  private static File onPath(String program) {
-    Optional<File> found =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(folder -> new File(folder, program))
-            .filter(File::canExecute)
-            .findFirst();
-    assumeTrue(found.isPresent(), program + " is not on PATH");
-    return found.orElseThrow();
   }
 }

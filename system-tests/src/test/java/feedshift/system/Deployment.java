@@ -124,10 +124,14 @@ final class Deployment implements AutoCloseable {
     return JsonMapper.shared().readTree(path());
   }
 
+  String token(String field) {
+    return JsonMapper.shared().readTree(Path.of(path() + ".tokens")).path(field).asString();
+  }
+
   /** The first gateway, with the token that the file now has. */
   Gateway gateway() {
     return new Gateway(https, URI.create(file().findValue("url").asString()), Map.of())
-        .withToken(file().path("app_token").asString());
+        .withToken(token("app_token"));
   }
 
   /** What Prometheus would scrape from all nodes. */

@@ -2,10 +2,14 @@ package feedshift.system;
 
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import feedshift.client.Feedshift;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -15,11 +19,14 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The steps of docs/deploying.md and the runbook, on a cluster with TLS. */
 @Order(SharedCluster.LAST)
 class DeploymentIT {
   private static final String METRIC = "(feedshift_[a-z_]+)";
+
+  private static final String RELEASE = System.getProperty("feedshift.version");
 
   private final Town town = new Town();
 
@@ -28,22 +35,40 @@ class DeploymentIT {
     SharedCluster.makeRoom();
     try (Deployment cluster = new Deployment(dir)) {
       town.writeAndCheck(cluster.gateway());
+      refuseAnUntrustedGatewayAtOnce(cluster);
       cluster.command("migrate", "start", "--wait").succeeded();
-      String oldToken = cluster.file().path("app_token").asString();
+      String oldToken = cluster.token("app_token");
       rotateSecrets(cluster);
+      useNamedTokens(cluster, dir.resolve("backup.json"));
       moveShardsToANewNode(cluster);
       replaceANodeWhileAnotherRestarts(cluster);
       cluster.command("migrate", "rollback", "--wait").succeeded();
       town.writeAndCheck(cluster.gateway());
 
       checkAlertsAndDocs(cluster.metrics());
+      assertThat(cluster.metrics())
+          .contains("feedshift_node_release{release=\"" + RELEASE + "\"} 1");
       assertThat(cluster.logs())
+          .contains("release " + RELEASE)
           .doesNotContain(
               oldToken,
-              cluster.file().path("admin_token").asString(),
+              cluster.token("admin_token"),
               cluster.file().path("secret").asString(),
               "PRIVATE KEY");
     }
+  }
+
+  /** If the client retried, this would take a day. */
+  private static void refuseAnUntrustedGatewayAtOnce(Deployment cluster) {
+    Feedshift client =
+        Feedshift.builder(List.of(cluster.gateway().url()), cluster.token("app_token"))
+            .retryFor(Duration.ofDays(1))
+            .build();
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () ->
+            assertThatThrownBy(() -> client.session().homeFeed(1).stream().count())
+                .hasMessageContaining("no gateway's certificate is trusted"));
   }
 
   private void rotateSecrets(Deployment cluster) {
@@ -56,6 +81,31 @@ class DeploymentIT {
     eventually(() -> withOldToken.get("/v1/users/1/feed").problem(401));
   }
 
+  private static void useNamedTokens(Deployment cluster, Path backup) {
+    assertThat(cluster.file().toString())
+        .doesNotContain(cluster.token("app_token"), cluster.token("admin_token"));
+    cluster.command("tokens", "add", "backup", "--scope=read", "--client-file", backup).succeeded();
+    Gateway ann =
+        cluster
+            .gateway()
+            .withToken(
+                cluster.command("tokens", "add", "ann", "--scope=admin").succeeded().out().strip());
+    eventually(() -> ann.get("/v1/admin/token").ok());
+    for (String dc : Cluster.DCS) {
+      Gateway.settle(() -> ann.post("/v1/admin/migration/resume?dc=" + dc, "{}")).is(202);
+      JsonNode page = ann.read("/v1/admin/audit?limit=1&dc=" + dc).ok();
+      assertThat(page.at("/entries/0/token").asString()).isEqualTo("ann");
+      assertThat(
+              ann.read("/v1/admin/audit?dc=" + dc + "&before=" + page.path("next").asString())
+                  .ok()
+                  .path("entries")
+                  .findValuesAsString("token"))
+          .containsOnly("admin");
+    }
+    assertThat(Shell.feedshift("export", "--config", backup).succeeded().out()).contains("review");
+    Shell.feedshift("migrate", "rollback", "--config", backup).failed(1, "can only read");
+  }
+
   private void moveShardsToANewNode(Deployment cluster) throws IOException {
     cluster.command("nodes", "add", "east5", "east", 1, Deployment.MACHINE).succeeded();
     cluster.command("nodes", "drain", "east4").succeeded();
@@ -65,7 +115,7 @@ class DeploymentIT {
     cluster.command("nodes", "rebalance", "--wait").succeeded();
     assertThat(cluster.command("nodes", "list").succeeded().out())
         .containsPattern("east4 .* 0/0 +drained")
-        .containsPattern("east5 .*/16");
+        .containsPattern("east5 .* " + RELEASE + " .*/16");
     town.writeAndCheck(cluster.gateway());
   }
 

@@ -50,6 +50,7 @@ class OpenApiIT {
   void theSchemaOfEventsAgreesWithTheGatewayOnEveryField() {
     JsonNode schema = document.at("/components/schemas/Event");
     List<ObjectNode> events = new Town().next(300);
+    events.forEach(OpenApiIT::spellIdsAsStrings);
     assertThat(
             api.errors(
                 document.at(
@@ -65,7 +66,7 @@ class OpenApiIT {
     oneOfEachType.forEach(allFields::setAll);
     for (ObjectNode event : oneOfEachType) {
       for (String field : allFields.propertyNames()) {
-        ObjectNode changed = event.deepCopy().put("id", Events.newId());
+        ObjectNode changed = event.deepCopy().put("id", "" + Events.newId());
         if (changed.remove(field) == null) {
           changed.set(field, allFields.path(field));
         }
@@ -84,6 +85,18 @@ class OpenApiIT {
             new Answer(200, real.headers(), real.body().replace("photos", "pictures")),
             new Answer(418, real.headers(), real.body()))) {
       assertThatThrownBy(() -> api.check("GET", path, wrong)).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  /** The document has one spelling of an id, the one that every language can hold. */
+  private static void spellIdsAsStrings(ObjectNode object) {
+    for (String field : List.of("id", "actor", "restaurant", "user", "author")) {
+      if (object.has(field)) {
+        object.put(field, object.path(field).asString());
+      }
+    }
+    if (object.get("post") instanceof ObjectNode post) {
+      spellIdsAsStrings(post);
     }
   }
 }

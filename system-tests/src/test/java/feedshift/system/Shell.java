@@ -1,11 +1,14 @@
 package feedshift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -14,6 +17,7 @@ final class Shell {
   static final Path ROOT = Path.of(System.getProperty("feedshift.root")).normalize();
   static final Path PACKAGED = ROOT.resolve("cli/target/feedshift");
   static final Path LAUNCHER = PACKAGED.resolve("bin/feedshift");
+  static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
   record Result(int exit, String out, String err) {
     Result succeeded() {
@@ -41,6 +45,17 @@ final class Shell {
     Path folder = Files.createDirectory(temp.resolve("some folder"));
     run("tar", "-xzf", ROOT.resolve("cli/target/" + name + ".tar.gz"), "-C", folder).succeeded();
     return folder.resolve(name + "/bin/feedshift");
+  }
+
+  /** Finds a program, and skips the test if it is not installed. */
+  static File onPath(String program) {
+    Optional<File> found =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(folder -> new File(folder, program))
+            .filter(File::canExecute)
+            .findFirst();
+    assumeTrue(found.isPresent(), program + " is not on PATH");
+    return found.orElseThrow();
   }
 
   static Result run(Object... command) {

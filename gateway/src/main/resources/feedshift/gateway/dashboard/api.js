@@ -17,11 +17,12 @@ export class Failure extends Error {
   }
 }
 
-/** A GET, or a POST if there is a command. */
-export async function call(dc, path, command) {
+/** A GET, or a POST if there is a command. Parameters that are empty are left out. */
+export async function call(path, parameters, command) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   let response, answer;
   try {
-    response = await fetch(`v1/admin/${path}?dc=${dc}`, {
+    response = await fetch(`v1/admin/${path}?${query}`, {
       method: command ? "POST" : "GET",
       headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
       body: JSON.stringify(command),

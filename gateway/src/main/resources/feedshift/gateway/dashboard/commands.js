@@ -66,7 +66,7 @@ async function send({ dc, shards, isBlind }, name, rules) {
   if (shards.length === 0) return outcome("warn", `did nothing: ${rules.otherwise}`);
   const { action, fields } = rules.sends ?? { action: name };
   try {
-    const status = await call(dc.name, `migration/${action}`, { ...fields, shards: numbers(shards) });
+    const status = await call(`migration/${action}`, { dc: dc.name }, { ...fields, shards: numbers(shards) });
     dc.takeStatus(status);
     const changed = status.audit.findLast((entry) => entry.action === action).shards;
     return changed.length === 0

@@ -1,7 +1,7 @@
 // What is known of one data center, and what follows from it.
 
-export const HISTORY_MS = 120_000;
-export const STALE_MS = 4000;
+export const PAGE_LIMIT_MS = 30;
+const STALE_MS = 4000;
 const RATE_WINDOW_MS = 20_000;
 
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
@@ -10,10 +10,12 @@ const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) 
 export class DataCenter {
   status = null;
   nodes = [];
-  history = [];
+  /** The gateway's samples, with `at` on this page's clock. */
+  history = { stepMs: 1000, samples: [] };
   failure = "";
   #heardAt = performance.now();
   #nodesAt = 0;
+  #recent = [];
 
   constructor(name) {
     this.name = name;
@@ -26,20 +28,26 @@ export class DataCenter {
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
     this.#heardAt = now - status.age_ms;
-    this.history = this.history.filter((sample) => now - sample.at < HISTORY_MS);
-    if (!this.failure) {
-      const { page_p99_ms, ack_p99_ms, lag_ms } = status;
-      this.history.push({ at: now, page_p99_ms, ack_p99_ms, lag_ms, ...this.work });
-    }
+    this.#recent = this.#recent.filter((sample) => now - sample.at < RATE_WINDOW_MS);
+    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, ...this.work });
+  }
+
+  takeHistory({ now, step_ms, samples }) {
+    const skew = Date.now() - now;
+    this.history = { stepMs: step_ms, samples: samples.map((sample) => ({ ...sample, at: sample.time + skew })) };
   }
 
   takeNodes({ nodes }) {
     const now = performance.now();
     const before = new Map(this.nodes.map((node) => [node.name, node]));
+    const holders = new Set(this.status?.shards.flatMap((shard) => [...shard.holders, ...shard.rows]));
+    const storesOnly = (node) => node.roles.every((role) => role === "list" || role === "row");
     this.nodes = nodes.map((node) => {
       const earlier = before.get(node.name);
       const used = earlier?.up ? node.cpu_ms - earlier.cpu_ms : -1;
-      return { ...node, busyCores: used < 0 ? null : used / (now - this.#nodesAt) };
+      // A list node after the finish, or a drained row node, may be stopped for good.
+      const isNeeded = !this.status || !storesOnly(node) || holders.has(node.name);
+      return { ...node, isNeeded, busyCores: used < 0 ? null : used / (now - this.#nodesAt) };
     });
     this.#nodesAt = now;
   }
@@ -48,6 +56,12 @@ export class DataCenter {
   liveCopies(shard, store) {
     const isRow = (name) => shard.rows.includes(name);
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
+  }
+
+  /** The middle one of the last few readings, so that one slow second raises no alarm. */
+  get usualPageP99() {
+    const readings = this.#recent.slice(-5).map((sample) => sample.pageP99);
+    return readings.sort((a, b) => a - b)[Math.floor(readings.length / 2)] ?? 0;
   }
 
   get silentMs() {
@@ -74,15 +88,12 @@ export class DataCenter {
 
   /** Seconds until the replay ends at its recent rate, or null if it has none. */
   get secondsLeft() {
-    const last = this.history.at(-1);
+    const last = this.#recent.at(-1);
     if (!last?.replaying) return null;
-    const before = this.history.findLastIndex(
-      (sample) =>
-        last.at - sample.at > RATE_WINDOW_MS ||
-        sample.activity !== last.activity ||
-        sample.progress > last.progress,
+    const before = this.#recent.findLastIndex(
+      (sample) => sample.activity !== last.activity || sample.progress > last.progress,
     );
-    const first = this.history[before + 1];
+    const first = this.#recent[before + 1];
     const gained = last.progress - first.progress;
     return gained > 0 ? ((1 - last.progress) * (last.at - first.at)) / gained / 1000 : null;
   }
@@ -94,6 +105,8 @@ function activityOf(shards, replaying) {
   if (replaying > 0) return "backfilling";
   if (shards.some((shard) => shard.paused) && any("backfilling", "verifying", "ready")) return "paused";
   if (any("verifying")) return "copied, verifying";
-  if (any("ready")) return "verified, ready to cut over";
+  if (shards.some((shard) => shard.goal === "stopped")) return "the cutovers have stopped";
+  if (inState(shards, "ready").some((shard) => shard.goal === "row")) return "verified, cutting over";
+  if (any("ready")) return "verified, held at ready";
   return any("moved") ? "moved; the list copies are kept" : "finished";
 }

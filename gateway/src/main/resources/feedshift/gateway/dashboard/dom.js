@@ -18,6 +18,9 @@ export function svg(tag, attributes, ...children) {
 
 export const percent = (share) => `${Math.floor(100 * share + 1e-9)}%`;
 
+/** A share that may be tiny, and must not look like 0. */
+export const share = (part) => `${Number((100 * part).toPrecision(2))}%`;
+
 export const count = (number) => number.toLocaleString("en");
 
 export const bytes = (size) =>

@@ -1,52 +1,69 @@
 // Asks for the token, polls both data centers and redraws the page.
 
 import { call, token } from "./api.js";
+import { AuditTrail } from "./audit.js";
 import { wireCommands } from "./commands.js";
 import { DataCenter } from "./datacenter.js";
-import { byId, element, ranges } from "./dom.js";
+import { byId, element } from "./dom.js";
+import { findings } from "./findings.js";
 import { Panel } from "./panel.js";
-import { plot } from "./plot.js";
+import { renderPlots } from "./plot.js";
 import { Selection } from "./selection.js";
 
 const STATUS_MS = 1000;
+const HISTORY_MS = 2000;
 const NODES_MS = 3000;
-const AUDIT_ROWS = 20;
+/** One listing asks every node, so a large data center is listed less often. */
+const MS_PER_NODE = 20;
+const TONES = ["bad", "warn", "good"];
 
 const dcs = [new DataCenter("east"), new DataCenter("west")];
 const selection = new Selection(render);
 const panels = dcs.map((dc) => new Panel(dc, selection));
+const audit = new AuditTrail(dcs);
 
 function render() {
   byId("selection").textContent = selection;
   byId("scope").hidden = !selection.isEmpty;
+  renderFindings();
   panels.forEach((panel) => panel.render());
-  byId("plots").replaceChildren(
-    plot("Page p99, ms", "page_p99_ms", dcs),
-    plot("Write ack p99, ms", "ack_p99_ms", dcs),
-    plot("Store lag, ms", "lag_ms", dcs),
-  );
-  const audit = dcs.flatMap((dc) => (dc.status?.audit ?? []).map((entry) => ({ ...entry, dc: dc.name })));
-  byId("audit").replaceChildren(...audit.sort((a, b) => b.time - a.time).slice(0, AUDIT_ROWS).map(auditRow));
+  renderPlots(byId("plots"), dcs);
+  audit.render();
 }
 
-function auditRow({ time, dc, action, shards, origin }) {
-  const cell = (text, className = "") => element("td", className, text);
-  const when = `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-  return element("tr", "", cell(when), cell(dc, dc), cell(action), cell(ranges(shards) || "did nothing"), cell(origin));
+function renderFindings() {
+  const all = dcs
+    .flatMap((dc) => findings(dc).map((finding) => ({ ...finding, dc: dc.name })))
+    .sort((a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone));
+  byId("findings").replaceChildren(
+    ...all.map(({ tone, kind, dc, headline, text }) =>
+      element("li", `is-${tone} about-${kind} in-${dc}`, element("b", "", `${dc}: ${headline}`), " ", element("span", "", text)),
+    ),
+  );
+  // A tab in the background and a screen reader get the headlines, which change only with the state.
+  const alarms = all.filter(({ tone }) => tone === "bad").map(({ dc, headline }) => `${dc}: ${headline}. `).join("");
+  if (byId("announcement").textContent !== alarms) byId("announcement").textContent = alarms;
+  document.title = `${alarms}Feedshift`;
 }
 
 /** Each data center has its own loops, so a silent one never holds up the other. */
-async function poll(dc, path, periodMs, take) {
+async function poll(periodMs, ask, onFailure = () => {}) {
   while (token.get()) {
     try {
-      take(await call(dc.name, path));
+      await ask();
     } catch (failure) {
       if (failure.status === 401 || failure.status === 403) return signOut(failure.message);
-      dc.failure = failure.message;
+      onFailure(failure);
     }
     render();
-    await new Promise((resolve) => setTimeout(resolve, periodMs));
+    await new Promise((resolve) => setTimeout(resolve, periodMs()));
   }
+}
+
+async function showWhoIsSignedIn() {
+  const { name, scope } = await call("token", {});
+  byId("who").textContent = scope === "admin" ? `token ${name}` : `token ${name}, which can only watch`;
+  byId("commands").hidden = scope !== "admin";
 }
 
 function watch() {
@@ -55,17 +72,32 @@ function watch() {
   document.querySelector("main").hidden = false;
   byId("panels").append(...panels.map((panel) => panel.root));
   wireCommands(dcs, selection);
+  poll(() => 60_000, showWhoIsSignedIn);
   for (const dc of dcs) {
-    poll(dc, "migration", STATUS_MS, (status) => dc.takeStatus(status));
-    poll(dc, "nodes", NODES_MS, (nodes) => dc.takeNodes(nodes));
+    const ask = (path, parameters) => call(path, { dc: dc.name, ...parameters });
+    poll(
+      () => STATUS_MS,
+      async () => dc.takeStatus(await ask("migration")),
+      (failure) => (dc.failure = failure.message),
+    );
+    poll(
+      () => HISTORY_MS,
+      async () => dc.takeHistory(await ask("history", { seconds: byId("span").value })),
+    );
+    poll(
+      () => Math.max(NODES_MS, MS_PER_NODE * dc.nodes.length),
+      async () => dc.takeNodes(await ask("nodes")),
+    );
   }
   setInterval(render, STATUS_MS); // even if no call returns, the page must show that it is stale
+  addEventListener("resize", render);
   render();
 }
 
 function signOut(why) {
   token.forget();
   document.querySelector("main").hidden = true;
+  byId("who").textContent = "";
   byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
   byId("sign-in-error").textContent = why;

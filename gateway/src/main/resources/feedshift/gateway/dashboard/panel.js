@@ -12,6 +12,7 @@ export class Panel {
   #dc;
   #selection;
   #parts = {};
+  #nodesShown = null;
 
   constructor(dc, selection) {
     this.#dc = dc;
@@ -21,6 +22,8 @@ export class Panel {
     this.root.classList.add(dc.name);
     this.root.querySelectorAll("[data-part]").forEach((part) => (this.#parts[part.dataset.part] = part));
     this.#write({ name: dc.name });
+    this.#parts.shards.addEventListener("keydown", moveFocus);
+    this.#parts.shards.addEventListener("focusin", keepOneTabStop);
   }
 
   render() {
@@ -76,52 +79,89 @@ export class Panel {
 
   #newTile(number) {
     const tile = element("button", "", `${number}`, element("small", ""));
+    tile.tabIndex = number === 0 ? 0 : -1;
     tile.addEventListener("click", () => this.#selection.toggle(this.#dc.name, number));
     return tile;
   }
 
   #paint(tile, shard) {
-    const state = isReplaying(shard) ? percent(shard.progress) : shard.state;
-    tile.className = `shard ${shard.state}${shard.paused ? " paused" : ""}`;
+    const liveCopies = this.#dc.liveCopies(shard, shard.serving);
+    const isAtRisk = liveCopies === 0 || (liveCopies === 1 && shard.serving === "row") || shard.mismatch;
+    tile.className = `shard ${shard.state}${shard.paused ? " paused" : ""}${isAtRisk ? " at-risk" : ""}`;
     tile.style.setProperty("--filled", percent(shard.progress));
     tile.setAttribute("aria-pressed", this.#selection.has(this.#dc.name, shard.shard));
-    tile.lastChild.textContent = shard.paused ? "paused" : state;
+    tile.lastChild.textContent = caption(shard, liveCopies);
     tile.title = [
       `Shard ${shard.shard}: ${words(shard.state)}`,
       `Served by the ${shard.serving} store, epoch ${shard.epoch}`,
       `Live copies: ${shard.live.join(", ") || "none"}`,
       shard.detail,
     ].join("\n").trim();
+    tile.ariaLabel = tile.title;
   }
 
   #renderFigures({ pace, pace_held_by, visible_events, shards }) {
+    const isWorking = shards.some((shard) => !shard.paused && (isReplaying(shard) || shard.state === "verifying"));
+    const isThrottled = isWorking || pace_held_by !== "";
     this.#write({
-      pace: `${percent(pace)} pace`,
-      heldBy: pace_held_by ? `held by ${pace_held_by}` : "nothing holds it",
+      pace: isThrottled ? `${percent(pace)} pace` : "no backfill",
+      heldBy: pace_held_by ? `held by ${pace_held_by}` : "",
       events: count(visible_events),
       entries: count(shards.reduce((sum, shard) => sum + shard.entries, 0)),
     });
-    this.#parts.paceBar.style.width = percent(pace);
+    this.#parts.paceBar.style.width = percent(isThrottled ? pace : 0);
     this.#parts.paceBar.classList.toggle("held", pace_held_by !== "");
   }
 
   #renderNodes(nodes) {
-    this.#write({ health: `Nodes: ${nodes.filter((node) => node.ready).length} of ${nodes.length} ready` });
+    if (nodes === this.#nodesShown) return;
+    this.#nodesShown = nodes;
+    const releases = [...new Set(nodes.map((node) => node.release).filter(Boolean))].sort().join(" and ");
+    const ready = `Nodes: ${nodes.filter((node) => node.ready).length} of ${nodes.length} ready`;
+    this.#write({ health: releases ? `${ready}, on release ${releases}` : ready });
     const troubledFirst = nodes.toSorted((a, b) => a.ready - b.ready);
     this.#parts.nodes.replaceChildren(...troubledFirst.map(nodeChip));
   }
 }
 
+function caption(shard, liveCopies) {
+  if (liveCopies === 0) return "no copy";
+  if (shard.mismatch) return "differs";
+  if (liveCopies === 1 && shard.serving === "row") return "one copy";
+  if (shard.paused) return "paused";
+  if (isReplaying(shard)) return percent(shard.progress);
+  return (shard.state === "ready" && { ready: "held", stopped: "stopped" }[shard.goal]) || shard.state;
+}
+
+/** The tiles are one stop for the Tab key, since there may be thousands. */
+function keepOneTabStop({ currentTarget: grid, target: tile }) {
+  grid.querySelector('[tabindex="0"]').tabIndex = -1;
+  tile.tabIndex = 0;
+}
+
+function moveFocus(event) {
+  const tiles = [...event.currentTarget.children];
+  const at = tiles.indexOf(event.target);
+  const columns = tiles.filter((tile) => tile.offsetTop === tiles[0].offsetTop).length;
+  const steps = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns, Home: -at, End: tiles.length - 1 - at };
+  if (event.key in steps) {
+    event.preventDefault();
+    tiles[at + steps[event.key]]?.focus();
+  }
+}
+
 function nodeChip(node) {
-  const cpu = node.busyCores === null ? "" : `${node.busyCores.toFixed(2)} cores, `;
-  const [health, note] = !node.up
-    ? ["down", "does not answer"]
-    : node.ready
-      ? ["healthy", cpu + bytes(node.resident_bytes)]
-      : ["waiting", "not ready"];
+  const [health, note] = healthOf(node);
   const chip = element("div", `node ${health}`, element("b", "", node.name), element("small", "", note));
-  chip.title = `${node.roles.join(", ")}; ${bytes(node.disk_bytes)} on disk`;
+  chip.title = `${node.roles.join(", ")}; ${bytes(node.disk_bytes)} on disk; release ${node.release || "unknown"}`;
   return chip;
+}
+
+function healthOf(node) {
+  if (!node.up) return node.isNeeded ? ["down", "does not answer"] : ["idle", "stopped, and holds nothing"];
+  if (!node.ready) return ["waiting", "not ready"];
+  const cpu = node.busyCores === null ? "" : `${node.busyCores.toFixed(2)} cores, `;
+  return ["healthy", cpu + bytes(node.resident_bytes)];
 }
 
 function staleWarning(dc) {

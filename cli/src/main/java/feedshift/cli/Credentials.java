@@ -1,0 +1,92 @@
+package feedshift.cli;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import feedshift.core.ClusterConfig;
+import feedshift.core.ClusterConfig.Tokens;
+import feedshift.core.PrivateFiles;
+import feedshift.runtime.NewerFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The tokens that commands send. A deployed cluster's file has only their hashes, so they lie in a
+ * file beside the operator's copy of it.
+ *
+ * @param previousAdminToken for gateways that have yet to get a rotation
+ */
+record Credentials(
+    int format,
+    String appToken,
+    String adminToken,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previousAdminToken) {
+  private static final int FORMAT = 1;
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  Credentials(Tokens tokens, @Nullable String previousAdminToken) {
+    this(FORMAT, tokens.appToken(), tokens.adminToken(), previousAdminToken);
+  }
+
+  static Path file(Path clusterFile) {
+    return Path.of(clusterFile + ".tokens");
+  }
+
+  /** From the cluster file if it has them, and else from the file beside it. */
+  static Credentials of(ClusterConfig config, Path clusterFile) {
+    if (!config.adminToken().isEmpty()) {
+      return new Credentials(
+          config.tokens(), config.previous() == null ? null : config.previous().adminToken());
+    }
+    Path file = file(clusterFile);
+    try {
+      var tree = JSON.readTree(Files.readAllBytes(file));
+      NewerFormat.check(file.toString(), tree.path("format").asInt(0), FORMAT);
+      if (!tree.path("app_token").isString() || !tree.path("admin_token").isString()) {
+        throw Failure.usage(file + " needs app_token and admin_token");
+      }
+      return JSON.treeToValue(tree, Credentials.class);
+    } catch (NoSuchFileException e) {
+      throw Failure.usage(
+          "this command needs "
+              + file
+              + ", which deploy wrote, since the cluster file has only the"
+              + " hashes of its tokens. If it is lost, tokens rotate makes a new one");
+    } catch (JacksonException e) {
+      throw Failure.usage(file + " is not a file of tokens"); // Jackson's message may quote one
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+
+  void writeBeside(Path clusterFile) {
+    PrivateFiles.replace(file(clusterFile), JSON.writeValueAsString(this) + "\n");
+  }
+
+  /** The current one first. */
+  List<String> adminTokens() {
+    return previousAdminToken == null
+        ? List.of(adminToken)
+        : List.of(adminToken, previousAdminToken);
+  }
+
+  @Override
+  public String toString() {
+    return "Credentials";
+  }
+}

@@ -1,0 +1,47 @@
+package feedshift.gateway;
+
+import feedshift.core.ControlApi.AuditEntry;
+import feedshift.core.ControlApi.AuditPage;
+import feedshift.core.ControlApi.AuditQuery;
+import feedshift.runtime.Loop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** {@code /v1/admin/audit}: the operators' commands, newest first. */
+record AuditEndpoint(GatewayNode node, Loop loop) {
+  static final List<String> PARAMETERS = List.of("limit", "before", "dc");
+
+  private static final int USUAL_LIMIT = 50;
+  private static final int MAX_LIMIT = 200;
+
+  void page(Exchange exchange, Parameters parameters) {
+    node.status()
+        .audit(
+            new AuditQuery(
+                parameters.integer("before", 0, Long.MAX_VALUE, -1),
+                (int) parameters.integer("limit", 1, MAX_LIMIT, USUAL_LIMIT)),
+            loop,
+            page -> exchange.send(toResponse(page)),
+            refusal ->
+                exchange.fail(new Problem(503, "control did not answer: " + refusal.getMessage())));
+  }
+
+  static void write(JsonOut json, AuditEntry entry) {
+    int endOfName = entry.origin().indexOf('@');
+    json.beginObject().name("time").number(entry.wallMillis());
+    json.name("action").string(entry.action().name().toLowerCase(Locale.ROOT));
+    json.name("token").string(entry.origin().substring(0, Math.max(0, endOfName)));
+    json.name("origin").string(entry.origin().substring(endOfName + 1));
+    json.name("shards").beginArray();
+    Arrays.stream(entry.shards()).forEach(json::number);
+    json.endArray().endObject();
+  }
+
+  private static Response toResponse(AuditPage page) {
+    JsonOut json = new JsonOut().beginObject().name("entries").beginArray();
+    page.entries().forEach(entry -> write(json, entry));
+    String next = page.hasMore() ? Long.toString(page.entries().getLast().wallMillis()) : null;
+    return Response.json(200, json.endArray().name("next").string(next).endObject());
+  }
+}

@@ -1,0 +1,2 @@
+/** What a gateway keeps for operators. */
+package feedshift.gateway.admin;

@@ -1,0 +1,96 @@
+// What an operator must know at a glance about one data center, worst first.
+
+import { PAGE_LIMIT_MS } from "./datacenter.js";
+import { duration, ranges, share } from "./dom.js";
+
+const LAG_LIMIT_MS = 1500;
+const MOST_NAMES = 5;
+
+/** Each has a `kind` that stays the same while it lasts, a `tone`, a `headline` and a `text`. */
+export function findings(dc) {
+  if (dc.isStale) {
+    const cause = dc.failure || "the link may be cut";
+    return [finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${cause}.`)];
+  }
+  if (!dc.status) return [];
+  const all = [...aboutRequests(dc), ...aboutShards(dc), ...aboutNodes(dc)];
+  return all.length > 0 ? all : [allIsWell(dc.status)];
+}
+
+const finding = (tone, kind, headline, text) => ({ tone, kind, headline, text });
+
+function* aboutRequests(dc) {
+  const { requests, lag_ms } = dc.status;
+  for (const [kind, headline] of [["reads", "Reads fail"], ["writes", "Writes fail"]]) {
+    const failed = requests?.[`failed_${kind}`];
+    if (failed > 0) {
+      const text = `${share(failed / requests[kind])} of ${kind} got 429 or 5xx in the last 5 s.`;
+      yield finding(failed / requests[kind] > 0.001 ? "bad" : "warn", `failed-${kind}`, headline, text);
+    }
+  }
+  if (dc.usualPageP99 > PAGE_LIMIT_MS) {
+    yield finding("bad", "slow", "Pages are slow", `p99 is ${dc.usualPageP99.toFixed(0)} ms, over the limit of ${PAGE_LIMIT_MS}.`);
+  }
+  if (lag_ms > LAG_LIMIT_MS) {
+    yield finding("bad", "lag", "Events show late", `The stores trail by ${duration(lag_ms / 1000)}.`);
+  }
+}
+
+const SHARD_RULES = [
+  {
+    is: ["bad", "unserved", "No live copy"],
+    fits: (shard, dc) => dc.liveCopies(shard, shard.serving) === 0,
+    text: () => "Their reads fail.",
+  },
+  { is: ["bad", "mismatch", "Copies differ"], fits: (shard) => shard.mismatch, text: (shard) => shard.mismatch },
+  {
+    is: ["bad", "stopped", "Cutovers have stopped"],
+    fits: (shard) => shard.goal === "stopped" || shard.detail.startsWith("cutovers have stopped"),
+    text: () => "Control stopped them for a mismatch or a slow row store. Cut over or Resume goes on.",
+  },
+  {
+    is: ["bad", "one-copy", "One live copy"],
+    fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "row") === 1,
+    text: () => "One more fault stops their reads.",
+  },
+  {
+    is: ["warn", "slow-rows", "Cutovers are held back"],
+    fits: (shard) => /^(cutover is held|cutover needs|sent back)/.test(shard.detail),
+    text: (shard) => shard.detail,
+  },
+  {
+    is: ["warn", "hold", "Held"],
+    fits: (shard) => shard.goal === "ready",
+    text: () => "They stay on the list store until Cut over.",
+  },
+  {
+    is: ["warn", "paused", "Paused"],
+    fits: (shard) => shard.paused,
+    text: () => "They neither move on nor finish until Resume.",
+  },
+];
+
+function* aboutShards(dc) {
+  for (const { is, fits, text } of SHARD_RULES) {
+    const shards = dc.status.shards.filter((shard) => fits(shard, dc));
+    if (shards.length > 0) yield finding(...is, `Shards ${ranges(shards.map((shard) => shard.shard))}: ${text(shards[0])}`);
+  }
+}
+
+function* aboutNodes({ nodes }) {
+  const troubles = [
+    ["down", "Nodes are down", (node) => !node.up && node.isNeeded],
+    ["behind", "Nodes are not ready", (node) => node.up && !node.ready],
+  ];
+  for (const [kind, headline, fits] of troubles) {
+    const names = nodes.filter(fits).map((node) => node.name);
+    const more = names.length > MOST_NAMES ? ` and ${names.length - MOST_NAMES} more` : "";
+    if (names.length > 0) yield finding("warn", kind, headline, names.slice(0, MOST_NAMES).join(", ") + more);
+  }
+}
+
+function allIsWell({ requests }) {
+  if (!requests) return finding("warn", "older", "Older release", "It does not report failed requests or holds.");
+  const isIdle = requests.reads + requests.writes === 0;
+  return finding("good", "well", "All is well", isIdle ? "There is no traffic." : "No request failed in the last 5 s.");
+}

@@ -1,0 +1,91 @@
+package feedshift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive is all that an operator or an app developer needs. */
+@ExtendWith(SharedCluster.class)
+class ArchiveIT {
+  private static final Pattern LINK =
+      Pattern.compile("]\\((?!https?:)([^)#\\s]*)(?:#([^)\\s]+))?\\)");
+
+  private static Path home;
+
+  @BeforeAll
+  static void unpack(@TempDir Path temp) throws IOException {
+    home = Shell.unpackArchive(temp).getParent().getParent();
+  }
+
+  @Test
+  void everyLinkLeadsToAFileAndASectionInIt() throws IOException {
+    List<Path> pages;
+    try (Stream<Path> files = Files.walk(home)) {
+      pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+    }
+    assertThat(pages).contains(home.resolve("README.md"));
+    List<String> dead = new ArrayList<>();
+    for (Path page : pages) {
+      for (MatchResult link : LINK.matcher(Files.readString(page)).results().toList()) {
+        Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+        if (!Files.exists(target)
+            || (link.group(2) != null && !sections(target).contains(link.group(2)))) {
+          dead.add(home.relativize(page) + link.group());
+        }
+      }
+    }
+    assertThat(dead).isEmpty();
+  }
+
+  @Test
+  void theClientsExampleRunsOnTheJarsInside(Cluster cluster, @TempDir Path temp)
+      throws IOException {
+    String page = Files.readString(home.resolve("docs/client.md"));
+    int start = page.indexOf("import feedshift");
+    Path source =
+        Files.writeString(
+            temp.resolve("App.java"), page.substring(start, page.indexOf("```", start)));
+    ProcessBuilder app =
+        new ProcessBuilder(
+            Shell.JAVA.toString(),
+            "-cp",
+            home + "/lib/client/*",
+            source.toString(),
+            cluster.east().url().toString());
+    app.environment().put("FEEDSHIFT_TOKEN", cluster.appToken());
+    assertThat(Shell.run(app).succeeded().out()).isEqualTo("Best dosa in town: 1 like\n");
+  }
+
+  @Test
+  void systemdRatesTheUnitAsWellConfined() throws IOException {
+    Path unit =
+        Files.copy(
+            home.resolve("deploy/feedshift@.service"), home.resolve("feedshift-test.service"));
+    // The threshold is in tenths, of an exposure from 0 to 10.
+    Shell.run(Shell.onPath("systemd-analyze"), "security", "--offline=true", "--threshold=25", unit)
+        .succeeded();
+  }
+
+  private static List<String> sections(Path page) throws IOException {
+    return Files.readAllLines(page).stream()
+        .filter(line -> line.startsWith("#"))
+        .map(line ->
+            line.replaceFirst("#+ ", "")
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[^\\w -]", "")
+                .replace(' ', '-'))
+        .toList();
+  }
+}

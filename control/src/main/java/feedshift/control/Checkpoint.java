@@ -10,7 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the control log adds up to at one index, so that a restart replays only what follows. */
+/** What the control log adds up to at one index, so that the entries before it are not needed. */
 public record Checkpoint(
     long index,
     long version,
@@ -19,6 +19,9 @@ public record Checkpoint(
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
     @Nullable Origin origin) {
+
+  /** Version 1 ends before the origin. */
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(1);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -32,7 +35,6 @@ public record Checkpoint(
   }
 
   static SmallFile<Checkpoint> fileIn(Disk folder) {
-    // Version 1 ends before the origin.
-    return new SmallFile<>(folder, "checkpoint", 2, Codec.of(Checkpoint.class).paddedWithZeros(1));
+    return new SmallFile<>(folder, "checkpoint", 2, CODEC);
   }
 }

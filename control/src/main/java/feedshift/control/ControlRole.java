@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.consensus.Retention;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.control.PeerApi.HomeCuts;
@@ -27,7 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class ControlRole {
   private static final Logger LOG = LoggerFactory.getLogger(ControlRole.class);
   private static final int GROUP = -1;
-  private static final int RECORDS_PER_CHECKPOINT = 2048;
   private static final int HOME_CUTS_PER_ANSWER = 256;
   private static final Duration TICK = Duration.ofMillis(25);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
@@ -41,7 +41,7 @@ public final class ControlRole {
   private final Layout layout;
   private final Loop loop;
   private final VisibleRegister register = new VisibleRegister();
-  private final SmallFile<Checkpoint> checkpointFile;
+  private final Checkpoints checkpoints;
   private final Ledger ledger;
   private final ControlMetrics metrics;
   private final LongPolls<HomeCutsQuery, HomeCuts> remoteLeaders;
@@ -52,8 +52,6 @@ public final class ControlRole {
   private final CompletableFuture<Warden> built = new CompletableFuture<>();
 
   private @Nullable Leader leader;
-  private long checkpointIndex;
-  private boolean writingCheckpoint;
 
   /** Starts the role on one of the data center's first three control nodes. */
   public static ControlRole start(Host host, Layout layout, RaftGroups groups) {
@@ -68,10 +66,9 @@ public final class ControlRole {
     this.layout = layout;
     Dc dc = layout.node(host.node()).dc();
     Disk folder = host.disk().folder("control");
-    checkpointFile = Checkpoint.fileIn(folder);
+    SmallFile<Checkpoint> checkpointFile = Checkpoint.fileIn(folder);
     Checkpoint checkpoint =
         readCheckpoint(checkpointFile, RaftGroups.lineageIn(folder.folder("raft")), layout);
-    checkpointIndex = checkpoint.index();
     ledger = new Ledger(layout, dc, checkpoint);
     HomeHistory history = ledger.history();
     remoteLeaders =
@@ -81,13 +78,15 @@ public final class ControlRole {
             query -> new HomeCuts(history.after(query.afterEvents(), HOME_CUTS_PER_ANSWER)));
     metrics = new ControlMetrics(host.metrics());
     loop = host.newLoop("control");
+    checkpoints = new Checkpoints(host, loop, checkpointFile, checkpoint.index());
     log =
         groups.open(
             GROUP,
             replicas(layout, dc),
             loop,
             folder.folder("raft"),
-            checkpointIndex,
+            new Retention.Snapshots(checkpoints::savedIndex),
+            checkpoint.index(),
             new Follower());
     warden =
         new Warden(host, layout, loop, log, ledger, groups.refillLineage(), this::leadIfAllowed);
@@ -117,7 +116,7 @@ public final class ControlRole {
       }
       return found;
     } catch (DamagedData e) {
-      LOG.warn("Replaying the whole control log, because {}", e.getMessage());
+      LOG.warn("Replaying the control log or copying a peer's state, because {}", e.getMessage());
       return Checkpoint.first(layout);
     }
   }
@@ -248,27 +247,6 @@ public final class ControlRole {
         Refused.Reason.NOT_LEADER, "this control replica does not lead", log.leader());
   }
 
-  private void checkpointIfDue(long index) {
-    if (writingCheckpoint
-        || index - checkpointIndex < Math.min(RECORDS_PER_CHECKPOINT, host.heapBytes() / 1024)) {
-      return;
-    }
-    writingCheckpoint = true;
-    checkpointIndex = index;
-    Checkpoint checkpoint = ledger.checkpoint(index);
-    loop.offload(
-        host.background(),
-        () -> {
-          checkpointFile.replaceDurably(checkpoint);
-          return checkpoint;
-        },
-        _ -> writingCheckpoint = false,
-        failure -> {
-          writingCheckpoint = false;
-          LOG.warn("Could not write the control checkpoint; a restart will replay more", failure);
-        });
-  }
-
   private final class Follower implements ReplicatedLog.Listener {
     @Override
     public void committed(long index, byte[] entry) {
@@ -283,7 +261,20 @@ public final class ControlRole {
         leader.committed(decision);
       }
       remoteLeaders.answerDue(millis(host));
-      checkpointIfDue(index);
+      checkpoints.saveIfDue(ledger, index);
+    }
+
+    @Override
+    public byte[] snapshot(long index) {
+      return Checkpoint.CODEC.encode(ledger.checkpoint(index));
+    }
+
+    @Override
+    public void restore(long index, byte[] snapshot) {
+      Checkpoint checkpoint = Checkpoint.CODEC.decode(snapshot);
+      checkpoints.saveDurably(checkpoint);
+      ledger.restore(checkpoint);
+      warden().committed();
     }
 
     @Override

@@ -16,10 +16,10 @@ final class Ledger {
   private final Layout layout;
   private final Dc dc;
   private final Shard[] shards;
-  private final AuditTrail audit;
+  private AuditTrail audit;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
-  private final long firstKnown;
+  private long firstKnown;
   private Cut newest;
   private long version;
   private long planVersion;
@@ -28,7 +28,13 @@ final class Ledger {
   Ledger(Layout layout, Dc dc, Checkpoint from) {
     this.layout = layout;
     this.dc = dc;
-    shards = from.shards().toArray(Shard[]::new);
+    shards = new Shard[from.shards().size()];
+    restore(from);
+  }
+
+  /** Moves on to a later state of the same log. */
+  void restore(Checkpoint from) {
+    Arrays.setAll(shards, from.shards()::get);
     audit = new AuditTrail(from.audit());
     from.history().forEach(history::add);
     newest = from.newest();

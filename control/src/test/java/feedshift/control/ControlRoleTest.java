@@ -1,5 +1,8 @@
 package feedshift.control;
 
+import feedshift.simhost.SimDisk;
+import java.util.List;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
@@ -107,6 +110,38 @@ class ControlRoleTest {
       file.write(10, new byte[16], 0, 16);
     }
     Arrays.stream(cluster.east.control).forEach(cluster::boot);
+    Status status = cluster.east.command(Action.RESUME);
+    assertThat(status.audit()).extracting(AuditEntry::action).startsWith(Action.START);
+    assertThat(cluster.east.allAre(ShardState.MOVED)).isTrue();
+    assertSettles(cluster);
+  }
+
+  @Test
+  void theLogStopsGrowingAndAnyReplicaStillCatchesUp() {
+    SimWorld world = new SimWorld(5);
+    world.setMachine(2, 64 << 10);
+    SimCluster cluster = new SimCluster(world);
+    cluster.east.command(Action.START);
+    int[] control = cluster.east.control;
+    SimDisk.Snapshot early = world.disk(control[0]).snapshot();
+    List<Consumer<SimDisk>> mishaps =
+        List.of(
+            _ -> {},
+            SimDisk::wipe,
+            disk -> disk.damage("control/checkpoint", 10, 4),
+            disk -> disk.restore(early));
+    for (int round = 0; round < mishaps.size(); round++) {
+      int victim = control[round % 3];
+      world.kill(victim);
+      world.runFor(Duration.ofSeconds(40));
+      for (int node : control) {
+        assertThat(world.disk(node).folder("control").folder("raft").list().size()).isLessThan(16);
+      }
+      mishaps.get(round).accept(world.disk(victim));
+      cluster.boot(victim);
+      world.runFor(Duration.ofSeconds(3));
+    }
+    // Each of the three has now had its state from another, so whoever leads proves it.
     Status status = cluster.east.command(Action.RESUME);
     assertThat(status.audit()).extracting(AuditEntry::action).startsWith(Action.START);
     assertThat(cluster.east.allAre(ShardState.MOVED)).isTrue();

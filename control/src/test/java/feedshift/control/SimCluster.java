@@ -50,7 +50,11 @@ final class SimCluster {
   private final Map<Integer, ControlRole> roles = new HashMap<>();
 
   SimCluster(long seed) {
-    world = new SimWorld(seed);
+    this(new SimWorld(seed));
+  }
+
+  SimCluster(SimWorld world) {
+    this.world = world;
     east = new Side(Dc.EAST);
     west = new Side(Dc.WEST);
     for (int one : east.nodes()) {

@@ -1,8 +1,8 @@
 package feedshift.control;
 
-import feedshift.consensus.Retention;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
+import feedshift.consensus.Retention;
 import feedshift.control.PeerApi.HomeCuts;
 import feedshift.control.PeerApi.HomeCutsQuery;
 import feedshift.core.ControlApi;

@@ -1,8 +1,5 @@
 package feedshift.control;
 
-import feedshift.simhost.SimDisk;
-import java.util.List;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
@@ -10,10 +7,13 @@ import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.Status;
 import feedshift.runtime.DiskFile;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ControlRoleTest {

@@ -93,6 +93,11 @@ public final class FileDisk implements Disk {
     files(path.toFile()).forEach(file -> Linux.dropCachedPages(file.toPath()));
   }
 
+  /** Makes the next read of one synced file come from the device. */
+  public void evict(String name) {
+    Linux.dropCachedPages(path.resolve(name));
+  }
+
   void closeFiles() {
     openFiles.forEach(ChannelFile::close);
   }

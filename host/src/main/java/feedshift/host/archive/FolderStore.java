@@ -1,0 +1,69 @@
+package feedshift.host.archive;
+
+import feedshift.host.FileDisk;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.archive.ObjectStore;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+
+/** Objects as files under a mounted folder. */
+public record FolderStore(Path root, Executor threads) implements ObjectStore {
+  private static final int COPY_BYTES = 1 << 20;
+
+  @Override
+  public void put(String key, Source content, long size) {
+    requireRoot();
+    Path path = root.resolve(key);
+    FileDisk folder = new FileDisk(Objects.requireNonNull(path.getParent()));
+    String name = String.valueOf(path.getFileName());
+    String draft = name + ".new";
+    byte[] buffer = new byte[(int) Math.min(size, COPY_BYTES)];
+    try (DiskFile file = folder.open(draft)) {
+      file.truncate(0);
+      for (long position = 0; position < size; position += buffer.length) {
+        int length = (int) Math.min(buffer.length, size - position);
+        content.read(position, buffer, 0, length);
+        file.write(position, buffer, 0, length);
+        file.writeBack();
+      }
+      file.sync();
+    }
+    folder.rename(draft, name);
+    folder.sync();
+    // The copy is read back next, and that must test the device and not this machine's cache.
+    folder.evict(name);
+  }
+
+  @Override
+  public void read(String key, long position, byte[] into, int offset, int length) {
+    Path path = root.resolve(key);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(position);
+      file.readFully(into, offset, length);
+    } catch (IOException e) {
+      requireRoot();
+      if (e instanceof EOFException
+          || (e instanceof FileNotFoundException && Files.notExists(path))) {
+        throw new DamagedData(path + " is missing or cut short");
+      }
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The root is never created, since files would then go to the local disk if a mount failed. */
+  private void requireRoot() {
+    if (!Files.isDirectory(root)) {
+      throw new UncheckedIOException(
+          new NoSuchFileException(root + " is not a folder; is it mounted?"));
+    }
+  }
+}

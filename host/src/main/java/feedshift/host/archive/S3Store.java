@@ -1,0 +1,156 @@
+package feedshift.host.archive;
+
+import feedshift.core.ArchiveConfig;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.archive.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Objects in a bucket of any S3-compatible service. The client takes every setting from the cluster
+ * file, so it reads no profile and calls no host but the endpoint.
+ */
+public final class S3Store implements ObjectStore {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A call that is slower than this is given up, since a blocked write has no other timeout. */
+  private static final long LEAST_BYTES_PER_SECOND = 512 << 10;
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client client;
+  private final String bucket;
+  private final Executor threads;
+
+  public S3Store(ArchiveConfig config, Executor threads) {
+    this.threads = threads;
+    bucket = Objects.requireNonNull(config.bucket());
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(Objects.requireNonNull(config.endpoint())))
+            .region(Region.of(config.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(settings ->
+                settings
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(AwsRetryStrategy.standardRetryStrategy()))
+            // Other services lack Amazon's newer checksums, and the archive reads each upload back.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(
+                s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SILENCE_TIMEOUT)
+                    .proxyConfiguration(
+                        ProxyConfiguration.builder().useEnvironmentVariableValues(false).build()))
+            .build();
+  }
+
+  @Override
+  public void put(String key, Source content, long size) {
+    try {
+      client.putObject(
+          put ->
+              put.bucket(bucket)
+                  .key(key)
+                  .overrideConfiguration(call -> call.apiCallTimeout(timeFor(size))),
+          RequestBody.fromContentProvider(
+              () -> new SourceStream(content, size), size, "application/octet-stream"));
+    } catch (SdkException e) {
+      throw failure(key, e);
+    }
+  }
+
+  @Override
+  public void read(String key, long position, byte[] into, int offset, int length) {
+    int count;
+    try {
+      count =
+          client.getObject(
+              get ->
+                  get.bucket(bucket)
+                      .key(key)
+                      .range("bytes=" + position + "-" + (position + length - 1))
+                      .overrideConfiguration(call -> call.apiCallTimeout(timeFor(length))),
+              (_, body) -> body.readNBytes(into, offset, length));
+    } catch (NoSuchKeyException missing) {
+      count = 0;
+    } catch (SdkException e) {
+      if (!(e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE)) {
+        throw failure(key, e);
+      }
+      count = 0;
+    }
+    if (count < length) {
+      throw new DamagedData(bucket + "/" + key + " is missing or cut short");
+    }
+  }
+
+  @Override
+  public Executor threads() {
+    return threads;
+  }
+
+  private static Duration timeFor(long bytes) {
+    return SILENCE_TIMEOUT.plusSeconds(bytes / LEAST_BYTES_PER_SECOND);
+  }
+
+  private UncheckedIOException failure(String key, SdkException cause) {
+    return new UncheckedIOException(
+        bucket + "/" + key + ": " + cause.getMessage(), new IOException(cause));
+  }
+
+  private static final class SourceStream extends InputStream {
+    private final Source source;
+    private final long size;
+    private long position;
+
+    SourceStream(Source source, long size) {
+      this.source = source;
+      this.size = size;
+    }
+
+    @Override
+    public int read() {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+      if (position == size) {
+        return -1;
+      }
+      int count = (int) Math.min(length, size - position);
+      source.read(position, into, offset, count);
+      position += count;
+      return count;
+    }
+  }
+}

@@ -47,7 +47,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The idle limit until a request with a token has come. */
   private static final Duration STRANGER_IDLE_LIMIT = Duration.ofSeconds(60);
 
-  /** While others are refused for want of memory, a large body or page may take only this long. */
+  /**
+   * While others are refused for want of memory, a body or a large page may take only this long.
+   */
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long EAGER_GAP_NANOS = Duration.ofMillis(5).toNanos();
@@ -142,7 +144,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isSlowToUpload(long now) {
-    return receiving != null && bodyBytes > ByteBudget.SMALL_BYTES && now - sinceNanos > SLOW_NANOS;
+    return receiving != null && bodyBytes > 0 && now - sinceNanos > SLOW_NANOS;
   }
 
   boolean isSlowToDownload(long now) {

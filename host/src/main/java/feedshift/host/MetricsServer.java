@@ -21,6 +21,8 @@ final class MetricsServer {
     // By default the JDK waits for ever, so two stalled clients would silence the health checks.
     System.setProperty("sun.net.httpserver.maxReqTime", PATIENCE_SECONDS);
     System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_SECONDS);
+    // Strangers must not use up the file descriptors that the node's data needs.
+    System.setProperty("jdk.httpserver.maxConnections", "256");
     HttpServer server;
     try {
       server = HttpServer.create(address, 0);

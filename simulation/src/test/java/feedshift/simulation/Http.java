@@ -82,7 +82,9 @@ public final class Http {
                     if (response.stream() == null) {
                       reply.complete(new Reply(response.status(), headers, body));
                     } else {
-                      pull(response.stream(), headers, new ByteArrayOutputStream(), reply);
+                      Response.Stream stream = response.stream();
+                      var _ = reply.thenRun(stream::close);
+                      pull(stream, headers, new ByteArrayOutputStream(), reply);
                     }
                   }));
           return reply;

@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,14 @@ final class World {
   static final List<Long> RESTAURANTS = ids(12);
 
   private static final int RECENT = 40;
+
+  /** Now and then comes a spell of texts near the size limit, which makes for large answers. */
+  private static final int SPELL_PERIOD = 2000;
+
+  private static final int SPELL_START = 30;
+  private static final int SPELL_TEXTS = 40;
+  private static final int LONG_TEXT_BYTES = 32_000;
+
   private static final List<String> WORDS =
       List.of("dosa", "crème brûlée", "\"ramen\"", "<b>taco</b>", "寿司", "🍜", "two\nlines");
 
@@ -43,6 +52,9 @@ final class World {
 
   /** For each author, a post that other events name although it is not sent yet. */
   private final Map<Long, Identity> announced = new HashMap<>();
+
+  private int texts;
+  private boolean hasSpell;
 
   World(SplittableRandom random, LongSupplier unixMillis) {
     this.random = random;
@@ -180,7 +192,13 @@ final class World {
 
   /** No two texts are equal, so that a text tells which event it came from. */
   private String text() {
-    return any(WORDS) + " " + Long.toHexString(random.nextLong());
+    String word = any(WORDS);
+    long mark = random.nextLong();
+    int place = texts++ % SPELL_PERIOD;
+    hasSpell = place == 0 ? mark % 2 == 0 : hasSpell;
+    boolean isLong = hasSpell && place >= SPELL_START && place < SPELL_START + SPELL_TEXTS;
+    int words = isLong ? LONG_TEXT_BYTES / word.getBytes(StandardCharsets.UTF_8).length : 1;
+    return word.repeat(words) + " " + Long.toHexString(mark);
   }
 
   private long otherThan(long id, List<Long> ids) {

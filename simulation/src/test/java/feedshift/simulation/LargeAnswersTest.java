@@ -1,0 +1,54 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
+import feedshift.core.Event;
+import feedshift.core.Role;
+import feedshift.core.StoreApi;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LargeAnswersTest {
+  private static final int POSTS = 200;
+  private static final String TEXT = "x".repeat(Event.MAX_TEXT_BYTES);
+
+  @Test
+  void eitherStoreSendsTheLargestPageInSlicesAndItArrivesWhole() {
+    Scenario.play(
+        1,
+        64 << 20,
+        s -> {
+          s.app.save(EAST, App.each(0, POSTS, id -> s.app.review(AUTHOR, id, TEXT)));
+          s.runMillis(3000);
+          check(s, Role.LIST);
+          s.operator.reach("start", "moved");
+          check(s, Role.ROW);
+        });
+  }
+
+  private static void check(Scenario s, Role store) {
+    assertThat(s.app.feed(EAST, OF_AUTHOR + "/posts"))
+        .hasSize(POSTS)
+        .allMatch(entry -> entry.get("text").asString().equals(TEXT));
+
+    int gateway = s.east(Role.GATEWAY)[0];
+    var latest = new ControlApi.VisibleQuery(-1, null);
+    Cut cut =
+        Objects.requireNonNull(
+            s.world.call(gateway, s.east(Role.CONTROL)[0], ControlApi.VISIBLE, latest).cut());
+    long[] posts = LongStream.range(0, POSTS).flatMap(id -> LongStream.of(AUTHOR, id)).toArray();
+    long[] none = {};
+    var query =
+        new StoreApi.GatherQuery(
+            cut.number(), cut.epochs(), posts, true, none, none, Integer.MAX_VALUE);
+    StoreApi.Gathered slice = s.world.call(gateway, s.east(store)[0], StoreApi.GATHER, query);
+    assertThat(slice.bodies().stream().mapToInt(body -> body.length).sum())
+        .isBetween(TEXT.length(), StoreApi.GatherQuery.MAX_BODY_BYTES);
+  }
+}

@@ -11,6 +11,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
+| [whole-backups](whole-backups.md) | exports ask both logs, and carry their proof of being whole in white space |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 
 ## Control

@@ -158,9 +158,9 @@ final class EventReader {
       end = Math.max(0, in.read(buffer));
       return end > 0;
     } catch (EOFException e) {
-      throw failure(line, "the gzip data is cut short");
+      throw unreadable("the gzip data is cut short");
     } catch (IOException e) {
-      throw failure(line, String.valueOf(e.getMessage()));
+      throw unreadable(String.valueOf(e.getMessage()));
     }
   }
 
@@ -175,6 +175,11 @@ final class EventReader {
             .setDecompressConcatenated(true)
             .get()
         : source;
+  }
+
+  /** A decoder fails a whole buffer at a time, so the flaw may lie some lines further on. */
+  private Failure unreadable(String why) {
+    return Failure.failed("at or after line " + InputEvent.place(file, line) + ": " + why);
   }
 
   private Failure failure(long atLine, String what) {

@@ -50,6 +50,7 @@ final class FakeCluster {
   long posts;
   long ownWritesWaitFor;
   boolean doubtsOwnWrites;
+  volatile long lastExportableOffset = Long.MAX_VALUE;
   long twinOffset = Long.MAX_VALUE;
 
   private final Map<String, Integer> calls = new HashMap<>();
@@ -218,6 +219,9 @@ final class FakeCluster {
   }
 
   private LogApi.Events nextEvent(LogApi.EventsQuery query) {
+    if (query.from().east() > lastExportableOffset) {
+      throw new Refused(Reason.NOT_READY, "the log is being repaired");
+    }
     ByteWriter out = new ByteWriter();
     streams.get(query.partition()).get((int) query.from().east()).writeSized(out);
     return new LogApi.Events(new LogApi.Place(query.from().east() + 1, 0), out.toArray());

@@ -5,7 +5,6 @@ import feedshift.engine.cache.ReadCache;
 import feedshift.engine.cache.Ring;
 import feedshift.engine.cache.Values;
 import feedshift.runtime.ByteReader;
-import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CellCache {
   /** A read that is further behind than this does not fill the cache. */
   private static final int MOST_RECENT_APPENDS = 32;
-
-  private static final int ALWAYS_ADMITTED_BYTES = 32;
 
   /** The runs of the last appends, oldest first, of which the last made the newest version. */
   private record Recent(long newest, List<List<Run>> appends) {}
@@ -89,7 +86,7 @@ final class CellCache {
     }
     Partition partition = cache.partitionOf(hash);
     long owner = firstOwner + table.id();
-    if (!isAdmitted(partition, hash, version, value) || !partition.ring().tryLock()) {
+    if (!partition.ring().tryLock()) {
       return;
     }
     try {
@@ -114,17 +111,6 @@ final class CellCache {
     } finally {
       partition.ring().unlock();
     }
-  }
-
-  /**
-   * A miss costs as much for a small cell as for a large one. So a full cache takes a large cell
-   * only by chance, which one that is read often soon gets.
-   */
-  private static boolean isAdmitted(
-      Partition partition, long hash, long version, @Nullable ByteReader value) {
-    return value == null
-        || !partition.ring().hasWrapped()
-        || (Bytes.mix(hash + version) >>> 1) % (value.remaining() + 1) <= ALWAYS_ADMITTED_BYTES;
   }
 
   private static @Nullable ByteReader valueIn(List<Run> runs, Table table, long row, long column) {

@@ -52,10 +52,6 @@ public final class Ring {
     return position < head - capacity + capacity / 3;
   }
 
-  public boolean hasWrapped() {
-    return head > 3L * capacity;
-  }
-
   /** How many times the ring has been filled. */
   double laps() {
     return (double) head / capacity - 2;

@@ -2,6 +2,8 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
+import feedshift.core.Layout;
+import feedshift.core.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,9 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "deploy",
     description = "Turns a list of machines into a cluster file, with fresh secrets.")
 final class DeployCommand implements Callable<Integer> {
-  @Parameters(
-      paramLabel = "HOSTS_FILE",
-      description = "Lines of NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB].")
+  @Parameters(paramLabel = "HOSTS_FILE", description = "Lines of " + Machine.SYNTAX + ".")
   Path hosts = Path.of("");
 
   @Option(
@@ -52,22 +52,37 @@ final class DeployCommand implements Callable<Integer> {
     planner.https = Objects.requireNonNullElse(planner.https, !noTls);
     List<String> lines =
         new String(Files.readAllBytes(hosts), StandardCharsets.UTF_8).lines().toList();
-    ClusterConfig config =
-        Certificates.create(planner.plan(Machine.parse(hosts.toString(), lines)), out, !noTls);
+    List<Machine> machines = Machine.parse(hosts.toString(), lines);
+    ClusterConfig config = Certificates.create(planner.plan(machines), out, !noTls);
     ClusterFile.check(config); // before the tokens of an earlier cluster are replaced
     ClusterFile.write(out, TokensCommand.moveOut(config, out));
     System.out.printf(
-        "%s: %d partitions, %d shards, %d row copies, a cut every %d ms%n",
-        out, config.partitions(), config.shards(), config.rowCopies(), config.cutIntervalMs());
+        "%s: %d partitions, %d shards%s, %d row copies, a cut every %d ms%n",
+        out,
+        config.partitions(),
+        config.shards(),
+        config.sharding().isSplit() ? " (" + config.contentShards() + " for content)" : "",
+        config.rowCopies(),
+        config.cutIntervalMs());
     config.nodes().stream()
         .collect(
             Collectors.groupingBy(
                 node ->
-                    "%s %s, %d cores, %d MiB heap"
-                        .formatted(node.dc(), node.roles(), node.cores(), node.heapMb()),
+                    "%s %s%s, %d cores, %d MiB heap"
+                        .formatted(
+                            node.dc(),
+                            node.roles(),
+                            node.holds() == null ? "" : " for " + node.holds(),
+                            node.cores(),
+                            node.heapMb()),
                 TreeMap::new,
                 Collectors.counting()))
         .forEach((kind, count) -> System.out.printf("%5d x %s%n", count, kind));
+    Layout layout = new Layout(config);
+    System.out.printf(
+        "The list nodes' memory holds about %.0f million feed entries, and the row nodes' disks %.0f million.%n",
+        FullScale.entriesThatFit(layout, machines, Role.LIST) / 1e6,
+        FullScale.entriesThatFit(layout, machines, Role.ROW) / 1e6);
     System.out.println(
         "Keep "
             + Credentials.file(out)

@@ -5,6 +5,7 @@ import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,10 +24,7 @@ final class DeployPlanner {
   static final int INJECTED_LIST_MICROS = 200;
   static final int INJECTED_ROW_MICROS = 2000;
 
-  /**
-   * A page asks every node of one copy, so larger clusters get more copies instead of wider ones.
-   */
-  private static final int MOST_NODES_IN_A_COPY = 16;
+  private static final int ROW_COPIES = 3;
 
   @Option(
       names = "--partitions",
@@ -37,8 +35,15 @@ final class DeployPlanner {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards; fixed for the cluster's life.")
+      description = "Shards, with any content shards; fixed for the cluster's life.")
   @Nullable Integer shards;
+
+  @Option(
+      names = "--content-shards",
+      paramLabel = "N",
+      description =
+          "How many of the shards hold only posts and counters, up to 8. With 0, all shards hold their part.")
+  @Nullable Integer contentShards;
 
   @Option(
       names = "--row-copies",
@@ -89,25 +94,32 @@ final class DeployPlanner {
     if (rowCopies != null && (rowCopies < 3 || rowCopies > 30)) {
       throw Failure.usage("--row-copies must be from 3 to 30");
     }
+    if (contentShards != null
+        && (contentShards < 0 || contentShards > Sharding.MOST_CONTENT_SHARDS)) {
+      throw Failure.usage("--content-shards must be from 0 to " + Sharding.MOST_CONTENT_SHARDS);
+    }
     if (heapPercents.values().stream().anyMatch(percent -> percent < 1 || percent > 95)) {
       throw Failure.usage("--heap-percent must be from 1 to 95");
     }
-    int copies =
-        rowCopies != null
-            ? rowCopies
-            : Math.max(
-                3,
-                Math.ceilDiv(
-                    counts(assign(unassigned, 3), Role.ROW).min().orElseThrow(),
-                    MOST_NODES_IN_A_COPY));
+    int copies = rowCopies != null ? rowCopies : ROW_COPIES;
     List<Machine> machines = assign(unassigned, copies);
+    int content =
+        contentShards != null ? contentShards : ShardPlanner.contentShards(machines, copies);
+    if (shards != null && shards <= content) {
+      throw Failure.usage("--shards must be more than the " + content + " content shards");
+    }
+    if (content > 0) {
+      machines = ShardPlanner.dedicate(machines, content, copies);
+    }
     return new ClusterConfig(
             ClusterConfig.FORMAT,
             Secrets.next(),
             Secrets.next(),
             Secrets.next(),
             partitions != null ? partitions : choosePartitions(machines),
-            shards != null ? shards : chooseShards(machines, copies),
+            new Sharding(
+                shards != null ? shards : ShardPlanner.feedShards(machines, copies) + content,
+                content),
             copies,
             cutMs != null ? cutMs : chooseCutMs(machines),
             injectLatency ? INJECTED_LIST_MICROS : 0,
@@ -146,19 +158,6 @@ final class DeployPlanner {
         : Math.min(256, Math.ceilDiv(nodes, Layout.RAFT_REPLICAS));
   }
 
-  /** About eight shards for each store node, in a number that spreads evenly if one is near. */
-  private static int chooseShards(List<Machine> machines, int copies) {
-    int listNodes = Math.max(1, counts(machines, Role.LIST).max().orElseThrow());
-    int nodesInCopy =
-        Math.max(1, Math.ceilDiv(counts(machines, Role.ROW).max().orElseThrow(), copies));
-    int widest = Math.max(listNodes, nodesInCopy);
-    int least = Math.max(Math.clamp(8L * widest, 16, 256), widest);
-    return IntStream.range(least, 2 * least)
-        .filter(n -> n % listNodes == 0 && n % nodesInCopy == 0)
-        .findFirst()
-        .orElse(least);
-  }
-
   /** Control talks to every store node for each cut, so more of them means fewer cuts. */
   private static int chooseCutMs(List<Machine> machines) {
     int storeNodes =
@@ -180,17 +179,18 @@ final class DeployPlanner {
       int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
       nodes.add(
           new Node(
-              machine.name(),
-              machine.dc(),
-              machine.roles(),
-              machine.host(),
-              port + place,
-              0,
-              url,
-              dataDir.resolve(machine.name()).toString(),
-              machine.cores(),
-              (int) ((long) machine.memoryMb() * percent / 100),
-              0));
+                  machine.name(),
+                  machine.dc(),
+                  machine.roles(),
+                  machine.host(),
+                  port + place,
+                  0,
+                  url,
+                  dataDir.resolve(machine.name()).toString(),
+                  machine.cores(),
+                  (int) ((long) machine.memoryMb() * percent / 100),
+                  0)
+              .holding(machine.holds()));
     }
     return nodes;
   }

@@ -103,7 +103,11 @@ final class Inventory implements AutoCloseable {
     int serving =
         node.roles().contains(Role.LIST)
             ? count(
-                shards, "holders", node, shard -> shard.path("serving").asString().equals("list"))
+                shards,
+                "holders",
+                node,
+                shard ->
+                    shard.path("serving").asString().equals("list") && !hasStandIn(shard, node))
             : 0;
     try {
       NodeApi.Info info = client.call(number, NodeApi.INFO, Method.NONE, TIMEOUT);
@@ -131,6 +135,16 @@ final class Inventory implements AutoCloseable {
           "?",
           String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Whether another list node has a live copy, as it can have of a content shard. */
+  private boolean hasStandIn(JsonNode shard, Node node) {
+    List<String> live = shard.path("live").valueStream().map(JsonNode::asString).toList();
+    return config.nodes().stream()
+        .anyMatch(other ->
+            !other.equals(node)
+                && other.roles().contains(Role.LIST)
+                && live.contains(other.name()));
   }
 
   private static int count(

@@ -2,21 +2,38 @@ package feedshift.cli;
 
 import feedshift.core.Dc;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of a hosts file.
  *
  * @param roles empty if the planner is to choose
+ * @param diskGb the disk that the node may use, in GiB
+ * @param holds the only kind of shard that it is to take, or null
  */
-record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int memoryMb) {
-  private static final int MEMORY_MB_PER_CORE = 4096;
+record Machine(
+    String name,
+    Dc dc,
+    int cores,
+    List<Role> roles,
+    String host,
+    int memoryMb,
+    int diskGb,
+    Sharding.@Nullable Kind holds) {
+  static final String SYNTAX =
+      "NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB] [disk=GIB] [holds=feeds|content]";
 
-  /** Reads lines of {@code NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]}. */
+  private static final int MEMORY_MB_PER_CORE = 4096;
+  private static final int DISK_GB_PER_CORE = 7;
+  private static final int LEAST_DISK_GB = 28;
+
+  /** Reads lines of {@link #SYNTAX}. */
   static List<Machine> parse(String file, List<String> lines) {
     List<Machine> machines = new ArrayList<>();
     for (int i = 0; i < lines.size(); i++) {
@@ -35,18 +52,24 @@ record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int
   static Machine parse(String line) {
     String[] words = line.split("[\\s,]+", -1);
     if (words.length < 3) {
-      throw Failure.usage("expected NAME DC CORES [ROLE,ROLE] [host=ADDRESS] [memory=GIB]");
+      throw Failure.usage("expected " + SYNTAX);
     }
     int cores = count("cores", words[2]);
     Set<Role> roles = EnumSet.noneOf(Role.class);
     String host = words[0];
     int memoryMb = cores * MEMORY_MB_PER_CORE;
+    int diskGb = Math.max(LEAST_DISK_GB, cores * DISK_GB_PER_CORE);
+    Sharding.Kind holds = null;
     for (String word : List.of(words).subList(3, words.length)) {
       String value = word.substring(word.indexOf('=') + 1);
       if (word.startsWith("host=")) {
         host = value;
       } else if (word.startsWith("memory=")) {
         memoryMb = 1024 * count("memory", value);
+      } else if (word.startsWith("disk=")) {
+        diskGb = count("disk", value);
+      } else if (word.startsWith("holds=")) {
+        holds = oneOf("kind of shard", Sharding.Kind.values(), value);
       } else {
         roles.add(oneOf("role", Role.values(), word));
       }
@@ -57,16 +80,22 @@ record Machine(String name, Dc dc, int cores, List<Role> roles, String host, int
         cores,
         List.copyOf(roles),
         host,
-        memoryMb);
+        memoryMb,
+        diskGb,
+        holds);
   }
 
   Machine with(List<Role> chosen) {
-    return new Machine(name, dc, cores, chosen, host, memoryMb);
+    return new Machine(name, dc, cores, chosen, host, memoryMb, diskGb, holds);
+  }
+
+  Machine holding(Sharding.Kind kind) {
+    return new Machine(name, dc, cores, roles, host, memoryMb, diskGb, kind);
   }
 
   private static int count(String what, String word) {
-    if (!word.matches("[1-9]\\d{0,3}")) {
-      throw Failure.usage(what + " must be a whole number from 1 to 9999, not " + word);
+    if (!word.matches("[1-9]\\d{0,4}")) {
+      throw Failure.usage(what + " must be a whole number from 1 to 99999, not " + word);
     }
     return Integer.parseInt(word);
   }

@@ -3,6 +3,7 @@ package feedshift.cli;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edits of a cluster file's nodes. A new place takes its ports and folder after the pattern of the
@@ -31,8 +33,23 @@ final class NodeChanges {
     int heapMb = (int) ((long) machine.memoryMb() * DeployPlanner.STORE_HEAP_PERCENT / 100);
     Node unplaced =
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
+            .holding(holds(config, machine, roles))
             .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
     return append(config, placed(config, unplaced, machine.host()));
+  }
+
+  /**
+   * Where content has nodes of its own, a further row node is for feeds unless it says otherwise.
+   */
+  private static Sharding.@Nullable Kind holds(
+      ClusterConfig config, Machine machine, List<Role> roles) {
+    boolean isDivided =
+        config.nodes().stream()
+            .filter(node -> node.dc() == machine.dc() && node.roles().contains(Role.ROW))
+            .anyMatch(node -> node.holds() == Sharding.Kind.CONTENT);
+    return machine.holds() == null && isDivided && roles.contains(Role.ROW)
+        ? Sharding.Kind.FEEDS
+        : machine.holds();
   }
 
   static ClusterConfig append(ClusterConfig config, Node node) {

@@ -80,7 +80,7 @@ final class NodesCommand {
               paramLabel = "WORD",
               arity = "3..*",
               description =
-                  "As a line of a hosts file: NAME DC CORES [row|gateway] [host=ADDRESS] [memory=GIB].")
+                  "As a line of a hosts file: NAME DC CORES [row|gateway] [host=ADDRESS] [memory=GIB] [holds=feeds|content].")
           List<String> words)
       throws IOException {
     Machine machine = Machine.parse(String.join(" ", words));
@@ -270,6 +270,9 @@ final class NodesCommand {
     List<String> notes = new ArrayList<>();
     if (config.drained().contains(node.name())) {
       notes.add(entry.copies() == 0 ? "drained" : "draining");
+    }
+    if (node.holds() != null) {
+      notes.add("holds " + node.holds());
     }
     if (entry.stale()) {
       notes.add("has another cluster file");

@@ -2,25 +2,24 @@ package feedshift.cli;
 
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Gives roles to the machines of one data center that have none. */
+/**
+ * Gives roles to the machines of one data center that have none. Once every role has its minimum,
+ * each further machine goes to the role that could carry the least of the {@link FullScale} load.
+ */
 final class RolePlanner {
-  /** Each role's part of the cores, from the load that it carries at full scale. */
-  private static final Map<Role, Double> SHARES =
-      new EnumMap<>(Map.of(Role.GATEWAY, 0.19, Role.LOG, 0.26, Role.LIST, 0.26, Role.ROW, 0.29));
-
   private static final int MACHINES_FOR_SEPARATE_LOG = 8;
   private static final int MACHINES_FOR_SEPARATE_CONTROL = 16;
+  private static final int MACHINES_FOR_HUBS = 128;
+  private static final int ONE_CORE_MACHINES_FOR_HUBS = 64;
 
   private final List<Machine> machines;
   private final List<Set<Role>> roles = new ArrayList<>();
@@ -28,7 +27,8 @@ final class RolePlanner {
   /** Places in {@code machines}, largest first. */
   private final List<Integer> open;
 
-  private final ArrayDeque<Integer> unused;
+  private final List<Integer> unused;
+  private final boolean hasHubs;
 
   private RolePlanner(List<Machine> machines) {
     this.machines = machines;
@@ -39,7 +39,12 @@ final class RolePlanner {
             .filter(i -> roles.get(i).isEmpty())
             .sorted(Comparator.comparingInt(i -> -machines.get(i).cores()))
             .toList();
-    unused = new ArrayDeque<>(open);
+    unused = new ArrayList<>(open);
+    // Few large gateways need no hubs, since many of their calls share a packet.
+    hasHubs =
+        machines.size() > MACHINES_FOR_HUBS
+            || machines.stream().filter(machine -> machine.cores() == 1).count()
+                > ONE_CORE_MACHINES_FOR_HUBS;
   }
 
   /** The same machines in the same order. With too few of them, some role stays short. */
@@ -53,12 +58,18 @@ final class RolePlanner {
   }
 
   private void meetMinimums(int rowCopies) {
+    if (machines.size() >= MACHINES_FOR_SEPARATE_CONTROL) {
+      fill(Role.CONTROL, Layout.RAFT_REPLICAS, true);
+    }
     fill(Role.LIST, 1, true);
     fill(Role.ROW, rowCopies, true);
     fill(Role.GATEWAY, machines.size() == MACHINES_FOR_SEPARATE_LOG ? 1 : 2, true);
     fill(Role.LOG, Layout.RAFT_REPLICAS, true);
     fill(Role.GATEWAY, 2, true);
-    fill(Role.CONTROL, Layout.RAFT_REPLICAS, machines.size() >= MACHINES_FOR_SEPARATE_CONTROL);
+    fill(Role.CONTROL, Layout.RAFT_REPLICAS, false);
+    if (hasHubs && unused.size() >= Layout.LEAST_HUBS) {
+      fill(Role.HUB, Layout.LEAST_HUBS, true);
+    }
   }
 
   private void fill(Role role, int least, boolean alone) {
@@ -72,9 +83,24 @@ final class RolePlanner {
     }
   }
 
-  /** The log takes the smallest machines, since disk comes by the machine. */
+  /**
+   * Control and the log take the smallest machines, and the others the largest. Where there are
+   * many, a role first takes those whose memory and disk let it use their cores best.
+   */
   private int take(Role role) {
-    return role == Role.LOG ? unused.removeLast() : unused.removeFirst();
+    Integer chosen =
+        role == Role.LOG || role == Role.CONTROL ? unused.getLast() : unused.getFirst();
+    if (role != Role.CONTROL && machines.size() >= MACHINES_FOR_SEPARATE_CONTROL) {
+      for (Integer other : role == Role.LOG ? unused.reversed() : unused) {
+        chosen = fit(role, other) > 1.001 * fit(role, chosen) ? other : chosen;
+      }
+    }
+    unused.removeIf(chosen::equals);
+    return chosen;
+  }
+
+  private double fit(Role role, int machine) {
+    return FullScale.partOf(role, machines.get(machine), hasHubs) / machines.get(machine).cores();
   }
 
   /** The machine best placed to take a further role. Control goes with the log. */
@@ -97,11 +123,11 @@ final class RolePlanner {
       // Row nodes come one for each copy, so that the copies are equally strong.
       int rowNodes = rowCopies - count(Role.ROW) % rowCopies;
       Role neediest =
-          SHARES.entrySet().stream()
-              .filter(share -> share.getKey() != Role.ROW || rowNodes <= unused.size())
-              .min(Comparator.comparingDouble(share -> cores(share.getKey()) / share.getValue()))
-              .orElseThrow()
-              .getKey();
+          Stream.of(Role.GATEWAY, Role.LOG, Role.LIST, Role.ROW, Role.HUB)
+              .filter(role -> role != Role.ROW || rowNodes <= unused.size())
+              .filter(role -> role != Role.HUB || (hasHubs && count(role) > 0))
+              .min(Comparator.comparingDouble(this::capacity))
+              .orElseThrow();
       fill(neediest, count(neediest) + (neediest == Role.ROW ? rowNodes : 1), true);
     }
   }
@@ -110,10 +136,10 @@ final class RolePlanner {
     return (int) roles.stream().filter(held -> held.contains(role)).count();
   }
 
-  private int cores(Role role) {
+  private double capacity(Role role) {
     return IntStream.range(0, machines.size())
         .filter(i -> roles.get(i).contains(role))
-        .map(i -> machines.get(i).cores())
+        .mapToDouble(i -> FullScale.partOf(role, machines.get(i), hasHubs))
         .sum();
   }
 }

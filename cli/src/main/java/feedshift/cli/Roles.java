@@ -5,6 +5,7 @@ import feedshift.control.ControlRole;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.gateway.HubRole;
 import feedshift.log.LogRole;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -43,6 +44,9 @@ public final class Roles {
       if (node.roles().contains(store)) {
         readiness.add(StoreRole.start(host, layout, store)::isReady);
       }
+    }
+    if (node.roles().contains(Role.HUB)) {
+      HubRole.start(host, layout);
     }
     return new Roles(readiness);
   }

@@ -8,11 +8,16 @@ import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +29,7 @@ class DeployPlannerTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10, 15, 16, 17, 32, 64, 128, 500})
+  @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10, 15, 16, 17, 32, 40, 64, 70, 128, 129, 200, 300, 500})
   void everySizeGivesAValidClusterThatUsesEveryMachine(int perDc) {
     ClusterConfig config = Plans.plan(Plans.hosts(perDc, perDc < 100 ? 4 : 1));
     ClusterFile.write(dir.resolve("cluster.json"), config);
@@ -32,7 +37,7 @@ class DeployPlannerTest {
     Set<Integer> used = new TreeSet<>();
     for (Dc dc : Dc.values()) {
       assertThat(layout.nodes(dc, Role.GATEWAY).length).isGreaterThanOrEqualTo(2);
-      Stream.of(Role.GATEWAY, Role.CONTROL)
+      Stream.of(Role.GATEWAY, Role.CONTROL, Role.HUB)
           .flatMapToInt(role -> IntStream.of(layout.nodes(dc, role)))
           .forEach(used::add);
       IntStream.range(0, layout.partitions())
@@ -41,7 +46,11 @@ class DeployPlannerTest {
       IntStream.range(0, layout.shards())
           .flatMap(s -> IntStream.of(layout.rowNodes(dc, s)))
           .forEach(used::add);
-      IntStream.range(0, layout.shards()).forEach(s -> used.add(layout.listNode(dc, s)));
+      IntStream.range(0, layout.shards())
+          .flatMap(s -> IntStream.of(layout.listNodes(dc, s)))
+          .forEach(used::add);
+      assertThat(gatherWidth(layout, s -> layout.listNodes(dc, s))).isLessThanOrEqualTo(8);
+      assertThat(gatherWidth(layout, s -> layout.rowNodes(dc, s))).isLessThanOrEqualTo(8);
       // A list node is stopped after the move, so nothing else may depend on it.
       IntStream.of(layout.nodes(dc, Role.LIST))
           .forEach(node -> assertThat(layout.node(node).roles()).containsExactly(Role.LIST));
@@ -68,6 +77,90 @@ class DeployPlannerTest {
     assertThat(nodes.get(1).roles()).contains(Role.ROW);
     assertThat(nodes.get(1).heapMb()).isEqualTo(8192 * 80 / 100);
     assertThat(nodes.get(1).port()).isEqualTo(nodes.getFirst().port() + 1);
+  }
+
+  /**
+   * The different sets of replicas that hold content, which is how many calls a gather can make.
+   */
+  private static long gatherWidth(Layout layout, IntFunction<int[]> placement) {
+    return IntStream.range(0, layout.shards())
+        .filter(layout.sharding()::holdsContent)
+        .mapToObj(shard -> Arrays.toString(placement.apply(shard)))
+        .distinct()
+        .count();
+  }
+
+  @Test
+  void givesTheRowStoreTheMachinesWithTheMostDiskForTheirCores() {
+    List<String> hosts = new ArrayList<>();
+    for (Dc dc : Dc.values()) {
+      IntStream.range(0, 40)
+          .forEach(i -> hosts.add(dc + "-" + i + " " + dc + " " + (i < 14 ? 4 : i < 37 ? 3 : 1)));
+    }
+    ClusterConfig config = Plans.plan(hosts);
+    assertThat(
+            config.nodes().stream()
+                .filter(node -> node.dc() == Dc.EAST)
+                .collect(
+                    Collectors.groupingBy(
+                        node -> node.roles() + " " + node.cores(), Collectors.counting())))
+        .isEqualTo(
+            Map.of(
+                "[row] 3",
+                12L,
+                "[list] 4",
+                8L,
+                "[log] 3",
+                11L,
+                "[gateway] 4",
+                6L,
+                "[control] 1",
+                3L));
+    assertThat(config.sharding()).isEqualTo(Sharding.unsplit(24));
+  }
+
+  @Test
+  void smallDisksMeanMoreRowNodes() {
+    List<String> hosts = Plans.hosts(32, 4);
+    assertThat(rowNodes(hosts.stream().map(line -> line + " disk=500").toList())).isEqualTo(9);
+    assertThat(rowNodes(hosts.stream().map(line -> line + " disk=15").toList())).isGreaterThan(9);
+  }
+
+  private static int rowNodes(List<String> hosts) {
+    return new Layout(Plans.plan(hosts)).nodes(Dc.EAST, Role.ROW).length;
+  }
+
+  @Test
+  void aThousandOneCoreMachinesHoldTwoBillionEntries() {
+    List<String> hosts = Plans.hosts(500, 1);
+    Layout layout = new Layout(Plans.plan(hosts));
+    for (Role store : List.of(Role.LIST, Role.ROW)) {
+      assertThat(FullScale.entriesThatFit(layout, Machine.parse("hosts", hosts), store))
+          .isGreaterThan(2e9);
+    }
+    assertThat(layout.config().rowCopies()).isEqualTo(3);
+    assertThat(layout.nodes(Dc.EAST, Role.HUB)).isNotEmpty();
+  }
+
+  @Test
+  void aSplitClusterRoundTripsAndRefusesWhatCannotBePlaced() {
+    Path file = dir.resolve("cluster.json");
+    ClusterConfig config = Plans.plan(Plans.hosts(500, 1));
+    ClusterFile.write(file, config);
+    assertThat(ClusterFile.read(file)).isEqualTo(config);
+    assertThat(NodeChanges.add(config, Machine.parse("more east 1")).nodes().getLast().holds())
+        .isEqualTo(Sharding.Kind.FEEDS);
+
+    List<String> hosts = new ArrayList<>(List.of("a east 1 list holds=content"));
+    hosts.addAll(Plans.hosts(4, 1));
+    assertThatThrownBy(() -> ClusterFile.check(Plans.plan(hosts)))
+        .hasMessage("east has 0 list nodes for feeds, but needs at least 1");
+    hosts.set(0, "a east 1 hub");
+    assertThatThrownBy(() -> ClusterFile.check(Plans.plan(hosts)))
+        .hasMessage("east has 1 hub, but needs none or at least 2");
+    hosts.set(0, "a east 1 log holds=feeds");
+    assertThatThrownBy(() -> ClusterFile.check(Plans.plan(hosts)))
+        .hasMessageContaining("node a: holds is only for list and row nodes");
   }
 
   @Test

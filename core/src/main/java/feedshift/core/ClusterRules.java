@@ -55,6 +55,7 @@ final class ClusterRules {
         int count = layout.nodes(dc, role).length;
         int least =
             switch (role) {
+              case HUB -> 0;
               case GATEWAY, LIST -> 1;
               case LOG, CONTROL -> Layout.RAFT_REPLICAS;
               case ROW -> config.rowCopies();
@@ -64,6 +65,7 @@ final class ClusterRules {
         require(count >= least, has + ", but needs at least " + least);
       }
     }
+    PlacementRules.check(layout);
   }
 
   private static void checkTokens(ClusterConfig config) {
@@ -140,8 +142,9 @@ final class ClusterRules {
         require(
             was.name().equals(node.name())
                 && was.dc() == node.dc()
-                && was.roles().equals(node.roles()),
-            "node " + was.name() + " must keep its place, name, dc and roles");
+                && was.roles().equals(node.roles())
+                && was.holds() == node.holds(),
+            "node " + was.name() + " must keep its place, name, dc, roles and holds");
       } else {
         require(
             List.of(Role.ROW, Role.GATEWAY).containsAll(node.roles()),
@@ -210,13 +213,13 @@ final class ClusterRules {
         field + " must be printable ASCII without spaces, and not empty");
   }
 
-  private static void inRange(String field, long value, long least, long most) {
+  static void inRange(String field, long value, long least, long most) {
     require(
         value >= least && value <= most,
         "%s must be from %d to %d, not %d".formatted(field, least, most, value));
   }
 
-  private static void require(boolean holds, String otherwise) {
+  static void require(boolean holds, String otherwise) {
     if (!holds) {
       throw new ClusterFile.Invalid(otherwise);
     }

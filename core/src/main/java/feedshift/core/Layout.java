@@ -11,6 +11,9 @@ public final class Layout {
   /** Control keeps a shard's copies in each store in half of a 64-bit set. */
   public static final int MOST_COPIES = 30;
 
+  /** A data center has no hubs, or enough for each to have a stand-in. */
+  public static final int LEAST_HUBS = 2;
+
   private static final long SHORT_CUT_MILLIS = 50;
   private static final long MOST_SLACK_MILLIS = 450;
 

@@ -9,7 +9,9 @@ public enum Role {
   LOG,
   CONTROL,
   LIST,
-  ROW;
+  ROW,
+  /** Batches the gateways' calls to control and the log. Only large clusters have any. */
+  HUB;
 
   private static final List<Role> STORE_BY_PARITY = List.of(ROW, LIST);
 

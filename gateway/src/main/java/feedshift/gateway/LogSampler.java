@@ -1,27 +1,18 @@
 package feedshift.gateway;
 
-import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
-import feedshift.core.Layout;
-import feedshift.core.LogApi;
-import feedshift.core.Role;
 import feedshift.runtime.Loop;
-import feedshift.runtime.Method;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Keeps asking one data center's log how far its own events are saved. */
 final class LogSampler {
   static final Duration PERIOD = Duration.ofMillis(300);
 
-  private static final Duration TIMEOUT = Duration.ofMillis(800);
-  private static final Duration LATE = Duration.ofMillis(150);
-  private static final Duration RETRY = Duration.ofMillis(50);
-  private static final int MAJORITY = Layout.RAFT_REPLICAS / 2 + 1;
+  private static final Duration HUB_TIMEOUT = Duration.ofMillis(700);
+  private static final long DIRECT_AFTER_FAILURE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int SAMPLES_KEPT = 16;
 
   /** For each partition, a position that holds all that was acknowledged before a time. */
@@ -32,6 +23,10 @@ final class LogSampler {
   private final Dc dc;
   private final Duration period;
   private final Runnable onSample;
+  private final LogProbe probe;
+  private final int[] hubs;
+  private int hubFailures;
+  private long directUntil;
 
   /** Oldest first. */
   private volatile List<Sample> samples = List.of();
@@ -43,6 +38,9 @@ final class LogSampler {
     // In a large cluster, two full sets of samples would be a third of a gateway's messages.
     period = PERIOD.plusMillis(dc == node.dc() ? 0 : node.layout().slackMillis() / 2);
     this.onSample = onSample;
+    probe = new LogProbe(loop, node.layout(), dc, dc != node.dc());
+    hubs = new Hubs(node.layout(), node.host().node()).forSamples();
+    directUntil = node.host().nanoTime();
   }
 
   /** Whether the cut surely holds every event that was saved there before a time. Thread-safe. */
@@ -57,70 +55,31 @@ final class LogSampler {
 
   /** Call once, on the loop. */
   void sample() {
-    Layout layout = node.layout();
-    Sample sample = new Sample(node.host().nanoTime(), new long[layout.partitions()]);
-    boolean isAbroad = dc != node.dc();
-    Runnable answered = new Countdown(layout.partitions() + (isAbroad ? 1 : 0), () -> keep(sample));
-    for (int number = 0; number < layout.partitions(); number++) {
-      int partition = number;
-      askMajority(
-          layout.logReplicas(dc, partition),
-          LogApi.SAVED,
-          new LogApi.SavedQuery(partition),
-          answers -> {
-            sample.positions()[partition] =
-                answers.stream().mapToLong(LogApi.Saved::homePosition).max().orElseThrow();
-            answered.run();
-          });
-    }
-    if (isAbroad) {
-      // Events cross only in their home's cuts, so without its control that side is as good as
-      // gone.
-      askMajority(
-          layout.nodes(dc, Role.CONTROL),
-          ControlApi.VISIBLE,
-          new ControlApi.VisibleQuery(Long.MAX_VALUE, null),
-          _ -> answered.run());
-    }
-  }
-
-  /** Asks a majority, and the last replica too if they are late. Each is asked until it answers. */
-  private <Q, R> void askMajority(
-      int[] replicas, Method<Q, R> method, Q query, Consumer<List<R>> onAnswers) {
-    List<R> answers = new ArrayList<>();
-    int first = loop.random().nextInt(replicas.length);
-    for (int i = 0; i < MAJORITY; i++) {
-      ask(replicas[(first + i) % replicas.length], method, query, answers, onAnswers);
-    }
-    int spare = replicas[(first + MAJORITY) % replicas.length];
-    loop.schedule(LATE, () -> ask(spare, method, query, answers, onAnswers));
-  }
-
-  private <Q, R> void ask(
-      int replica, Method<Q, R> method, Q query, List<R> answers, Consumer<List<R>> onAnswers) {
-    if (answers.size() >= MAJORITY) {
+    long askedAt = node.host().nanoTime();
+    if (hubs.length == 0 || askedAt - directUntil < 0) {
+      probe.take(positions -> keep(new Sample(askedAt, positions), askedAt));
       return;
     }
+    // Only this node's own probe can show that a data center is silent.
     loop.call(
-        replica,
-        method,
-        query,
-        TIMEOUT,
-        answer -> {
-          answers.add(answer);
-          if (answers.size() == MAJORITY) {
-            onAnswers.accept(answers);
-          }
-        },
-        _ -> loop.schedule(RETRY, () -> ask(replica, method, query, answers, onAnswers)));
+        hubs[hubFailures % hubs.length],
+        HubApi.SAMPLE,
+        new HubApi.SampleQuery(dc),
+        HUB_TIMEOUT,
+        answer -> keep(new Sample(askedAt + answer.waitedNanos(), answer.positions()), askedAt),
+        _ -> {
+          hubFailures++;
+          directUntil = node.host().nanoTime() + DIRECT_AFTER_FAILURE_NANOS;
+          sample();
+        });
   }
 
-  private void keep(Sample sample) {
+  private void keep(Sample sample, long askedAt) {
     samples =
         Stream.concat(samples.stream(), Stream.of(sample))
             .skip(samples.size() < SAMPLES_KEPT ? 0 : 1)
             .toList();
-    long took = node.host().nanoTime() - sample.nanos();
+    long took = node.host().nanoTime() - askedAt;
     loop.schedule(period.minusNanos(Math.min(period.toNanos(), took)), this::sample);
     onSample.run();
   }

@@ -23,6 +23,7 @@ final class LogWriter {
   private final Loop loop;
   private final GatewayMetrics metrics;
   private final ByteBudget budget;
+  private final AppendLink link;
   private final List<PartitionWriter> partitions;
   private volatile boolean reachedAll;
 
@@ -33,15 +34,18 @@ final class LogWriter {
     budget = ByteBudget.forHeap(host.heapBytes());
     Dc dc = layout.node(host.node()).dc();
     var detour = new Detour<>(host, loop, layout, Detour.APPEND);
+    link = new AppendLink(loop, layout, host.node());
     partitions =
         IntStream.range(0, layout.partitions())
-            .mapToObj(
-                p -> new PartitionWriter(host, loop, p, layout.logReplicas(dc, p), detour, metrics))
+            .mapToObj(p ->
+                new PartitionWriter(
+                    host, loop, p, layout.logReplicas(dc, p), detour, link, metrics))
             .toList();
   }
 
   /** Call on the shared loop. */
   void start() {
+    link.start();
     loop.every(
         TICK,
         () -> {

@@ -67,6 +67,7 @@ final class PartitionWriter {
   private final int partition;
   private final int[] replicas;
   private final Detour<LogApi.Append, LogApi.Appended> detour;
+  private final AppendLink link;
   private final GatewayMetrics metrics;
   private final LeaderFinder finder;
   private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -82,7 +83,9 @@ final class PartitionWriter {
       int partition,
       int[] replicas,
       Detour<LogApi.Append, LogApi.Appended> detour,
+      AppendLink link,
       GatewayMetrics metrics) {
+    this.link = link;
     this.detour = detour;
     this.host = host;
     this.loop = loop;
@@ -184,9 +187,10 @@ final class PartitionWriter {
       if (takesDetour) {
         metrics.hedges.labelValues(LogApi.APPEND.name()).inc();
         detour.call(flight.node, append, flight);
+      } else if (isRestore) {
+        loop.call(flight.node, LogApi.RESTORE, append, PATIENCE, flight);
       } else {
-        loop.call(
-            flight.node, isRestore ? LogApi.RESTORE : LogApi.APPEND, append, PATIENCE, flight);
+        link.call(flight.node, append, flight);
       }
     }
   }

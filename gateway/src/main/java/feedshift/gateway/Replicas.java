@@ -4,7 +4,6 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,16 +55,20 @@ final class Replicas<Q, R> {
   private @Nullable Detour<Q, R> detour;
 
   private Peer[] peers = {};
-  private final CounterDataPoint hedges;
+  private final Runnable onHedge;
   private double quantileNanos = 5 * MILLI;
   private double savedHedges = MAX_SAVED_HEDGES;
 
   Replicas(GatewayNode node, Loop loop, HedgeTimer timer, Method<Q, R> method) {
-    this.host = node.host();
+    this(node.host(), loop, timer, method, node.metrics().hedges.labelValues(method.name())::inc);
+  }
+
+  Replicas(Host host, Loop loop, HedgeTimer timer, Method<Q, R> method, Runnable onHedge) {
+    this.host = host;
     this.loop = loop;
     this.timer = timer;
     this.method = method;
-    hedges = node.metrics().hedges.labelValues(method.name());
+    this.onHedge = onHedge;
   }
 
   /** For a store read, whose routes may have a detour. */
@@ -208,7 +211,7 @@ final class Replicas<Q, R> {
       return false;
     }
     savedHedges = Math.max(0, savedHedges - 1);
-    hedges.inc();
+    onHedge.run();
     return true;
   }
 }

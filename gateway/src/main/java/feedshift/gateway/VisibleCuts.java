@@ -1,6 +1,5 @@
 package feedshift.gateway;
 
-import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Visible;
 import feedshift.core.ControlApi.VisibleQuery;
 import feedshift.core.Cut;
@@ -32,9 +31,8 @@ final class VisibleCuts {
 
   private final GatewayNode node;
   private final Loop loop;
-  private final Replicas<VisibleQuery, Visible> replicas;
+  private final CutSource source;
 
-  private final IntSupplier turns;
   private List<Reader> nextFetch = new ArrayList<>();
   private List<Reader> nextPoll = new ArrayList<>();
   private List<Showing> showings = new ArrayList<>();
@@ -45,10 +43,9 @@ final class VisibleCuts {
   private long writingBack;
 
   VisibleCuts(GatewayNode node, Loop loop, HedgeTimer timer, IntSupplier turns) {
-    this.turns = turns;
     this.node = node;
     this.loop = loop;
-    replicas = new Replicas<>(node, loop, timer, ControlApi.VISIBLE);
+    source = new CutSource(node, loop, timer, turns);
   }
 
   /** Offers the reader the result of a fetch that begins after this call. */
@@ -106,15 +103,12 @@ final class VisibleCuts {
 
   private void startFetch(List<Reader> readers) {
     fetches++;
-    HedgedCall.majority(
-        replicas,
-        node.status().control(),
-        turns.getAsInt(),
-        new VisibleQuery(node.safeCut().number(), null),
+    source.read(
+        node.safeCut().number(),
         answers -> {
           fetches--;
           planFetch();
-          Cut cut = highest(answers);
+          Cut cut = highest(node.safeCut(), answers);
           node.cutWasRead();
           if (answers.stream().allMatch(answer -> answer.number() >= cut.number())) {
             madeSafe(cut);
@@ -137,8 +131,8 @@ final class VisibleCuts {
                 }));
   }
 
-  private Cut highest(List<Visible> answers) {
-    Cut highest = node.safeCut();
+  static Cut highest(Cut known, List<Visible> answers) {
+    Cut highest = known;
     for (Visible answer : answers) {
       Cut cut = answer.cut();
       if (cut != null && cut.number() > highest.number()) {
@@ -153,10 +147,7 @@ final class VisibleCuts {
       return;
     }
     writingBack = cut.number();
-    HedgedCall.majority(
-        replicas,
-        node.status().control(),
-        turns.getAsInt(),
+    source.ask(
         new VisibleQuery(cut.number(), cut),
         _ -> madeSafe(cut),
         _ ->

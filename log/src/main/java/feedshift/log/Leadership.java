@@ -2,6 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.LogApi.Appended;
+import feedshift.core.Role;
 import feedshift.log.ColdLookups.Pending;
 import feedshift.log.identity.IdentityTable;
 import feedshift.runtime.Loop;
@@ -253,7 +254,9 @@ final class Leadership {
     }
     if (!entry.isEmpty()) {
       append(entry, judge.added(), answers);
-      if (requests.size() >= CROWD && bytes < ENTRY_BYTES / 8) {
+      // A hub's append is itself a crowd.
+      boolean hasHubs = partition.layout().nodes(partition.home(), Role.HUB).length > 0;
+      if ((hasHubs || requests.size() >= CROWD) && bytes < ENTRY_BYTES / 8) {
         homeLane.throttle.pause(CROWDED_GAP_NANOS);
       }
     } else if (inFlight.isEmpty()) {

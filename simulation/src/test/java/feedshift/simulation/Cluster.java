@@ -7,6 +7,7 @@ import feedshift.core.DcApi;
 import feedshift.core.Layout;
 import feedshift.core.NodeApi;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.GatewayNode;
 import feedshift.runtime.Disk;
@@ -18,11 +19,13 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Both data centers of the product's own code, in one simulated world. */
@@ -97,8 +100,36 @@ final class Cluster {
     return layout.nodes(dc, role);
   }
 
+  /** One of the roles that some node has. */
+  Role anyRole(RandomGenerator random) {
+    List<Role> roles =
+        Arrays.stream(Role.values()).filter(role -> nodes(Dc.EAST, role).length > 0).toList();
+    return roles.get(random.nextInt(roles.size()));
+  }
+
   boolean has(int node, Role role) {
     return layout.node(node).roles().contains(role);
+  }
+
+  /** The row nodes that could be drained, since three others would be left for their shards. */
+  int[] spareRowNodes(Dc dc) {
+    return Arrays.stream(nodes(dc, Role.ROW))
+        .filter(node ->
+            layout.storeNodes(
+                        dc,
+                        Role.ROW,
+                        Objects.requireNonNullElse(layout.node(node).holds(), Sharding.Kind.FEEDS))
+                    .length
+                > 3)
+        .toArray();
+  }
+
+  /** Whether it is a list node without a stand-in. Only content shards can have several copies. */
+  boolean hasAnOnlyListCopy(int node) {
+    ClusterConfig.Node self = layout.node(node);
+    return has(node, Role.LIST)
+        && (self.holds() != Sharding.Kind.CONTENT
+            || layout.copies(self.dc(), Role.LIST, Sharding.Kind.CONTENT) == 1);
   }
 
   String name(int node) {

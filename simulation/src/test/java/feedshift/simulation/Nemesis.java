@@ -1,7 +1,6 @@
 package feedshift.simulation;
 
 import feedshift.core.Dc;
-import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
@@ -106,10 +105,7 @@ final class Nemesis {
     String what =
         switch (fault) {
           case KILL -> takeDown(world::kill, node);
-          case KILL_ROLE ->
-              takeDown(
-                  world::kill,
-                  cluster.nodes(dc, Role.values()[random.nextInt(Role.values().length)]));
+          case KILL_ROLE -> takeDown(world::kill, cluster.nodes(dc, cluster.anyRole(random)));
           case POWER_LOSS -> takeDown(world::powerLoss, node);
           case POWER_LOSS_MID_WRITE -> cutPowerMidWrite(sometimesAll(local, node));
           case DC_POWER_LOSS -> takeDown(world::powerLoss, local);

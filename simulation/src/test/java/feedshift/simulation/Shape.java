@@ -4,6 +4,7 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,72 @@ record Shape(
     int cutIntervalMs,
     Duration roundTrip,
     Duration workerDelay,
-    Duration backgroundDelay) {
+    Duration backgroundDelay,
+    Scale scale) {
+
+  /**
+   * What only large clusters have, on top of the other numbers.
+   *
+   * @param contentLists list nodes that hold only content; with none, all hold both kinds
+   * @param contentRows the same for row nodes
+   */
+  record Scale(int contentShards, int contentLists, int contentRows, int hubs) {
+    static final Scale SMALL = new Scale(0, 0, 0, 0);
+
+    static Scale draw(RandomGenerator random) {
+      int hubs = oneOf(random, 0, 0, 0, 2, 2, 8);
+      return random.nextBoolean()
+          ? new Scale(0, 0, 0, hubs)
+          : new Scale(
+              oneOf(random, 1, 1, 2), oneOf(random, 0, 1, 2, 3), oneOf(random, 0, 0, 3, 4), hubs);
+    }
+  }
+
+  Shape(
+      int partitions,
+      int shards,
+      int logNodes,
+      int rowNodes,
+      int listNodes,
+      boolean sharesProcesses,
+      int cores,
+      long heapBytes,
+      int cutIntervalMs,
+      Duration roundTrip,
+      Duration workerDelay,
+      Duration backgroundDelay) {
+    this(
+        partitions,
+        shards,
+        logNodes,
+        rowNodes,
+        listNodes,
+        sharesProcesses,
+        cores,
+        heapBytes,
+        cutIntervalMs,
+        roundTrip,
+        workerDelay,
+        backgroundDelay,
+        Scale.SMALL);
+  }
+
+  Shape with(Scale other) {
+    return new Shape(
+        partitions,
+        shards,
+        logNodes,
+        rowNodes,
+        listNodes,
+        sharesProcesses,
+        cores,
+        heapBytes,
+        cutIntervalMs,
+        roundTrip,
+        workerDelay,
+        backgroundDelay,
+        other);
+  }
 
   /** The smallest valid cluster, with each role in a process of its own. */
   static Shape plain(long heapBytes) {
@@ -62,7 +128,8 @@ record Shape(
         oneOf(random, 10, 25, 25, 50),
         Duration.ofMillis(oneOf(random, 60, 120)),
         Duration.ofMillis(oneOf(random, 1, 1, 5)),
-        Duration.ofMillis(oneOf(random, 2, 20, 100)));
+        Duration.ofMillis(oneOf(random, 2, 20, 100)),
+        Scale.draw(random));
   }
 
   ClusterConfig config() {
@@ -71,6 +138,9 @@ record Shape(
       add(nodes, dc, Role.LOG, logNodes, Role.CONTROL, Layout.RAFT_REPLICAS);
       add(nodes, dc, Role.ROW, rowNodes, Role.GATEWAY, 2);
       IntStream.range(0, listNodes).forEach(i -> nodes.add(node(dc, i, Role.LIST)));
+      addForContent(nodes, dc, Role.LIST, listNodes, scale.contentLists());
+      addForContent(nodes, dc, Role.ROW, rowNodes, scale.contentRows());
+      IntStream.range(0, scale.hubs()).forEach(i -> nodes.add(node(dc, i, Role.HUB)));
     }
     return new ClusterConfig(
         ClusterConfig.FORMAT,
@@ -78,7 +148,7 @@ record Shape(
         "admin",
         "secret",
         partitions,
-        shards,
+        new Sharding(shards + scale.contentShards(), scale.contentShards()),
         3,
         cutIntervalMs,
         0,
@@ -93,6 +163,19 @@ record Shape(
     }
     for (int i = 0; !sharesProcesses && i < guests; i++) {
       nodes.add(node(dc, i, guest));
+    }
+  }
+
+  private void addForContent(
+      List<ClusterConfig.Node> nodes, Dc dc, Role store, int first, int count) {
+    if (count > 0) {
+      nodes.replaceAll(node ->
+          node.dc() == dc && node.roles().contains(store)
+              ? node.holding(Sharding.Kind.FEEDS)
+              : node);
+    }
+    for (int i = first; i < first + count; i++) {
+      nodes.add(node(dc, i, store).holding(Sharding.Kind.CONTENT));
     }
   }
 

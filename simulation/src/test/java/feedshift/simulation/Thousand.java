@@ -1,31 +1,33 @@
 package feedshift.simulation;
 
+import feedshift.cli.DefaultPlan;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Moves a cluster of 968 one-core nodes under traffic, and counts its messages: {@code Thousand
- * [CUT_MS [PERCENT_OF_TRAFFIC]]}. Nodes here take no time to work, so it predicts no latency.
+ * Moves the cluster that {@code deploy} makes of 1,000 one-core machines, under the full rates, and
+ * counts its messages: {@code Thousand [PERCENT_OF_TRAFFIC [no-hubs]]}. Nodes here take no time to
+ * work, so it predicts no latency. Only the east is counted, so only the east is read.
  */
 final class Thousand {
-  private static final int ROW_COPIES = 30;
-  private static final int GATEWAYS = 37;
-  private static final int USERS = 600;
-  private static final int FOLLOWS = 20;
-  private static final int WRITES_PER_SECOND = 5800;
-  private static final int PAGES_PER_SECOND = 1000;
-  private static final int COUNTERS_PER_SECOND = 500;
-  private static final Duration PHASE = Duration.ofSeconds(2);
+  private static final int MACHINES_IN_A_DC = 500;
+  private static final int READERS = 600;
+  private static final int FOLLOWS = 50;
+  private static final int USERS = 1_000_000;
+  private static final int WRITES_PER_SECOND = 6400;
+  private static final int EVENTS_IN_A_WRITE = 23;
+  private static final int PAGES_PER_SECOND = 10_000;
+  private static final int COUNTERS_PER_SECOND = 5000;
+  private static final Duration PHASE = Duration.ofMillis(800);
 
   private final SimWorld world = new SimWorld(1);
   private final SplittableRandom random = world.random().split();
@@ -34,79 +36,92 @@ final class Thousand {
   private final App app;
   private long nextId = 2;
 
-  private Thousand(int cutMs) {
-    Shape shape =
-        new Shape(
-            24,
-            24,
-            72,
-            360,
-            12,
-            false,
-            1,
-            16 << 20,
-            cutMs,
-            Duration.ofMillis(60),
-            Duration.ofMillis(5),
-            Duration.ofMillis(40));
-    List<ClusterConfig.Node> nodes = new ArrayList<>(shape.config().nodes());
-    for (Dc dc : Dc.values()) {
-      for (int i = 2; i < GATEWAYS; i++) {
-        nodes.add(shape.node(dc, i, Role.GATEWAY));
-      }
-    }
+  /** The part of the full rates that is being sent. */
+  private double share;
+
+  private Thousand(boolean hasHubs) {
     ClusterConfig config =
+        DefaultPlan.of(
+            IntStream.range(0, 2 * MACHINES_IN_A_DC)
+                .mapToObj(n -> "n" + n + " " + Dc.values()[n / MACHINES_IN_A_DC] + " 1")
+                .toList());
+    ClusterConfig withKnownTokens =
         new ClusterConfig(
             ClusterConfig.FORMAT,
             "app",
             "admin",
             "secret",
-            shape.partitions(),
-            shape.shards(),
-            ROW_COPIES,
-            cutMs,
+            config.partitions(),
+            config.sharding(),
+            config.rowCopies(),
+            config.cutIntervalMs(),
             0,
             0,
-            nodes);
-    cluster = new Cluster(world, shape, config, new Diary(world));
+            config.nodes().stream()
+                .filter(node -> hasHubs || !node.roles().contains(Role.HUB))
+                .toList());
+    // The cluster file gives the nodes, so the shape gives only the machines and the delays.
+    Shape shape =
+        new Shape(
+            0,
+            0,
+            0,
+            0,
+            0,
+            false,
+            1,
+            16 << 20,
+            config.cutIntervalMs(),
+            Duration.ofMillis(60),
+            Duration.ofMillis(5),
+            Duration.ofMillis(40));
+    System.out.println(config.shape() + ", a cut every " + config.cutIntervalMs() + " ms");
+    cluster = new Cluster(world, shape, withKnownTokens, new Diary(world));
     app = new App(cluster);
   }
 
   public static void main(String[] args) {
-    new Thousand(args.length > 0 ? Integer.parseInt(args[0]) : 400)
-        .run(args.length > 1 ? Integer.parseInt(args[1]) : 100);
+    new Thousand(args.length < 2).run(args.length > 0 ? Integer.parseInt(args[0]) / 100.0 : 1);
   }
 
-  private void run(int percent) {
-    save(Dc.EAST, App.each(1, USERS, user -> app.review(user, 1, "good")));
+  private void run(double peak) {
+    share = peak;
+    save(Dc.EAST, App.each(1, READERS, user -> app.review(user, 1, "good")));
     save(
         Dc.WEST,
         App.each(
             0,
-            USERS * FOLLOWS,
+            READERS * FOLLOWS,
             n ->
                 app.follow(
-                    1 + n / FOLLOWS, nextId++, 1 + (n / FOLLOWS + 1 + n % FOLLOWS) % USERS)));
+                    1 + n / FOLLOWS, nextId++, 1 + (n / FOLLOWS + 1 + n % FOLLOWS) % READERS)));
     world.runFor(PHASE);
     count("idle", () -> world.runFor(PHASE));
     for (Dc dc : Dc.values()) {
-      repeat(
-          dc,
-          WRITES_PER_SECOND * percent / 100.0,
-          () -> App.write(List.of(app.like(user(), nextId++, user(), 1))));
-      repeat(
-          dc, PAGES_PER_SECOND * percent / 100.0, () -> App.read("/v1/users/" + user() + "/feed"));
-      repeat(
-          dc,
-          COUNTERS_PER_SECOND * percent / 100.0,
-          () -> App.read("/v1/users/" + user() + "/counters"));
+      repeat(dc, WRITES_PER_SECOND, () -> App.write(App.each(0, EVENTS_IN_A_WRITE, _ -> event())));
     }
+    repeat(Dc.EAST, PAGES_PER_SECOND, () -> App.read("/v1/users/" + reader() + "/feed"));
+    repeat(Dc.EAST, COUNTERS_PER_SECOND, () -> App.read("/v1/users/" + user() + "/counters"));
     world.runFor(Duration.ofMillis(500));
     count("baseline", () -> world.runFor(PHASE));
     Operator operator = new Operator(cluster);
-    count("move", () -> operator.reach("start", "moved"));
+    // Seconds more of the full traffic, on every copy, would not fit one process.
+    share = peak / 20;
+    count("move, at a twentieth of the traffic", () -> operator.reach("start", "moved"));
+    share = peak;
+    world.runFor(Duration.ofMillis(500));
     count("after", () -> world.runFor(PHASE));
-    count("verify", () -> Arrays.stream(Dc.values()).forEach(operator::verify));
+  }
+
+  /** One in twenty is a post, and one in fifty a follow. */
+  private String event() {
+    int percent = random.nextInt(100);
+    long actor = user();
+    return percent < 5
+        ? app.checkin(actor, nextId++, user())
+        : percent < 7
+            ? app.follow(actor, nextId++, actor + user())
+            : app.like(actor, nextId++, reader(), 1);
   }
 
   private void save(Dc dc, List<String> events) {
@@ -136,11 +151,15 @@ final class Thousand {
         calls.get(),
         reply -> statuses.merge(reply.status(), 1, Integer::sum));
     world.after(
-        Duration.ofNanos((long) (random.nextExponential() * 1e9 / perSecond)),
+        Duration.ofNanos((long) (random.nextExponential() * 1e9 / (share * perSecond))),
         () -> repeat(dc, perSecond, calls));
   }
 
+  private long reader() {
+    return 1L + random.nextInt(READERS);
+  }
+
   private long user() {
-    return 1L + random.nextInt(USERS);
+    return 1L + READERS + random.nextInt(USERS);
   }
 }

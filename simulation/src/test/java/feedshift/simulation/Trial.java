@@ -82,8 +82,9 @@ final class Trial {
       case 0 -> cutTheLink(random);
       case 1, 2 -> loseOneNode(nemesis, random);
       default -> {
-        if (cluster.shape.rowNodes() > 3 && random.nextBoolean()) {
-          drained = cluster.nodes(Dc.EAST, Role.ROW)[random.nextInt(cluster.shape.rowNodes())];
+        int[] spare = cluster.spareRowNodes(Dc.EAST);
+        if (spare.length > 0 && random.nextBoolean()) {
+          drained = spare[random.nextInt(spare.length)];
           cluster.drain(drained);
         }
         sufferStorm(nemesis, random);
@@ -140,7 +141,7 @@ final class Trial {
           nemesis.injectAlone(OF_ONE_NODE.get(random.nextInt(OF_ONE_NODE.size())), node);
           world.runFor(Duration.ofMillis(random.nextInt(8000)));
         };
-    boolean hasStandIn = !cluster.has(node, Role.LIST) && !cluster.has(node, Role.GATEWAY);
+    boolean hasStandIn = !cluster.hasAnOnlyListCopy(node) && !cluster.has(node, Role.GATEWAY);
     if (hasStandIn) {
       clients.excuseFailover();
       suffer.run();

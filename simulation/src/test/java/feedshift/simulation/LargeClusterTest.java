@@ -1,0 +1,111 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What split shards and hubs promise. */
+class LargeClusterTest {
+  private static final int REQUESTS = 1000;
+  private static final Shape WITH_HUBS = Shape.plain(1 << 20).with(new Shape.Scale(0, 0, 0, 2));
+
+  /** Gateways that start before control has a leader keep away from the hubs for a while. */
+  private static final Duration SETTLED = Duration.ofSeconds(4);
+
+  enum HubFault {
+    ONE_DIES,
+    ONE_PAUSES,
+    ONE_LOSES_THE_LOG_AND_CONTROL,
+    ALL_PAUSE
+  }
+
+  @Test
+  void hubsSpareControlAndTheLogsLeaders() {
+    Trial.play(
+        1,
+        _ -> WITH_HUBS,
+        trial -> {
+          trial.world.runFor(SETTLED);
+          App app = new App(trial.cluster);
+          Census census = new Census(trial.cluster);
+          trial.world.setTap(census);
+          List<Http.Reply> writes = new ArrayList<>();
+          for (int i = 0; i < REQUESTS; i++) {
+            // Every other write repeats the one before, through the other gateway.
+            trial.cluster.send(
+                app.gateway(EAST), App.write(List.of(app.photo(AUTHOR, i / 2))), writes::add);
+            trial.world.runFor(Duration.ofNanos(200_000));
+          }
+          trial.world.runFor(Duration.ofMillis(100));
+          assertThat(
+                  app.get(EAST, OF_AUTHOR + "/counters?viewer=" + AUTHOR)
+                      .json()
+                      .required("photos")
+                      .asInt())
+              .isEqualTo(REQUESTS / 2);
+          assertThat(writes).hasSize(REQUESTS);
+          assertThat(
+                  writes.stream().mapToInt(reply -> reply.json().required("saved").asInt()).sum())
+              .isEqualTo(REQUESTS / 2);
+          int[] gateways = trial.cluster.nodes(EAST, Role.GATEWAY);
+          assertThat(census.messages("append", trial.cluster.nodes(EAST, Role.HUB)))
+              .isBetween(1L, REQUESTS / 8L);
+          assertThat(census.messages("hub_visible", gateways)).isPositive();
+          assertThat(census.messages("visible", gateways) + census.messages("saved", gateways))
+              .isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHubIsNotMissedForLong(HubFault fault) {
+    Trial.play(
+        2,
+        _ -> WITH_HUBS,
+        trial -> {
+          trial.world.runFor(SETTLED);
+          Cluster cluster = trial.cluster;
+          int[] hubs = cluster.nodes(EAST, Role.HUB);
+          int[] first = {hubs[0]};
+          switch (fault) {
+            case ONE_DIES -> cluster.kill(first);
+            case ONE_PAUSES -> trial.world.pause(hubs[0]);
+            case ONE_LOSES_THE_LOG_AND_CONTROL -> {
+              trial.world.partition(first, cluster.nodes(EAST, Role.LOG));
+              trial.world.partition(first, cluster.nodes(EAST, Role.CONTROL));
+            }
+            case ALL_PAUSE -> List.of(hubs[0], hubs[1]).forEach(trial.world::pause);
+          }
+          App app = new App(cluster);
+          for (int id = 1; id <= 40; id++) {
+            int photos = id;
+            timed(trial, app, App.write(List.of(app.photo(AUTHOR, id))), _ -> {});
+            timed(
+                trial,
+                app,
+                App.read(OF_AUTHOR + "/counters?viewer=" + AUTHOR),
+                reply -> assertThat(reply.json().required("photos").asInt()).isEqualTo(photos));
+            trial.world.runFor(Duration.ofMillis(100));
+          }
+        });
+  }
+
+  private static void timed(Trial trial, App app, Http.Call call, Consumer<Http.Reply> check) {
+    long start = trial.world.nanoTime();
+    Http.Reply reply = app.once(EAST, call);
+    assertThat(reply.status()).as(reply::text).isEqualTo(200);
+    assertThat(Duration.ofNanos(trial.world.nanoTime() - start))
+        .isLessThan(Duration.ofMillis(1500));
+    check.accept(reply);
+  }
+}

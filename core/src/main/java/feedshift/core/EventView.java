@@ -70,6 +70,11 @@ public final class EventView {
     return post;
   }
 
+  /** A review's rating, and 0 for any other event. */
+  public int rating() {
+    return type == EventType.REVIEW ? array()[rest.position()] : 0;
+  }
+
   public long contentHash() {
     return Event.contentHash(array(), offset, length);
   }

@@ -1,7 +1,17 @@
 package feedshift.core;
 
+import feedshift.runtime.Bytes;
+
 /** A place in a feed. The natural order is the feed's: newest first. */
 public record FeedKey(long time, long id, long author) implements Comparable<FeedKey> {
+  /** Later than any event, whose year is at most 9999. */
+  public static final long END_OF_TIME = 1L << 48;
+
+  /** The hash of a feed entry that digests add up. */
+  public static long hash(long time, long id, long author) {
+    return Bytes.mix(time * 0x9e3779b97f4a7c15L + id * 0xc2b2ae3d27d4eb4fL + author);
+  }
+
   public static int compare(
       long time, long id, long author, long otherTime, long otherId, long otherAuthor) {
     if (time != otherTime) {

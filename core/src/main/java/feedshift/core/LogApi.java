@@ -144,6 +144,34 @@ public final class LogApi {
   public record Changes(
       Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops) {}
 
+  /** The newest posts of some of a partition's authors, for the feeds of their new followers. */
+  public static final Method<NewestPostsQuery, NewestPosts> NEWEST_POSTS =
+      Method.of(120, "newest_posts", NewestPostsQuery.class, NewestPosts.class);
+
+  /**
+   * Asks for the posts that feeds show at a place.
+   *
+   * @param budget the most posts of all the authors together
+   */
+  public record NewestPostsQuery(
+      int partition, Place place, long[] authors, int mostPerAuthor, long budget, boolean replay) {}
+
+  /** The posts' headers, and a boundary for each author who has more. */
+  public record NewestPosts(byte[] headers) {}
+
+  /** Sums up the posts that a shard holds only references to, for its digest. */
+  public static final Method<PostSumsQuery, PostSums> POST_SUMS =
+      Method.of(121, "post_sums", PostSumsQuery.class, PostSums.class);
+
+  /** Takes pairs of an author and a time, in rising order. */
+  public record PostSumsQuery(int partition, Place place, long[] references) {}
+
+  /**
+   * For each reference, the sum of {@link FeedKey#hash} over the author's posts of that time and
+   * older, and their number.
+   */
+  public record PostSums(long[] sums) {}
+
   /** The events of a range, each once, as sized events. For {@code feedshift export}. */
   public static final Method<EventsQuery, Events> EVENTS =
       Method.of(23, "events", EventsQuery.class, Events.class);

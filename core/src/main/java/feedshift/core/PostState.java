@@ -85,6 +85,12 @@ public final class PostState {
     return false;
   }
 
+  /** The restaurant of the post that is {@link #shown}, or -1 if none is. */
+  public static long restaurant(byte[] state) {
+    EventView first = state.length == 0 ? null : new EventView().wrapNext(new ByteReader(state));
+    return first != null && first.type().isPost() ? first.subject() : -1;
+  }
+
   /** The post with its current text, or null if it is deleted or has not arrived. */
   public static @Nullable Event shown(byte[] state) {
     ByteReader in = new ByteReader(state);

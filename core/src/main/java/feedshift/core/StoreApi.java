@@ -15,21 +15,59 @@ public final class StoreApi {
       Method.of(60, "feed", FeedQuery.class, FeedRow.class).asStoreRead();
 
   /**
-   * Asks for up to {@code limit} entries that follow {@code after}, or the newest if it is null.
+   * Asks for a stretch of a feed.
+   *
+   * @param follows for a home feed, its owner's follows and unfollows that the cut lacks: for each
+   *     followee the deciding one, in the order of their ids
    */
   public record FeedQuery(
-      long cut, int epoch, FeedKind kind, long subject, @Nullable FeedKey after, int limit) {}
+      long cut, int epoch, FeedKind kind, long subject, Stretch stretch, List<OwnFollow> follows) {}
+
+  /**
+   * Up to {@code limit} entries that lie between two places. A null place is the feed's start or
+   * end.
+   *
+   * @param deleted the author and id of posts to leave out, since the viewer has deleted them
+   */
+  public record Stretch(
+      @Nullable FeedKey after, @Nullable FeedKey before, int limit, long[] deleted) {
+    public Stretch(@Nullable FeedKey after, int limit) {
+      this(after, null, limit, new long[0]);
+    }
+
+    public boolean hides(long author, long id) {
+      for (int at = 0; at < deleted.length; at += 2) {
+        if (deleted[at] == author && deleted[at + 1] == id) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** A follow or unfollow, with its stamp and id as {@link FollowState} has them. */
+  public record OwnFollow(long followee, long stamp, long id) {}
 
   /**
    * Part of a feed.
    *
    * @param validThrough the answer is the same at every cut from the query's to this one, all in
    *     the query's epoch
-   * @param entries {@link #WIDTH} numbers for each: time, id, author and restaurant
+   * @param entries {@link FeedEntries}
+   * @param references pairs of an author and a time. That author's posts of that time and older are
+   *     in the feed too, and the caller merges them in with {@link #REFERENCES}
    */
-  public record FeedRow(long validThrough, long[] entries) {
-    public static final int WIDTH = 4;
-  }
+  public record FeedRow(long validThrough, long[] entries, long[] references) {}
+
+  /** The entries that some references stand for, merged. Their authors' feeds are on one node. */
+  public static final Method<ReferencesQuery, Referred> REFERENCES =
+      Method.of(64, "references", ReferencesQuery.class, Referred.class).asStoreRead();
+
+  /** Takes the epoch of every shard, and references as a {@link FeedRow} has them. */
+  public record ReferencesQuery(long cut, int[] epochs, long[] references, Stretch stretch) {}
+
+  /** {@link FeedEntries}. */
+  public record Referred(long[] entries) {}
 
   /** Everything that a read needs from one node, in one batch. */
   public static final Method<GatherQuery, Gathered> GATHER =
@@ -41,6 +79,7 @@ public final class StoreApi {
    * @param epochs the epoch of every shard, as the caller knows it for this cut
    * @param posts author and id of each post
    * @param bodies whether to return the posts' states as well as their counters
+   * @param tags the {@link RestaurantTag}s of further restaurants
    * @param maxBodyBytes the most that those states may take together; a store lowers it to {@link
    *     #MAX_BODY_BYTES}
    */
@@ -51,13 +90,14 @@ public final class StoreApi {
       boolean bodies,
       long[] users,
       long[] restaurants,
+      int[] tags,
       int maxBodyBytes) {
     /** Enough for a few of the largest posts, and little enough not to hold other answers up. */
     public static final int MAX_BODY_BYTES = 384 * 1024;
 
     public GatherQuery(
         long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {
-      this(cut, epochs, posts, bodies, users, restaurants, MAX_BODY_BYTES);
+      this(cut, epochs, posts, bodies, users, restaurants, new int[0], MAX_BODY_BYTES);
     }
   }
 
@@ -66,9 +106,16 @@ public final class StoreApi {
    *
    * @param bodies the {@link PostState} of each of the first posts, as many as fit in {@link
    *     GatherQuery#maxBodyBytes}, or an empty list if they were not asked for
+   * @param tagged the restaurants that were found under the tags: each one's id, then its counters
    */
   public record Gathered(
-      long[] postCounters, List<byte[]> bodies, long[] userCounters, long[] restaurantCounters) {}
+      long[] postCounters,
+      List<byte[]> bodies,
+      long[] userCounters,
+      long[] restaurantCounters,
+      long[] tagged) {
+    public static final int TAGGED_WIDTH = 1 + Counters.Subject.RESTAURANT.slots();
+  }
 
   /** {@link #FEED} for a node that rehearses. It answers only itself, and in any epoch. */
   public static final Method<FeedQuery, FeedRow> REHEARSE_FEED =
@@ -82,7 +129,7 @@ public final class StoreApi {
   public static final Method<Method.None, Sample> SAMPLE =
       Method.of(72, "sample", Method.None.class, Sample.class);
 
-  /** Posts from all over the log. They may be deleted, or not visible yet. */
+  /** Posts from the changes that the node has applied. They may be deleted, or not visible yet. */
   public record Sample(List<SampledPost> posts) {}
 
   /** The subjects that one post names. */

@@ -18,7 +18,8 @@ public final class ColdRead extends RuntimeException {
     return ScopedValue.where(FORBIDDEN, true).call(reads::get);
   }
 
-  static void throwIfForbidden() {
+  /** Also for a read that turns out too long for such a thread. */
+  public static void throwIfForbidden() {
     if (FORBIDDEN.isBound()) {
       throw new ColdRead();
     }

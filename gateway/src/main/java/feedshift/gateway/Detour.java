@@ -31,6 +31,8 @@ final class Detour<Q, R> {
       kind(96, StoreApi.FEED, HedgedCall.TIMEOUT);
   static final Kind<StoreApi.GatherQuery, StoreApi.Gathered> GATHER =
       kind(97, StoreApi.GATHER, HedgedCall.TIMEOUT);
+  static final Kind<StoreApi.ReferencesQuery, StoreApi.Referred> REFERENCES =
+      kind(122, StoreApi.REFERENCES, HedgedCall.TIMEOUT);
   static final Kind<LogApi.Append, LogApi.Appended> APPEND =
       kind(98, LogApi.APPEND, PartitionWriter.PATIENCE);
 
@@ -60,6 +62,7 @@ final class Detour<Q, R> {
   static void serve(Host host, Loop loop) {
     serve(host, loop, FEED);
     serve(host, loop, GATHER);
+    serve(host, loop, REFERENCES);
     serve(host, loop, APPEND);
   }
 

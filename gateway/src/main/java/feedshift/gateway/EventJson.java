@@ -34,19 +34,14 @@ final class EventJson {
 
   private EventJson() {}
 
-  static void writeEntry(
-      JsonOut json,
-      Event post,
-      Values values,
-      int postIndex,
-      int authorIndex,
-      Values.Column restaurants,
-      int restaurantIndex) {
+  static void writeEntry(JsonOut json, Event post, Values values, int postIndex, int authorIndex) {
     writeFields(json.beginObject(), post, AUTHOR);
     json.name(COUNTERS).beginObject();
     writeCounters(json.name(POST), values.posts, postIndex, Subject.POST.slots());
     writeCounters(json.name(AUTHOR), values.users, authorIndex, AUTHOR_SLOTS);
-    writeCounters(json.name(RESTAURANT), restaurants, restaurantIndex, Subject.RESTAURANT.slots());
+    int restaurant = values.restaurants.keys.indexOf(post.subject());
+    writeCounters(
+        json.name(RESTAURANT), values.restaurants, restaurant, Subject.RESTAURANT.slots());
     json.endObject().endObject();
   }
 

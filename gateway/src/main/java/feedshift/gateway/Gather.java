@@ -2,8 +2,8 @@ package feedshift.gateway;
 
 import feedshift.core.Counters.Subject;
 import feedshift.core.Cut;
-import feedshift.core.Layout;
-import feedshift.core.Role;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
 import feedshift.core.StoreApi.GatherQuery;
 import feedshift.core.StoreApi.Gathered;
 import feedshift.runtime.Refused;
@@ -12,15 +12,25 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one read's {@link Values} from the stores, at one cut. */
 final class Gather {
-  /** The keys that go in one call, as indexes into the values. */
+  /**
+   * The keys that go in one call, as indexes into the values.
+   *
+   * @param shard one of the keys' shards, which all have the same replicas
+   * @param tags the tags themselves
+   */
   private record Batch(
-      Role store, Route route, IntArrayList posts, IntArrayList users, IntArrayList restaurants) {
-    Batch(Role store, Route route) {
-      this(store, route, new IntArrayList(), new IntArrayList(), new IntArrayList());
+      int shard,
+      IntArrayList posts,
+      IntArrayList users,
+      IntArrayList restaurants,
+      IntArrayList tags) {
+    Batch(int shard) {
+      this(shard, new IntArrayList(), new IntArrayList(), new IntArrayList(), new IntArrayList());
     }
 
     IntArrayList of(Subject subject) {
@@ -72,6 +82,7 @@ final class Gather {
       if (!batch.posts.isEmpty()) {
         batch.users.clear();
         batch.restaurants.clear();
+        batch.tags.clear();
         call(batch, GatherQuery.MAX_BODY_BYTES, onDone);
         return;
       }
@@ -94,21 +105,28 @@ final class Gather {
 
   private List<Batch> split(boolean shareCalls) {
     StoreRoutes routes = reads.node.status().routes();
-    Layout layout = reads.node.layout();
+    Sharding sharding = reads.node.layout().sharding();
     @Nullable Batch[] byRoute = new Batch[routes.count()];
     List<Batch> batches = new ArrayList<>();
+    IntFunction<Batch> batchOf =
+        shard -> {
+          int route = routes.indexOf(shard, cut);
+          Batch batch = byRoute[route];
+          if (batch == null || !shareCalls) {
+            batch = new Batch(shard);
+            byRoute[route] = batch;
+            batches.add(batch);
+          }
+          return batch;
+        };
     for (Values.Column column : List.of(values.posts, values.users, values.restaurants)) {
       for (int i = 0; i < column.keys.size(); i++) {
-        int shard = layout.shardOf(column.keys.getLong(i));
-        int route = routes.indexOf(shard, cut);
-        Batch batch = byRoute[route];
-        if (batch == null || !shareCalls) {
-          batch = new Batch(Role.servingIn(cut.epochs()[shard]), routes.get(route));
-          byRoute[route] = batch;
-          batches.add(batch);
-        }
-        batch.of(column.subject).add(i);
+        batchOf.apply(sharding.contentOf(column.keys.getLong(i))).of(column.subject).add(i);
       }
+    }
+    for (int i = 0; i < values.tags.size(); i++) {
+      int tag = values.tags.getInt(i);
+      batchOf.apply(RestaurantTag.shardOf(tag, sharding)).tags.add(tag);
     }
     return batches;
   }
@@ -127,28 +145,28 @@ final class Gather {
             values.withStates,
             keys(values.users, batch.users),
             keys(values.restaurants, batch.restaurants),
+            batch.tags.toIntArray(),
             maxBodyBytes);
-    long askedAt = reads.node.host().nanoTime();
-    HedgedCall.any(
+    reads.askStore(
         reads.gathers,
-        batch.route,
+        batch.shard,
+        cut,
         turn,
         query,
         gathered -> {
-          reads.node.metrics().storeAnswered(batch.store, reads.node.host().nanoTime() - askedAt);
           take(batch, gathered, maxBodyBytes);
           onDone.run();
         },
-        refusal -> {
-          reads.node.metrics().storeRefused(batch.store, refusal);
-          onFailure.accept(refusal);
-        });
+        onFailure);
   }
 
   private void take(Batch batch, Gathered gathered, int maxBodyBytes) {
     values.posts.fill(batch.posts, gathered.postCounters());
     values.users.fill(batch.users, gathered.userCounters());
     values.restaurants.fill(batch.restaurants, gathered.restaurantCounters());
+    for (int at = 0; at < gathered.tagged().length; at += Gathered.TAGGED_WIDTH) {
+      values.restaurants.put(gathered.tagged()[at], gathered.tagged(), at + 1);
+    }
     for (int i = 0; i < gathered.bodies().size(); i++) {
       values.setState(batch.posts.getInt(i), gathered.bodies().get(i));
     }

@@ -4,16 +4,22 @@ import feedshift.core.Counters;
 import feedshift.core.Dc;
 import feedshift.core.EventType;
 import feedshift.core.EventView;
+import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
+import feedshift.core.FollowState;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrite;
 import feedshift.core.LogApi.OwnWrites;
 import feedshift.core.PostState;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -57,74 +63,126 @@ final class Overlay {
   }
 
   /**
-   * Whether the read must wait for a later cut instead. Follows change which entries a home feed
-   * has, and deletes which any feed has; counters only ever need adding to.
+   * Whether the log could not give all of the writes, so that the read must wait for a later cut.
    */
-  boolean mustWait(Query query) {
-    for (EventView event : events) {
-      boolean changesEntries =
-          switch (event.type()) {
-            case FOLLOW, UNFOLLOW ->
-                query instanceof Query.Page page && page.kind() == FeedKind.HOME;
-            case DELETE -> !(query instanceof Query.Counts);
-            default -> false;
-          };
-      if (changesEntries) {
-        return true;
-      }
-    }
+  boolean isIncomplete() {
     return incomplete;
   }
 
-  /** A {@link StoreApi.FeedRow}'s entries, with the viewer's new posts in their places. */
-  long[] addPostsTo(long[] entries, Query.Page page) {
-    int width = StoreApi.FeedRow.WIDTH;
+  /** For a home feed, its owner's deciding follow or unfollow of each user, by their ids. */
+  List<StoreApi.OwnFollow> followsIn(Query.Page page) {
+    TreeMap<Long, StoreApi.OwnFollow> byFollowee = new TreeMap<>();
     for (EventView event : events) {
-      if (!event.type().isPost()
-          || page.subject()
-              != (page.kind() == FeedKind.RESTAURANT ? event.subject() : event.actor())) {
-        continue;
+      boolean isFollow = event.type() == EventType.FOLLOW;
+      if (page.kind() == FeedKind.HOME
+          && page.subject() == event.actor()
+          && (isFollow || event.type() == EventType.UNFOLLOW)) {
+        byFollowee.merge(
+            event.subject(),
+            new StoreApi.OwnFollow(
+                event.subject(), FollowState.stamp(event.time(), isFollow), event.id()),
+            (held, next) ->
+                FollowState.beats(next.stamp(), next.id(), held.stamp(), held.id()) ? next : held);
       }
+    }
+    return List.copyOf(byFollowee.values());
+  }
+
+  /** The author and id of each post that the writes delete. */
+  long[] deletedPosts() {
+    LongArrayList deleted = new LongArrayList(0);
+    for (EventView event : events) {
+      if (event.type() == EventType.DELETE) {
+        deleted.add(event.actor());
+        deleted.add(event.post());
+      }
+    }
+    return deleted.toLongArray();
+  }
+
+  /** Whether the follows, unfollows and deletes may change a row that was read without them. */
+  boolean changes(StoreApi.FeedRow row, Query.Page page) {
+    if (events.isEmpty()) {
+      return false;
+    }
+    LongSet unfollowed = new LongOpenHashSet();
+    for (StoreApi.OwnFollow follow : followsIn(page)) {
+      if (FollowState.follows(follow.stamp())) {
+        return true;
+      }
+      unfollowed.add(follow.followee());
+    }
+    for (int i = 0; i < FeedEntries.count(row.entries()); i++) {
+      FeedKey entry = FeedEntries.key(row.entries(), i);
+      if (unfollowed.contains(entry.author()) || deletes(entry)) {
+        return true;
+      }
+    }
+    for (int at = 0; at < row.references().length; at += 2) {
+      if (unfollowed.contains(row.references()[at])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean deletes(FeedKey post) {
+    return events.stream()
+        .anyMatch(event ->
+            event.type() == EventType.DELETE
+                && event.actor() == post.author()
+                && event.post() == post.id());
+  }
+
+  /** {@link FeedEntries}, with the viewer's new posts in their places. */
+  long[] addPostsTo(long[] entries, Query.Page page, Sharding sharding) {
+    for (EventView event : events) {
       FeedKey key = new FeedKey(event.time(), event.id(), event.actor());
-      if (page.after() != null && key.compareTo(page.after()) <= 0) {
-        continue;
+      if (event.type().isPost()
+          && page.subject()
+              == (page.kind() == FeedKind.RESTAURANT ? event.subject() : event.actor())
+          && (page.after() == null || key.compareTo(page.after()) > 0)
+          && !deletes(key)) {
+        long[] own = new long[FeedEntries.WIDTH];
+        int tag = RestaurantTag.of(event.subject(), sharding);
+        FeedEntries.set(own, 0, key.time(), key.id(), key.author(), tag);
+        entries = FeedEntries.merge(entries, own, page.limit() + 1);
       }
-      int at = 0;
-      while (at < entries.length
-          && key.compareTo(new FeedKey(entries[at], entries[at + 1], entries[at + 2])) > 0) {
-        at += width;
-      }
-      LongArrayList longer = new LongArrayList(entries);
-      longer.addElements(at, new long[] {event.time(), event.id(), event.actor(), event.subject()});
-      entries = longer.toLongArray();
     }
     return entries;
   }
 
-  /** Adds every new post to the keys, shown or not, so that {@link #layOver} can check it. */
+  /**
+   * Adds every new post to the keys, shown or not, so that {@link #layOverPosts} can check it. Its
+   * restaurant goes by id, since the cut may have nothing under its tag yet.
+   */
   void addKeysTo(Values values) {
     for (EventView event : events) {
-      if (event.type().isPost() && values.indexOfPost(event.actor(), event.id()) < 0) {
-        values.addPost(event.actor(), event.id());
+      if (event.type().isPost()) {
+        values.restaurants.add(event.subject());
+        if (values.indexOfPost(event.actor(), event.id()) < 0) {
+          values.addPost(event.actor(), event.id());
+        }
       }
     }
   }
 
   /**
-   * Applies the writes to gathered values. It returns false, and the values are useless, if the cut
+   * Applies the writes to gathered posts. It returns false, and the values are useless, if the cut
    * has another post with a new post's identity or a delete of it: only a later cut has that page.
    */
-  boolean layOver(Values values) {
+  boolean layOverPosts(Values values) {
     for (EventView event : events) {
-      Counters.count(event, values::raise);
-      boolean changesText =
-          values.withStates && (event.type().isPost() || event.type() == EventType.EDIT);
-      int index = changesText ? values.indexOfPost(event.actor(), PostState.postId(event)) : -1;
+      EventType type = event.type();
+      boolean changesState =
+          values.withStates
+              && (type.isPost() || type == EventType.EDIT || type == EventType.DELETE);
+      int index = changesState ? values.indexOfPost(event.actor(), PostState.postId(event)) : -1;
       if (index < 0) {
         continue;
       }
       byte[] state = values.state(index);
-      if (event.type().isPost() && (PostState.hasArrived(state) || PostState.isDeleted(state))) {
+      if (type.isPost() && (PostState.hasArrived(state) || PostState.isDeleted(state))) {
         return false;
       }
       ByteWriter own = new ByteWriter();
@@ -134,6 +192,11 @@ final class Overlay {
       values.setState(index, merged.toArray());
     }
     return true;
+  }
+
+  /** Adds the writes to the counters, once all of those have been gathered. */
+  void raiseCounters(Values values) {
+    events.forEach(event -> Counters.count(event, values::raise));
   }
 
   boolean isEmpty() {

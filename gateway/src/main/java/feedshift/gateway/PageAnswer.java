@@ -2,10 +2,10 @@ package feedshift.gateway;
 
 import feedshift.core.Cut;
 import feedshift.core.Event;
+import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.PostState;
 import feedshift.core.Role;
-import feedshift.core.StoreApi;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 /** A page of a feed. */
 final class PageAnswer implements Answer {
   private static final Logger LOG = LoggerFactory.getLogger(PageAnswer.class);
-  private static final int WIDTH = StoreApi.FeedRow.WIDTH;
 
   /** A page with more bytes of posts is written a chunk at a time, as its client takes it. */
   private static final int LARGE_BYTES = 192 * 1024;
@@ -26,22 +25,22 @@ final class PageAnswer implements Answer {
   private final Cut cut;
   private final Values values;
   private final int[] authors;
-  private final int[] restaurants;
 
   /** Any entries beyond the page's limit only say that the feed goes on. */
   PageAnswer(Query.Page page, long[] entries, int shard, Cut cut) {
     this.entries = entries;
     this.shard = shard;
     this.cut = cut;
-    shown = Math.min(entries.length / WIDTH, page.limit());
+    shown = Math.min(FeedEntries.count(entries), page.limit());
     values = new Values(shown, true);
     authors = new int[shown];
-    restaurants = new int[shown];
     for (int i = 0; i < shown; i++) {
       FeedKey key = key(i);
       values.addPost(key.author(), key.id());
       authors[i] = values.users.add(key.author());
-      restaurants[i] = values.restaurants.add(entries[i * WIDTH + 3]);
+      if (!values.tags.contains(FeedEntries.tag(entries, i))) {
+        values.tags.add(FeedEntries.tag(entries, i));
+      }
     }
   }
 
@@ -84,13 +83,12 @@ final class PageAnswer implements Answer {
     }
     int i = from;
     for (; i < shown && json.size() < enoughBytes; i++) {
-      EventJson.writeEntry(
-          json, post(i), values, i, authors[i], values.restaurants, restaurants[i]);
+      EventJson.writeEntry(json, post(i), values, i, authors[i]);
     }
     if (i == shown) {
       json.endArray()
           .name("next")
-          .string(entries.length > shown * WIDTH ? Cursor.encode(key(shown - 1)) : null)
+          .string(FeedEntries.count(entries) > shown ? Cursor.encode(key(shown - 1)) : null)
           .endObject();
     }
     return i;
@@ -98,9 +96,7 @@ final class PageAnswer implements Answer {
 
   private Event post(int entry) {
     Event post = PostState.shown(values.state(entry));
-    if (post == null
-        || post.time() != entries[entry * WIDTH]
-        || post.subject() != entries[entry * WIDTH + 3]) {
+    if (post == null || post.time() != key(entry).time()) {
       LOG.error(
           "At cut {}, shard {} has the entry {}, but its post's shard disagrees",
           cut.number(),
@@ -125,7 +121,6 @@ final class PageAnswer implements Answer {
   }
 
   private FeedKey key(int entry) {
-    return new FeedKey(
-        entries[entry * WIDTH], entries[entry * WIDTH + 1], entries[entry * WIDTH + 2]);
+    return FeedEntries.key(entries, entry);
   }
 }

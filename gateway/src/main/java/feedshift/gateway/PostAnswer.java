@@ -9,7 +9,6 @@ import feedshift.core.PostState;
  */
 final class PostAnswer implements Answer {
   private final Values values = new Values(1, true);
-  private final Values restaurant = new Values(1, false);
 
   PostAnswer(Query.PostId post) {
     values.addPost(post.author(), post.id());
@@ -21,19 +20,6 @@ final class PostAnswer implements Answer {
     return values;
   }
 
-  Values restaurant() {
-    return restaurant;
-  }
-
-  /** Adds the key of the gathered post's restaurant, unless there is no post to show. */
-  boolean addRestaurant() {
-    Event post = PostState.shown(values.state(0));
-    if (post != null) {
-      restaurant.restaurants.add(post.subject());
-    }
-    return post != null;
-  }
-
   @Override
   public Response toResponse(JsonOut json) {
     Event post = PostState.shown(values.state(0));
@@ -43,7 +29,7 @@ final class PostAnswer implements Answer {
               : new Problem(404, "there is no such post"))
           .toResponse();
     }
-    EventJson.writeEntry(json, post, values, 0, 0, restaurant.restaurants, 0);
+    EventJson.writeEntry(json, post, values, 0, 0);
     return Response.json(200, json);
   }
 }

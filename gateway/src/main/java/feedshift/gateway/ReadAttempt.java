@@ -4,12 +4,12 @@ import feedshift.core.Cut;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrites;
-import feedshift.core.Role;
-import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.FeedRow;
 import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.runtime.Refused;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * row at the last known cut. When all three fit together, it gathers the keys and answers.
  */
 final class ReadAttempt implements VisibleCuts.Reader {
-  private static final long[] NO_ENTRIES = {};
-
   private final Read read;
   private final ReadContext reads;
   private final GatewayNode node;
@@ -123,34 +121,8 @@ final class ReadAttempt implements VisibleCuts.Reader {
   private void askForRow(Query.Page page, Cut at) {
     rowCut = at;
     row = null;
-    int shard = node.layout().shardOf(page.subject());
-    StoreRoutes routes = node.status().routes();
-    // One entry more than the page tells whether the feed goes on.
-    var query =
-        new StoreApi.FeedQuery(
-            at.number(),
-            at.epochs()[shard],
-            page.kind(),
-            page.subject(),
-            page.after(),
-            page.limit() + 1);
-    Role store = Role.servingIn(at.epochs()[shard]);
-    long askedAt = node.host().nanoTime();
-    HedgedCall.any(
-        reads.feeds,
-        routes.get(routes.indexOf(shard, at)),
-        turn,
-        query,
-        answer -> {
-          node.metrics().storeAnswered(store, node.host().nanoTime() - askedAt);
-          if (awaitsRowAt(at)) {
-            read.times.waitedFor(Stage.ROW);
-            row = answer;
-            advance();
-          }
-        },
+    Consumer<Refused> onRefusal =
         refusal -> {
-          node.metrics().storeRefused(store, refusal);
           if (!awaitsRowAt(at)) {
             return;
           }
@@ -158,6 +130,14 @@ final class ReadAttempt implements VisibleCuts.Reader {
           if (cut != null && cut.number() == at.number()) {
             abandon("the feed", refusal);
           } else {
+            advance();
+          }
+        };
+    new PageEntries(reads, page, at, turn, Overlay.NONE, onRefusal)
+        .askForRow(answer -> {
+          if (awaitsRowAt(at)) {
+            read.times.waitedFor(Stage.ROW);
+            row = answer;
             advance();
           }
         });
@@ -169,7 +149,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   /** Whether the row that has come, or is on its way, may be the one at the cut. */
   private boolean rowMayHoldAt(Query.Page page, Cut at) {
-    int shard = node.layout().shardOf(page.subject());
+    int shard = node.layout().sharding().feedsOf(page.subject());
     return rowCut != null
         && rowCut.number() <= at.number()
         && rowCut.epochs()[shard] == at.epochs()[shard]
@@ -196,7 +176,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
         ownWrites.isEmpty()
             ? Overlay.NONE
             : Overlay.outside(viewersPlace(at), node.dc(), ownWrites);
-    if (overlay.mustWait(read.query) || viewersPlace(at).position(node.dc()) < neededHomePosition) {
+    if (overlay.isIncomplete() || viewersPlace(at).position(node.dc()) < neededHomePosition) {
       waitFor("the viewer's latest write");
     } else if (early != null && early.fits(at) && overlay.isEmpty()) {
       Answer answer = early.answer;
@@ -206,7 +186,8 @@ final class ReadAttempt implements VisibleCuts.Reader {
         read.detour("gather_again");
       }
       early = null;
-      read.whenAdmitted(() -> gather(at, overlay));
+      FeedRow rowAtCut = row;
+      read.whenAdmitted(() -> gather(at, rowAtCut, overlay));
     }
   }
 
@@ -214,6 +195,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     if (early == null
         && read.isAdmitted()
         && row != null
+        && row.references().length == 0
         && read.query instanceof Query.Page page
         && !page.unbatched()
         && rowMayHoldAt(page, likely)) {
@@ -222,27 +204,36 @@ final class ReadAttempt implements VisibleCuts.Reader {
   }
 
   private PageAnswer pageAnswer(Query.Page page, long[] entries, Cut at) {
-    return new PageAnswer(page, entries, node.layout().shardOf(page.subject()), at);
+    return new PageAnswer(page, entries, node.layout().sharding().feedsOf(page.subject()), at);
   }
 
   private void gatherFailed(Refused refusal) {
     abandon("the posts and counters", refusal);
   }
 
-  private void gather(Cut at, Overlay overlay) {
+  private void gather(Cut at, @Nullable FeedRow rowAtCut, Overlay overlay) {
     if (isOver()) {
       return;
     }
-    Answer answer =
-        switch (read.query) {
-          case Query.Page page ->
-              pageAnswer(
-                  page, overlay.addPostsTo(row == null ? NO_ENTRIES : row.entries(), page), at);
-          case Query.Post post -> new PostAnswer(post.post());
-          case Query.Counts counts -> new CountsAnswer(counts);
-        };
-    if (read.query instanceof Query.Page) {
-      overlay.addKeysTo(answer.values());
+    switch (read.query) {
+      case Query.Page page ->
+          new PageEntries(reads, page, at, turn, overlay, refusal -> abandon("the feed", refusal))
+              .complete(
+                  Objects.requireNonNull(rowAtCut),
+                  entries -> {
+                    read.times.waitedFor(Stage.ROW);
+                    Answer answer = pageAnswer(page, entries, at);
+                    overlay.addKeysTo(answer.values());
+                    gather(answer, at, overlay);
+                  });
+      case Query.Post post -> gather(new PostAnswer(post.post()), at, overlay);
+      case Query.Counts counts -> gather(new CountsAnswer(counts), at, overlay);
+    }
+  }
+
+  private void gather(Answer answer, Cut at, Overlay overlay) {
+    if (isOver()) {
+      return;
     }
     Gather gather = new Gather(reads, answer.values(), at, turn, this::gatherFailed);
     Runnable onGathered = () -> complete(answer, at, overlay);
@@ -262,19 +253,27 @@ final class ReadAttempt implements VisibleCuts.Reader {
       read.detour("large_gather");
       reads.largeGathers.fetch(
           read, answer.values(), at, () -> complete(answer, at, overlay), this::gatherFailed);
-    } else if (!overlay.layOver(answer.values())) {
+    } else if (!overlay.layOverPosts(answer.values())) {
       neededHomePosition = overlay.homePosition();
       waitFor("the viewer's latest post");
-    } else if (answer instanceof PostAnswer post && post.addRestaurant()) {
-      new Gather(reads, post.restaurant(), at, turn, refusal -> abandon("the counters", refusal))
-          .batched(() -> {
-            read.times.waitedFor(Stage.GATHER);
-            overlay.layOver(post.restaurant());
-            show(answer, at, overlay);
-          });
     } else {
-      show(answer, at, overlay);
+      gatherMissingRestaurants(answer, at, overlay);
     }
+  }
+
+  /** A single post has no tag, and a tag that many restaurants share does not find them all. */
+  private void gatherMissingRestaurants(Answer answer, Cut at, Overlay overlay) {
+    Values missing = answer.values().missingRestaurants();
+    if (missing == null) {
+      show(answer, at, overlay);
+      return;
+    }
+    new Gather(reads, missing, at, turn, refusal -> abandon("the counters", refusal))
+        .batched(() -> {
+          read.times.waitedFor(Stage.GATHER);
+          answer.values().restaurants.putAll(missing.restaurants);
+          show(answer, at, overlay);
+        });
   }
 
   private void show(Answer answer, Cut at, Overlay overlay) {
@@ -282,6 +281,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     if (isOver() || (isLarge && !read.holdPosts(answer.values().expectedStateBytes()))) {
       return;
     }
+    overlay.raiseCounters(answer.values());
     reads.cuts.whenSafe(
         this,
         at,

@@ -1,9 +1,13 @@
 package feedshift.gateway;
 
+import feedshift.core.Cut;
 import feedshift.core.LogApi;
+import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** What the reads of one loop share. */
@@ -19,6 +23,7 @@ final class ReadContext {
   final Replicas<LogApi.OwnWritesQuery, LogApi.OwnWrites> ownWrites;
   final Replicas<StoreApi.FeedQuery, StoreApi.FeedRow> feeds;
   final Replicas<StoreApi.GatherQuery, StoreApi.Gathered> gathers;
+  final Replicas<StoreApi.ReferencesQuery, StoreApi.Referred> references;
   final List<Route> partitions;
   final ReadAdmission admission;
   final LargeGathers largeGathers = new LargeGathers(this);
@@ -37,6 +42,7 @@ final class ReadContext {
     ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
     feeds = new Replicas<>(node, loop, timer, Detour.FEED);
     gathers = new Replicas<>(node, loop, timer, Detour.GATHER);
+    references = new Replicas<>(node, loop, timer, Detour.REFERENCES);
     partitions =
         IntStream.range(0, node.layout().partitions())
             .mapToObj(p -> new Route(node.layout().logReplicas(node.dc(), p)))
@@ -50,6 +56,33 @@ final class ReadContext {
       throw new Problem(503, outage);
     }
     new Read(this, exchange, query, viewer, isEager).start();
+  }
+
+  /** Calls a replica of a shard, in the store that serves it at the cut. */
+  <Q, R> void askStore(
+      Replicas<Q, R> replicas,
+      int shard,
+      Cut cut,
+      int turn,
+      Q query,
+      Consumer<R> onAnswer,
+      Consumer<Refused> onRefusal) {
+    StoreRoutes routes = node.status().routes();
+    Role store = Role.servingIn(cut.epochs()[shard]);
+    long askedAt = node.host().nanoTime();
+    HedgedCall.any(
+        replicas,
+        routes.get(routes.indexOf(shard, cut)),
+        turn,
+        query,
+        answer -> {
+          node.metrics().storeAnswered(store, node.host().nanoTime() - askedAt);
+          onAnswer.accept(answer);
+        },
+        refusal -> {
+          node.metrics().storeRefused(store, refusal);
+          onRefusal.accept(refusal);
+        });
   }
 
   boolean tryPause() {

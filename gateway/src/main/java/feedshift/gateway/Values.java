@@ -2,11 +2,14 @@ package feedshift.gateway;
 
 import feedshift.core.Counters.Subject;
 import feedshift.core.Event;
+import feedshift.core.PostState;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that one read needs, each once, and their values at its cut. */
 final class Values {
@@ -31,11 +34,22 @@ final class Values {
     /** Takes the counters of the given keys, which follow one another in {@code from}. */
     void fill(IntArrayList indexes, long[] from) {
       int slots = subject.slots();
-      if (counters.length == 0) {
-        counters = new long[keys.size() * slots];
-      }
+      counters = LongArrays.grow(counters, keys.size() * slots);
       for (int i = 0; i < indexes.size(); i++) {
         System.arraycopy(from, i * slots, counters, indexes.getInt(i) * slots, slots);
+      }
+    }
+
+    /** Adds a key with its counters, which start at a place in {@code from}. */
+    void put(long key, long[] from, int at) {
+      int index = add(key);
+      counters = LongArrays.grow(counters, keys.size() * subject.slots());
+      System.arraycopy(from, at, counters, index * subject.slots(), subject.slots());
+    }
+
+    void putAll(Column other) {
+      for (int i = 0; i < other.keys.size(); i++) {
+        put(other.keys.getLong(i), other.counters, i * subject.slots());
       }
     }
 
@@ -60,6 +74,9 @@ final class Values {
   final Column posts;
   final LongArrayList postIds;
   final boolean withStates;
+
+  /** A gather adds the restaurants that it finds under these {@link RestaurantTag}s. */
+  final IntArrayList tags = new IntArrayList();
 
   private final List<byte[]> states;
 
@@ -120,6 +137,19 @@ final class Values {
   /** The size of the states at hand, with a guess for those that are lacking. */
   long expectedStateBytes() {
     return stateBytes + (lacksStates() ? lacking.values().intStream().asLongStream().sum() : 0);
+  }
+
+  /** Keys for the restaurants that the posts' states name, and that are not among the keys yet. */
+  @Nullable Values missingRestaurants() {
+    Values missing = null;
+    for (byte[] state : states) {
+      long restaurant = PostState.restaurant(state);
+      if (restaurant >= 0 && !restaurants.keys.contains(restaurant)) {
+        missing = missing == null ? new Values(1, false) : missing;
+        missing.restaurants.add(restaurant);
+      }
+    }
+    return missing;
   }
 
   /** Raises a counter, if its subject is among the keys. A {@link Counters.Sink}. */

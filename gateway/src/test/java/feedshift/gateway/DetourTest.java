@@ -45,7 +45,8 @@ class DetourTest {
         .serve(
             StoreApi.FEED,
             (from, _) ->
-                CompletableFuture.completedFuture(new StoreApi.FeedRow(from, new long[0])));
+                CompletableFuture.completedFuture(
+                    new StoreApi.FeedRow(from, new long[0], new long[0])));
     for (int gateway = 1; gateway < GATEWAYS; gateway++) {
       Detour.serve(world.host(gateway), world.host(gateway).newLoop("shared"));
     }
@@ -55,7 +56,8 @@ class DetourTest {
     var detour = new Detour<>(host, loop, layout, Detour.FEED);
 
     List<Long> passedOnBy = new ArrayList<>();
-    var query = new StoreApi.FeedQuery(0, 1, FeedKind.HOME, 1, null, 1);
+    var query =
+        new StoreApi.FeedQuery(0, 1, FeedKind.HOME, 1, new StoreApi.Stretch(null, 1), List.of());
     for (int call = 0; call < 10; call++) {
       loop.execute(() ->
           detour.call(

@@ -112,6 +112,7 @@ final class FakeCluster {
     serve(host, LogApi.EVENTS, this::nextEvent);
     serve(host, LogApi.CHECKSUMS, _ -> new LogApi.Checksums(1, 1));
     serve(host, LogApi.SAVED, _ -> new LogApi.Saved(0));
+    serve(host, StoreApi.REFERENCES, query -> storeAt(query.cut()).referred(query));
     serve(host, StoreApi.FEED, query -> feed(node, query));
     serve(
         host,
@@ -230,14 +231,15 @@ final class FakeCluster {
   private StoreApi.FeedRow feed(int node, StoreApi.FeedQuery query) {
     int shard = LAYOUT.shardOf(query.subject());
     requireServing(node, query.cut(), shard, query.epoch());
-    long[] entries = storeAt(query.cut()).feed(query);
+    StoreApi.FeedRow row = storeAt(query.cut()).feed(query, 0);
     int through = (int) query.cut();
     while (through + 1 < cuts.size()
         && cuts.get(through + 1).epochs()[shard] == query.epoch()
-        && Arrays.equals(storeAt(through + 1).feed(query), entries)) {
+        && Arrays.equals(storeAt(through + 1).feed(query, 0).entries(), row.entries())
+        && Arrays.equals(storeAt(through + 1).feed(query, 0).references(), row.references())) {
       through++;
     }
-    return new StoreApi.FeedRow(through, entries);
+    return storeAt(query.cut()).feed(query, through);
   }
 
   private FakeStore storeAt(long cut) {

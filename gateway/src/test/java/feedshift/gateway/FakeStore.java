@@ -8,7 +8,10 @@ import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.EventView;
 import feedshift.core.FeedKey;
+import feedshift.core.FeedKind;
+import feedshift.core.FollowState;
 import feedshift.core.PostState;
+import feedshift.core.RestaurantTag;
 import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
@@ -17,22 +20,51 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Answers store reads from a cut's events, the slow and obvious way. */
 record FakeStore(List<Event> events) {
-  long[] feed(StoreApi.FeedQuery query) {
+  /** This author's posts reach home feeds only by a reference. */
+  static final long REFERRED_AUTHOR = 4242;
+
+  /** This restaurant is not found under its tag. */
+  static final long CROWDED_OUT_RESTAURANT = 7007;
+
+  StoreApi.FeedRow feed(StoreApi.FeedQuery query, long validThrough) {
+    boolean refers = query.kind() == FeedKind.HOME && follows(query, REFERRED_AUTHOR);
+    return new StoreApi.FeedRow(
+        validThrough,
+        entries(
+            query.stretch(),
+            post -> belongs(post, query) && !(refers && post.actor() == REFERRED_AUTHOR)),
+        refers ? new long[] {REFERRED_AUTHOR, FeedKey.END_OF_TIME - 1} : new long[0]);
+  }
+
+  StoreApi.Referred referred(StoreApi.ReferencesQuery query) {
+    return new StoreApi.Referred(
+        entries(query.stretch(), post -> post.actor() == query.references()[0]));
+  }
+
+  private long[] entries(StoreApi.Stretch stretch, Predicate<Event> belongs) {
     return events.stream()
         .filter(e -> e.type().isPost() && e.equals(firstWithIdentity(e)))
         .map(e -> PostState.shown(state(e.actor(), e.id())))
         .filter(e ->
             e != null
-                && belongs(e, query)
-                && (query.after() == null || key(e).compareTo(query.after()) > 0))
+                && belongs.test(e)
+                && !stretch.hides(e.actor(), e.id())
+                && (stretch.after() == null || key(e).compareTo(stretch.after()) > 0))
         .sorted(Comparator.comparing(FakeStore::key))
-        .limit(query.limit())
-        .flatMapToLong(e -> Arrays.stream(new long[] {e.time(), e.id(), e.actor(), e.subject()}))
+        .limit(stretch.limit())
+        .flatMapToLong(
+            e -> Arrays.stream(new long[] {e.time(), e.id(), e.actor(), tag(e.subject())}))
         .toArray();
+  }
+
+  private static int tag(long restaurant) {
+    return RestaurantTag.of(restaurant, LAYOUT.sharding());
   }
 
   StoreApi.Gathered gather(StoreApi.GatherQuery query) {
@@ -54,8 +86,22 @@ record FakeStore(List<Event> events) {
     Arrays.stream(query.users()).forEach(user -> count(Subject.USER, user, 0, users));
     Arrays.stream(query.restaurants())
         .forEach(key -> count(Subject.RESTAURANT, key, 0, restaurants));
+    LongArrayList tagged = new LongArrayList();
+    events.stream()
+        .filter(e -> e.type().isPost() && e.subject() != CROWDED_OUT_RESTAURANT)
+        .map(Event::subject)
+        .distinct()
+        .filter(key -> Arrays.stream(query.tags()).anyMatch(tag -> tag == tag(key)))
+        .forEach(key -> {
+          tagged.add(key.longValue());
+          count(Subject.RESTAURANT, key, 0, tagged);
+        });
     return new StoreApi.Gathered(
-        posts.toLongArray(), bodies, users.toLongArray(), restaurants.toLongArray());
+        posts.toLongArray(),
+        bodies,
+        users.toLongArray(),
+        restaurants.toLongArray(),
+        tagged.toLongArray());
   }
 
   /** The shards that a gather touches. */
@@ -63,7 +109,9 @@ record FakeStore(List<Event> events) {
     LongArrayList keys = new LongArrayList(query.users());
     keys.addElements(0, query.restaurants());
     IntStream.range(0, query.posts().length / 2).forEach(i -> keys.add(query.posts()[2 * i]));
-    return keys.longStream().mapToInt(LAYOUT::shardOf);
+    return IntStream.concat(
+        keys.longStream().mapToInt(LAYOUT.sharding()::contentOf),
+        Arrays.stream(query.tags()).map(tag -> RestaurantTag.shardOf(tag, LAYOUT.sharding())));
   }
 
   static byte[] bytes(Event event) {
@@ -81,21 +129,25 @@ record FakeStore(List<Event> events) {
 
   private boolean belongs(Event post, StoreApi.FeedQuery query) {
     return switch (query.kind()) {
-      case HOME -> post.actor() == query.subject() || follows(query.subject(), post.actor());
+      case HOME -> post.actor() == query.subject() || follows(query, post.actor());
       case POSTS -> post.actor() == query.subject();
       case RESTAURANT -> post.subject() == query.subject();
     };
   }
 
-  private boolean follows(long user, long author) {
-    return events.stream()
-        .filter(e ->
-            e.actor() == user
-                && e.subject() == author
-                && (e.type() == EventType.FOLLOW || e.type() == EventType.UNFOLLOW))
-        .max(Comparator.comparingLong(Event::time))
-        .map(e -> e.type() == EventType.FOLLOW)
-        .orElse(false);
+  private boolean follows(StoreApi.FeedQuery query, long author) {
+    LongStream saved =
+        events.stream()
+            .filter(e ->
+                e.actor() == query.subject()
+                    && e.subject() == author
+                    && (e.type() == EventType.FOLLOW || e.type() == EventType.UNFOLLOW))
+            .mapToLong(e -> FollowState.stamp(e.time(), e.type() == EventType.FOLLOW));
+    LongStream own =
+        query.follows().stream()
+            .filter(f -> f.followee() == author)
+            .mapToLong(StoreApi.OwnFollow::stamp);
+    return FollowState.follows(LongStream.concat(saved, own).max().orElse(FollowState.NEVER));
   }
 
   private byte[] state(long author, long id) {

@@ -7,8 +7,8 @@ import static feedshift.gateway.Fixtures.json;
 import feedshift.core.Cut;
 import feedshift.core.Event;
 import feedshift.core.EventType;
+import feedshift.core.FeedEntries;
 import feedshift.core.FeedKind;
-import feedshift.core.StoreApi;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +26,7 @@ final class JsonBenchmark {
     Random random = new Random(1);
     LongSupplier id = () -> random.nextLong() >>> 1;
     List<String> lines = new ArrayList<>();
-    long[] row = new long[50 * StoreApi.FeedRow.WIDTH];
+    long[] row = new long[50 * FeedEntries.WIDTH];
     for (int i = 0; i < 5000; i++) {
       String fields =
           i % 20 == 0

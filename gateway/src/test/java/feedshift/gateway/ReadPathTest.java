@@ -109,7 +109,14 @@ class ReadPathTest {
     for (int i = 0; i < 8; i++) {
       long post = 11 + 2L * random.nextInt(8);
       sim.write(
-          switch (random.nextInt(4)) {
+          switch (random.nextInt(6)) {
+            case 2 -> onPost(1, 200 + i, "delete", 1, random.nextBoolean() ? 15 : 9);
+            case 3 ->
+                event(
+                    1,
+                    200 + i,
+                    random.nextBoolean() ? "follow" : "unfollow",
+                    "'user':" + (2 + i % 2));
             case 0 -> onPost(1, 200 + i, random.nextBoolean() ? "like" : "unlike", 2, 20);
             case 1 -> onPost(1, 200 + i, "edit", 1, post);
             default -> event(1, post, "photo", "'url':'u','restaurant':" + (7 + post % 3));
@@ -134,15 +141,40 @@ class ReadPathTest {
   }
 
   @Test
-  void aFollowOrADeleteWaitsForItsCut() {
-    sim.write(checkin(2, 1), checkin(1, 2));
+  void aFollowAnUnfollowAndADeleteShowBeforeTheirCut() {
+    sim.write(checkin(2, 1), checkin(1, 2), checkin(3, 3), event(1, 4, "follow", "'user':3"));
     cluster.show();
-    sim.write(event(1, 3, "follow", "'user':2"));
+    sim.write(event(1, 5, "follow", "'user':2"));
     assertThat(sim.get("/v1/users/2/counters?viewer=1").number("/followed")).isOne();
-    assertThat(sim.getBeforeCut("/v1/users/1/feed").ids()).containsExactly("2", "1");
-    sim.write(onPost(1, 4, "delete", 1, 2));
-    assertThat(sim.get("/v1/users/1/feed").status()).isEqualTo(503);
-    assertThat(sim.getBeforeCut("/v1/restaurants/7/feed?viewer=1").ids()).containsExactly("1");
+    assertThat(sim.get("/v1/users/1/feed").ids()).containsExactly("3", "2", "1");
+    sim.write(event(1, 6, "unfollow", "'user':3"));
+    assertThat(sim.get("/v1/users/1/feed?limit=2").ids()).containsExactly("2", "1");
+    sim.write(onPost(1, 7, "delete", 1, 2));
+    assertThat(sim.get("/v1/users/1/feed").ids()).containsExactly("1");
+    assertThat(sim.get("/v1/restaurants/7/feed?viewer=1").ids()).containsExactly("3", "1");
+    assertThat(sim.get("/v1/users/1/posts/2?viewer=1").status()).isEqualTo(410);
+    assertThat(sim.get("/v1/restaurants/7/feed").ids()).containsExactly("3", "2", "1");
+  }
+
+  @Test
+  void aReferenceIsMergedIntoEveryPage() {
+    long referred = FakeStore.REFERRED_AUTHOR;
+    sim.write(checkin(referred, 1), checkin(1, 2), checkin(referred, 3), checkin(referred, 4));
+    sim.write(event(1, 5, "follow", "'user':" + referred));
+    cluster.show();
+    Reply first = sim.get("/v1/users/1/feed?limit=3");
+    assertThat(first.ids()).containsExactly("4", "3", "2");
+    assertThat(sim.get("/v1/users/1/feed?cursor=" + first.json().get("next").asString()).ids())
+        .containsExactly("1");
+  }
+
+  @Test
+  void aRestaurantThatItsTagDoesNotFindIsAskedForByItsId() {
+    String restaurant = "'restaurant':" + FakeStore.CROWDED_OUT_RESTAURANT;
+    sim.write(event(1, 1, "checkin", restaurant), event(2, 1, "checkin", restaurant));
+    cluster.show();
+    assertThat(sim.get("/v1/users/1/posts").number("/entries/0/counters/restaurant/checkins"))
+        .isEqualTo(2);
   }
 
   @Test

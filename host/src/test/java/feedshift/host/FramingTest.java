@@ -49,7 +49,11 @@ class FramingTest {
   void aLargeAnswerIsCopiedOnceOnItsWayOut() {
     var gathered =
         new StoreApi.Gathered(
-            new long[400], Collections.nCopies(200, new byte[32 << 10]), new long[9], new long[9]);
+            new long[400],
+            Collections.nCopies(200, new byte[32 << 10]),
+            new long[9],
+            new long[9],
+            new long[0]);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     ByteWriter first = Frames.detach(Frames.answer(1, StoreApi.GATHER, gathered));
     long before = threads.getCurrentThreadAllocatedBytes();

@@ -5,7 +5,6 @@ import feedshift.engine.Run;
 import feedshift.engine.Runs;
 import feedshift.engine.Table;
 import feedshift.runtime.Pacer;
-import feedshift.views.Tables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,13 +36,13 @@ final class Base {
   private @Nullable FoldSource source;
   private volatile long bytes;
 
-  Base(Tables tables, int buckets) {
-    this.tables = tables.all();
+  Base(List<Table> tables, int buckets) {
+    this.tables = tables;
     contents =
         this.tables.stream()
             .map(table ->
                 switch (table.merger()) {
-                  case Table.RowMerger merger -> new FeedRows(merger, tables.order(), buckets);
+                  case Table.RowMerger _ -> new FeedRows(buckets);
                   case Table.CellMerger merger -> new CellRows(merger, buckets);
                 })
             .toArray(BaseTable[]::new);

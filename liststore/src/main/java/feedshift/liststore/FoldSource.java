@@ -38,12 +38,11 @@ final class FoldSource {
   }
 
   ByteReader value() {
-    ByteReader value = cells.value();
-    bytesRead += KEY_BYTES + value.remaining();
-    return value;
+    return cells.value();
   }
 
   void advance() {
+    bytesRead += KEY_BYTES + cells.value().remaining();
     hasCell = cells.next();
   }
 

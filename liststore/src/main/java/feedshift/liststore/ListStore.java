@@ -1,6 +1,5 @@
 package feedshift.liststore;
 
-import feedshift.engine.MemoryRun;
 import feedshift.engine.Run;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Snapshot;
@@ -23,24 +22,28 @@ public final class ListStore implements Store {
   private static final long LEAST_FOLD_BYTES = 16 << 10;
 
   private static final int FOLDED_PER_APPENDED_BYTE = 4;
+  private static final long MOST_PIECE_BYTES = 16 << 20;
   private static final long SMALL_HEAP_BYTES = 2L << 30;
 
-  private final Tables tables;
   private final Window window;
   private final long leastFoldBytes;
+  private final long pieceBytes;
   private volatile Base base;
   private volatile byte[] position = {};
   private long appendedBytes;
 
-  public ListStore(Host host, Tables tables) {
-    this(tables, host.heapBytes() < SMALL_HEAP_BYTES ? 64 : 1024, LEAST_FOLD_BYTES);
+  public ListStore(Host host) {
+    this(
+        host.heapBytes() < SMALL_HEAP_BYTES ? 64 : 1024,
+        LEAST_FOLD_BYTES,
+        Math.min(MOST_PIECE_BYTES, host.heapBytes() / 16));
   }
 
-  ListStore(Tables tables, int buckets, long leastFoldBytes) {
-    this.tables = tables;
+  ListStore(int buckets, long leastFoldBytes, long pieceBytes) {
+    this.pieceBytes = pieceBytes;
     this.leastFoldBytes = leastFoldBytes;
-    window = new Window(tables.all());
-    base = new Base(tables, buckets);
+    window = new Window(Tables.all());
+    base = new Base(Tables.all(), buckets);
   }
 
   @Override
@@ -55,14 +58,17 @@ public final class ListStore implements Store {
 
   @Override
   public RunBuilder newRun(long expectedBytes, Pacer pacer) {
-    return MemoryRun.builder(pacer);
+    return new PiecedRun.Builder(pieceBytes, pacer);
   }
 
   @Override
   public void append(Run run, byte[] position) {
-    window.append(run);
-    this.position = position.clone();
     appendedBytes += run.bytes();
+    PiecedRun pieces = (PiecedRun) run;
+    for (Run piece; (piece = pieces.take()) != null; ) {
+      window.append(piece);
+    }
+    this.position = position.clone();
   }
 
   @Override
@@ -104,6 +110,6 @@ public final class ListStore implements Store {
   @Override
   public void close() {
     window.close();
-    base = new Base(tables, 1);
+    base = new Base(Tables.all(), 1);
   }
 }

@@ -37,7 +37,7 @@ class ListStoreTest {
   void everyReadableVersionEqualsTheSortedMap(@ForAll long seed) {
     Random random = new Random(seed);
     Model model = new Model(random);
-    ListStore store = new ListStore(Model.TABLES, 2, random.nextBoolean() ? 50 : 100_000);
+    ListStore store = new ListStore(2, random.nextBoolean() ? 50 : 100_000, Long.MAX_VALUE);
     TreeMap<Long, Map<CellKey, String>> readable = new TreeMap<>();
     List<Pinned> pins = new ArrayList<>();
     int kept = random.nextInt(30);
@@ -64,7 +64,7 @@ class ListStoreTest {
   @Test
   void aSnapshotStaysRightWhileItsRunsAreFoldedRowByRow() {
     Model model = new Model(new Random(1));
-    ListStore store = new ListStore(Model.TABLES, 2, 1);
+    ListStore store = new ListStore(2, 1, Long.MAX_VALUE);
     for (int round = 0; round < 3; round++) {
       for (int i = 0; i < 23; i++) {
         store.append(model.change(store), MARK);
@@ -84,7 +84,7 @@ class ListStoreTest {
   @Test
   void aLongPinMergesTheWindowAndItsReleaseDrainsIt() {
     Model model = new Model(new Random(2));
-    ListStore store = new ListStore(new SimWorld(1).host(0), Model.TABLES);
+    ListStore store = new ListStore(new SimWorld(1).host(0));
     store.append(model.change(store), MARK);
     Pinned pinned = new Pinned(store.pin(1), model.cells());
     for (int i = 0; i < 1500; i++) {
@@ -106,7 +106,7 @@ class ListStoreTest {
   @Test
   void readersOnOtherThreadsSeeEachCellOnce() throws Exception {
     int rows = 300;
-    ListStore store = new ListStore(Model.TABLES, 2, 500);
+    ListStore store = new ListStore(2, 500, Long.MAX_VALUE);
     AtomicBoolean done = new AtomicBoolean();
     try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
       var readers =

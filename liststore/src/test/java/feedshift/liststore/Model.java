@@ -3,17 +3,19 @@ package feedshift.liststore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Counters;
-import feedshift.core.FeedKind;
 import feedshift.engine.CellSink;
 import feedshift.engine.Run;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
-import feedshift.views.FeedCells;
-import feedshift.views.Tables;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.feeds.Chunk;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.feeds.Markers;
+import feedshift.views.feeds.RowWriter;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,13 +27,10 @@ import java.util.TreeSet;
 
 /** A shard as sorted maps, which makes up random changes and writes them as runs. */
 final class Model {
-  /** Higher ordinals are newer. */
-  static final Tables TABLES = new Tables((first, second) -> Integer.compare(second, first));
-
-  static final Table FEEDS = TABLES.feed(FeedKind.HOME);
-  static final Table FOLLOWS = TABLES.follows();
-  static final Table COUNTERS = TABLES.counters(Counters.Subject.POST);
-  static final List<Table> USED = List.of(FEEDS, FOLLOWS, COUNTERS);
+  static final Table FEEDS = FeedTables.HOME;
+  static final Table FOLLOWS = FeedTables.FOLLOWS;
+  static final Table COUNTERS = CounterTables.of(Counters.Subject.POST);
+  static final List<Table> USED = List.of(FOLLOWS, FEEDS, COUNTERS);
   static final long[] ROWS = {0, 1, 2, 77, 1000, 1L << 40, Long.MAX_VALUE - 1, Long.MAX_VALUE};
 
   record CellKey(int table, long row, long column) implements Comparable<CellKey> {
@@ -46,10 +45,12 @@ final class Model {
     }
   }
 
+  private static final int AUTHORS = 7;
+
   private final Random random;
   private final Map<Long, TreeSet<Integer>> feeds = new TreeMap<>();
   private final TreeMap<CellKey, Long> numbers = new TreeMap<>();
-  private int newestOrdinal;
+  private int newestPost;
 
   Model(Random random) {
     this.random = random;
@@ -59,18 +60,41 @@ final class Model {
     return HexFormat.of().formatHex(bytes, offset, offset + length);
   }
 
+  /** A feed's chunks may end anywhere, so each of its entries stands for a cell. */
   static CellSink collect(Table table, Map<CellKey, String> into) {
-    return (row, column, value, offset, length) ->
+    return (row, column, value, offset, length) -> {
+      ByteReader cell = new ByteReader(value, offset, length);
+      if (!table.equals(FEEDS)) {
         assertThat(into.put(new CellKey(table.id(), row, column), hex(value, offset, length)))
             .isNull();
+      } else if (Chunk.count(cell) > 0) {
+        for (Chunk entry = new Chunk().open(cell); entry.next(); ) {
+          String shown = entry.time + " " + entry.author + " " + entry.isRemoval;
+          assertThat(into.put(entryKey(row, (int) entry.id), shown)).isNull();
+        }
+      }
+    };
+  }
+
+  /** A post is a number. Higher ones are newer, and each three have one time. */
+  private static long time(int post) {
+    return 1L + post / 3;
+  }
+
+  private static long author(int post) {
+    return post % AUTHORS;
+  }
+
+  private static CellKey entryKey(long row, int post) {
+    return new CellKey(FEEDS.id(), row, Long.MAX_VALUE - post);
   }
 
   /** Every cell that the store should now hold. */
   Map<CellKey, String> cells() {
     TreeMap<CellKey, String> cells = new TreeMap<>();
     feeds.forEach((row, feed) ->
-        FeedCells.write(
-            row, new IntArrayList(feed.descendingSet()), new ByteWriter(), collect(FEEDS, cells)));
+        feed.forEach(
+            post -> cells.put(entryKey(row, post), time(post) + " " + author(post) + " false")));
     numbers.forEach((key, number) -> cells.put(key, HexFormat.of().formatHex(encode(key, number))));
     return cells;
   }
@@ -78,8 +102,8 @@ final class Model {
   Run change(Store store) {
     try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
       if (random.nextInt(10) > 0) {
-        changeFeeds(run.table(FEEDS));
         changeNumbers(FOLLOWS, run.table(FOLLOWS));
+        changeFeeds(run.table(FEEDS));
         changeNumbers(COUNTERS, run.table(COUNTERS));
       }
       return run.finish();
@@ -98,22 +122,26 @@ final class Model {
       for (int i = emptied ? 0 : size(); i > 0; i--) {
         toggled.add(
             switch (random.nextInt(12)) {
-              case 0 -> random.nextInt(newestOrdinal + 1);
-              case 1 ->
-                  Objects.requireNonNullElse(feed.floor(random.nextInt(newestOrdinal + 9)), 0);
-              default -> ++newestOrdinal;
+              case 0 -> random.nextInt(newestPost + 1);
+              case 1 -> Objects.requireNonNullElse(feed.floor(random.nextInt(newestPost + 9)), 0);
+              default -> ++newestPost;
             });
       }
-      IntArrayList entries = new IntArrayList();
-      for (int ordinal : toggled.descendingSet()) {
-        if (feed.remove(ordinal)) {
-          entries.add(FeedCells.removalOf(ordinal));
-        } else {
-          feed.add(ordinal);
-          entries.add(ordinal);
-        }
+      Markers markers = new Markers();
+      if (!emptied && random.nextInt(25) == 0) {
+        long unfollowed = random.nextInt(AUTHORS);
+        markers.add(unfollowed, 0, true);
+        feed.removeIf(post -> author(post) == unfollowed);
       }
-      FeedCells.write(row, entries, new ByteWriter(), out);
+      RowWriter writer = new RowWriter().start(row, markers, out);
+      for (int post : toggled.descendingSet()) {
+        boolean isRemoval = feed.remove(post);
+        if (!isRemoval) {
+          feed.add(post);
+        }
+        writer.add(time(post), post, author(post), 0, isRemoval);
+      }
+      writer.finish();
     }
   }
 

@@ -1,7 +1,7 @@
 package feedshift.log;
 
 import feedshift.core.LogApi.Place;
-import feedshift.views.ChangeSet;
+import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

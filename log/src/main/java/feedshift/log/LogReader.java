@@ -5,7 +5,7 @@ import feedshift.core.Dc;
 import feedshift.core.LogApi.Place;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
-import feedshift.views.Search;
+import feedshift.views.sort.Search;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,6 +43,16 @@ final class LogReader {
         ? to
         : stopAt(
             Math.ceilDiv(firstEntry(from, to).eventBytes(), chunkBytes) * chunkBytes, from, to);
+  }
+
+  /** The committed entry with an index, or the next after it. */
+  LogPoint pointAt(long index) {
+    return find(point -> point.index() >= index);
+  }
+
+  /** The committed entry that lies about so many bytes after another, or else the last. */
+  LogPoint pointAfter(LogPoint start, long bytes) {
+    return find(point -> point.eventBytes() >= start.eventBytes() + Math.max(1, bytes));
   }
 
   /** Visits a committed range's events, in the log's order. */

@@ -56,6 +56,11 @@ public final class LogRole {
         LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
     host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).ownWrites().saved());
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
+    host.serve(
+        LogApi.NEWEST_POSTS,
+        (from, query) -> replica(query.partition()).ranges().newestPosts(query));
+    host.serve(
+        LogApi.POST_SUMS, (from, query) -> replica(query.partition()).ranges().postSums(query));
     host.serve(LogApi.EVENTS, (from, query) -> replica(query.partition()).ranges().events(query));
     host.serve(LogApi.KNOWN, (from, query) -> replica(query.partition()).lookups().known(query));
     host.serve(

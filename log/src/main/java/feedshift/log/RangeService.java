@@ -2,21 +2,25 @@ package feedshift.log;
 
 import feedshift.core.Dc;
 import feedshift.core.EventView;
-import feedshift.core.Layout;
+import feedshift.core.LogApi;
 import feedshift.core.LogApi.Changes;
 import feedshift.core.LogApi.ChangesQuery;
 import feedshift.core.LogApi.Events;
 import feedshift.core.LogApi.EventsQuery;
 import feedshift.core.LogApi.Place;
+import feedshift.core.Sharding;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Refused;
-import feedshift.views.ChangeWriter;
+import feedshift.views.changes.ChangeWriter;
+import feedshift.views.changes.EarlierPosts;
+import feedshift.views.directory.PostDirectory;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -40,6 +44,7 @@ final class RangeService {
   private final RecentEntries recent;
   private final LogReader reader;
   private final IndexKeeper indexKeeper;
+  private final DirectoryKeeper directory;
   private final Waiters waiters;
   private final Witnesses witnesses;
   private final Caches caches;
@@ -52,6 +57,7 @@ final class RangeService {
       RecentEntries recent,
       LogReader reader,
       IndexKeeper indexKeeper,
+      DirectoryKeeper directory,
       Waiters waiters,
       Witnesses witnesses,
       Caches caches) {
@@ -59,6 +65,7 @@ final class RangeService {
     this.recent = recent;
     this.reader = reader;
     this.indexKeeper = indexKeeper;
+    this.directory = directory;
     this.waiters = waiters;
     this.witnesses = witnesses;
     this.caches = caches;
@@ -78,6 +85,35 @@ final class RangeService {
       shards.add(derived.changes().shards()[shard]);
     }
     return new Changes(derived.reached(), derived.changes().headers(), shards, nextStops);
+  }
+
+  CompletableFuture<LogApi.NewestPosts> newestPosts(LogApi.NewestPostsQuery query) {
+    Sharding sharding = partition.layout().sharding();
+    return fromDirectory(
+        query.place(),
+        query.replay(),
+        posts -> new LogApi.NewestPosts(EarlierPosts.list(posts, query, sharding)));
+  }
+
+  CompletableFuture<LogApi.PostSums> postSums(LogApi.PostSumsQuery query) {
+    return fromDirectory(
+        query.place(),
+        true,
+        posts -> new LogApi.PostSums(posts.sums(query.references(), query.place())));
+  }
+
+  private <T> CompletableFuture<T> fromDirectory(
+      Place place, boolean yields, Function<PostDirectory, T> reading) {
+    return onceCommitted(
+        place,
+        place,
+        () ->
+            limited(
+                yields ? backgroundRequests : urgentRequests,
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> directory.read(place, reading),
+                        yields ? partition.host().background() : partition.host().workers())));
   }
 
   CompletableFuture<Events> events(EventsQuery query) {
@@ -169,16 +205,9 @@ final class RangeService {
   }
 
   private ChangeCache.Derived derive(Place from, Place to) {
-    Layout layout = partition.layout();
-    ChangeWriter writer = new ChangeWriter(layout.shards());
-    int[] streams = {
-      layout.stream(Dc.EAST, partition.number()), layout.stream(Dc.WEST, partition.number())
-    };
-    scan(
-        from,
-        to,
-        (event, stream, offset, counts) ->
-            writer.add(event, streams[stream.ordinal()], offset, counts));
+    Sharding sharding = partition.layout().sharding();
+    ChangeWriter writer = directory.read(to, posts -> new ChangeWriter(sharding, posts, from, to));
+    scan(from, to, writer::add);
     partition.metrics().derivedEvents.inc(to.east() - from.east() + to.west() - from.west());
     return new ChangeCache.Derived(to, writer.finish());
   }

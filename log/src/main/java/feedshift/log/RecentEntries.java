@@ -1,7 +1,7 @@
 package feedshift.log;
 
 import feedshift.core.Dc;
-import feedshift.views.Search;
+import feedshift.views.sort.Search;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

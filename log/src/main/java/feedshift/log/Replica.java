@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Replica implements ReplicatedLog.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration DIRECTORY_TICK = Duration.ofMillis(200);
   private static final long MIN_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -28,6 +29,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final RecentEntries recent;
   private final Waiters waiters;
   private final OwnWritesService ownWrites;
+  private final DirectoryKeeper directory;
   private final RangeService ranges;
   private final Lookups lookups;
   private final Inbox inbox;
@@ -77,7 +79,10 @@ final class Replica implements ReplicatedLog.Listener {
     provenance = new Provenance(partition, loop, this::log, recent, witnesses, indexCheck);
     LogReader reader = new LogReader(this::log, recent);
     lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
-    ranges = new RangeService(partition, recent, reader, indexKeeper, waiters, witnesses, caches);
+    directory = new DirectoryKeeper(partition, folder, recent, reader);
+    ranges =
+        new RangeService(
+            partition, recent, reader, indexKeeper, directory, waiters, witnesses, caches);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     handedOverAt = host.nanoTime();
@@ -94,6 +99,7 @@ final class Replica implements ReplicatedLog.Listener {
             recent.committed().index(),
             this));
     loop.execute(() -> loop.every(TICK, this::tick));
+    loop.execute(() -> loop.every(DIRECTORY_TICK, () -> directory.keepUp(ownWrites.isReady())));
   }
 
   OwnWritesService ownWrites() {
@@ -144,6 +150,7 @@ final class Replica implements ReplicatedLog.Listener {
     return provenance.isServing()
         && ownWrites.isReady()
         && indexKeeper.isComplete()
+        && directory.isReady()
         && log().leader() != Refused.NO_LEADER
         && (!isLeading() || witnesses.objectionTo(recent.committed()) == null);
   }

@@ -20,10 +20,13 @@ import feedshift.core.LogApi;
 import feedshift.core.LogApi.Changes;
 import feedshift.core.LogApi.ChangesQuery;
 import feedshift.core.LogApi.Place;
+import feedshift.core.Sharding;
+import feedshift.engine.RunsSnapshot;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Refused;
-import feedshift.views.ChangeSet;
-import feedshift.views.ChangeWriter;
+import feedshift.views.changes.ChangeSet;
+import feedshift.views.changes.ChangeWriter;
+import feedshift.views.directory.PostDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,12 +43,17 @@ class ChangesTest {
   }
 
   private static void assertDerivedFrom(List<Event> eastEvents, long from, Changes changes) {
-    ChangeWriter writer = new ChangeWriter(4);
+    ChangeWriter writer =
+        new ChangeWriter(
+            Sharding.unsplit(4),
+            new PostDirectory(new RunsSnapshot(List.of())),
+            new Place(from, 0),
+            changes.reached());
     ByteReader in =
         new ByteReader(
             request(eastEvents.subList((int) from, (int) changes.reached().east())).events());
     for (long offset = from; in.hasRemaining(); offset++) {
-      writer.add(new EventView().wrapNext(in), 0, offset, true);
+      writer.add(new EventView().wrapNext(in), EAST, offset, true);
     }
     ChangeSet expected = writer.finish();
     assertArrayEquals(expected.headers(), changes.headers());

@@ -1,7 +1,6 @@
 package feedshift.peers;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import feedshift.core.StoreApi;
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -11,14 +10,17 @@ import java.util.Arrays;
 final class Page {
   static final int LIMIT = 50;
 
-  private final long[] entries = new long[LIMIT * StoreApi.FeedRow.WIDTH];
+  /** Time, id, author and restaurant. */
+  private static final int WIDTH = 4;
+
+  private final long[] entries = new long[LIMIT * WIDTH];
   private final long[] posts = new long[LIMIT];
   private final long[] counts = new long[2 * LIMIT];
   private int size;
 
   /** Adds an entry, and gives its place. */
   int add(long time, long id, long author, long restaurant) {
-    int at = size * StoreApi.FeedRow.WIDTH;
+    int at = size * WIDTH;
     entries[at] = time;
     entries[at + 1] = id;
     entries[at + 2] = author;
@@ -29,13 +31,6 @@ final class Page {
   /** Adds an entry that {@link Keys#putEntry} wrote. */
   void add(ByteBuffer from, int at) {
     add(from.getLong(at), from.getLong(at + 8), from.getLong(at + 16), from.getLong(at + 24));
-  }
-
-  /** Adds entries in the form of {@link StoreApi.FeedRow}. */
-  void addAll(long[] row) {
-    for (int at = 0; at < row.length; at += StoreApi.FeedRow.WIDTH) {
-      add(row[at], row[at + 1], row[at + 2], row[at + 3]);
-    }
   }
 
   /** The body runs from {@code offset} to the array's end. */
@@ -54,15 +49,15 @@ final class Page {
   }
 
   long id(int at) {
-    return entries[at * StoreApi.FeedRow.WIDTH + 1];
+    return entries[at * WIDTH + 1];
   }
 
   long author(int at) {
-    return entries[at * StoreApi.FeedRow.WIDTH + 2];
+    return entries[at * WIDTH + 2];
   }
 
   long restaurant(int at) {
-    return entries[at * StoreApi.FeedRow.WIDTH + 3];
+    return entries[at * WIDTH + 3];
   }
 
   /** Each of the page's authors, once. */
@@ -77,7 +72,7 @@ final class Page {
   private LongArrayList distinct(int field) {
     LongArrayList ids = new LongArrayList(size);
     for (int at = 0; at < size; at++) {
-      long id = entries[at * StoreApi.FeedRow.WIDTH + field];
+      long id = entries[at * WIDTH + field];
       if (!ids.contains(id)) {
         ids.add(id);
       }

@@ -4,28 +4,29 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.Counters.Subject;
 import feedshift.core.Dc;
 import feedshift.core.Event;
-import feedshift.core.EventView;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
+import feedshift.core.RestaurantTag;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
+import feedshift.core.StoreApi;
 import feedshift.engine.CellSink;
 import feedshift.engine.RowStore;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.host.RealHost;
-import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
-import feedshift.views.ChangeWriter;
-import feedshift.views.CounterCell;
-import feedshift.views.FeedCells;
-import feedshift.views.PostDirectory;
-import feedshift.views.ShardReader;
+import feedshift.views.Gathering;
 import feedshift.views.Tables;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import feedshift.views.counters.CounterCell;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.feeds.FeedReader;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.feeds.Markers;
+import feedshift.views.feeds.RowWriter;
+import feedshift.views.posts.PostBodies;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Feedshift's row store together with the post directory that its feed entries point into. */
+/** Feedshift's row store, with the cells that a shard holds. */
 final class RowEngine implements Engine {
   private static final long MEMORY_BYTES = 64 << 20;
 
@@ -48,9 +49,6 @@ final class RowEngine implements Engine {
 
   private final Dataset data;
   private final RealHost host;
-  private final DiskFile directoryFile;
-  private final ShardReader reader;
-  private final Tables tables;
   private RowStore store;
   private byte[] position = {};
 
@@ -87,9 +85,6 @@ final class RowEngine implements Engine {
                     0,
                     List.of(node.withCacheMb(CACHE_MB)))),
             0);
-    directoryFile = host.disk().open("posts.directory");
-    reader = new ShardReader(PostDirectory.open(1, directoryFile, 0));
-    tables = reader.tables();
     store = open();
   }
 
@@ -97,7 +92,7 @@ final class RowEngine implements Engine {
     return RowStore.open(
         host,
         host.disk().folder("rows"),
-        tables.all(),
+        Tables.all(),
         new RowStore.Options(MEMORY_BYTES, FLUSH_EVERY, () -> Pacer.NONE, host::crash, true));
   }
 
@@ -112,15 +107,13 @@ final class RowEngine implements Engine {
   }
 
   private Runnable encode(Batch batch, long expectedBytes) {
-    byte[] headers = headers(batch);
     List<Packed> cells = cells(batch);
     return () -> {
       while (store.isBehind()) {
         Tasks.sleep(Duration.ofMillis(1));
       }
-      reader.directory().learn(headers, new IntArrayList());
       try (RunBuilder run = store.newRun(expectedBytes, Pacer.NONE)) {
-        for (Table table : tables.all()) {
+        for (Table table : Tables.all()) {
           CellSink out = run.table(table);
           cells
               .get(table.id())
@@ -138,17 +131,8 @@ final class RowEngine implements Engine {
     };
   }
 
-  /** Posts reach the directory in order, so a post's number is its ordinal. */
-  private byte[] headers(Batch batch) {
-    ChangeWriter changes = new ChangeWriter(1);
-    for (int post = batch.from(); post < batch.to(); post++) {
-      changes.add(new EventView().wrapNext(new ByteReader(data.bodies[post])), 0, post, false);
-    }
-    return changes.finish().headers();
-  }
-
   private List<Packed> cells(Batch batch) {
-    List<Packed> cells = tables.all().stream().map(_ -> new Packed()).toList();
+    List<Packed> cells = Tables.all().stream().map(_ -> new Packed()).toList();
     Function<Table, CellSink> sinks =
         table ->
             (row, column, value, offset, length) ->
@@ -158,36 +142,41 @@ final class RowEngine implements Engine {
                     .putLong(row)
                     .putLong(column)
                     .putSized(value, offset, length);
-    ByteWriter scratch = new ByteWriter();
+    RowWriter writer = new RowWriter();
     for (FeedKind kind : FeedKind.values()) {
       for (Batch.Row row : batch.rows(kind)) {
-        FeedCells.write(
-            row.subject(), IntArrayList.wrap(row.posts()), scratch, sinks.apply(tables.feed(kind)));
+        writer.start(row.subject(), new Markers(), sinks.apply(FeedTables.of(kind)));
+        for (int number : row.posts()) {
+          Event post = data.posts[number];
+          int tag = RestaurantTag.of(post.subject(), Sharding.unsplit(1));
+          writer.add(post.time(), post.id(), post.actor(), tag, false);
+        }
+        writer.finish();
       }
     }
     for (int post : batch.posts()) {
       Event event = data.posts[post];
       sinks
-          .apply(tables.posts())
+          .apply(PostBodies.TABLE)
           .add(event.actor(), event.id(), data.bodies[post], 0, data.bodies[post].length);
       if (data.likes[post] > 0) {
         addCounters(
             event.actor(),
             event.id(),
             data.likes[post],
-            sinks.apply(tables.counters(Subject.POST)));
+            sinks.apply(CounterTables.of(Subject.POST)));
       }
     }
     for (Batch.Row row : batch.rows(FeedKind.POSTS)) {
       addCounters(
-          row.subject(), 0, Batch.counts(data, row), sinks.apply(tables.counters(Subject.USER)));
+          row.subject(), 0, Batch.counts(data, row), sinks.apply(CounterTables.of(Subject.USER)));
     }
     for (Batch.Row row : batch.rows(FeedKind.RESTAURANT)) {
       addCounters(
           row.subject(),
           0,
           Batch.counts(data, row),
-          sinks.apply(tables.counters(Subject.RESTAURANT)));
+          sinks.apply(CounterTables.of(Subject.RESTAURANT)));
     }
     return cells;
   }
@@ -209,7 +198,6 @@ final class RowEngine implements Engine {
       cpu = Cpu.ofThisProcess();
       Tasks.sleep(Duration.ofSeconds(1));
     } while (cpu.seconds() > IDLE_CPU_SECONDS);
-    directoryFile.sync();
     store.close();
     store = open();
     if (!Arrays.equals(store.position(), position)) {
@@ -220,43 +208,25 @@ final class RowEngine implements Engine {
   @Override
   public Page firstPage(long user) {
     try (Snapshot snapshot = Objects.requireNonNull(store.read(store.version()))) {
-      Page page = new Page();
-      page.addAll(reader.feed(snapshot, FeedKind.HOME, user, null, Page.LIMIT));
-      long[] likes = new long[page.size() * Subject.POST.slots()];
-      LongArrayList authors = page.authors();
-      LongArrayList restaurants = page.restaurants();
-      long[] authorCounts = counters(snapshot, Subject.USER, authors);
-      long[] restaurantCounts = counters(snapshot, Subject.RESTAURANT, restaurants);
-      for (int at = 0; at < page.size(); at++) {
-        reader.counters(snapshot, Subject.POST, page.author(at), page.id(at), likes, at);
-        page.setPost(
-            at,
-            likes[at * Subject.POST.slots()],
-            reader.post(snapshot, page.author(at), page.id(at)),
-            0);
-        page.setCounts(
-            at,
-            Counts.pack(authorCounts, authors.indexOf(page.author(at)) * Subject.USER.slots()),
-            Counts.pack(
-                restaurantCounts,
-                restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
-      }
-      return page;
+      FeedReader feed = new FeedReader(new StoreApi.Stretch(null, Page.LIMIT));
+      feed.addFeed(snapshot, FeedKind.HOME, user, List.of());
+      return StorePages.of(
+          feed.entries(),
+          false,
+          (posts, users, restaurants, _) -> {
+            Gathering gathering =
+                new Gathering(
+                    new StoreApi.GatherQuery(0, new int[0], posts, true, users, restaurants));
+            IntStream.range(0, gathering.keys()).forEach(key -> gathering.add(key, snapshot));
+            IntStream.range(0, gathering.keys()).forEach(gathering::read);
+            return gathering.answer();
+          });
     }
-  }
-
-  private long[] counters(Snapshot snapshot, Subject subject, LongArrayList keys) {
-    long[] counts = new long[keys.size() * subject.slots()];
-    for (int i = 0; i < keys.size(); i++) {
-      reader.counters(snapshot, subject, keys.getLong(i), 0, counts, i);
-    }
-    return counts;
   }
 
   @Override
   public void close() {
     store.close();
-    directoryFile.close();
     host.close();
   }
 }

@@ -1,16 +1,15 @@
 package feedshift.peers;
 
 import feedshift.core.ControlApi;
-import feedshift.core.Counters.Subject;
 import feedshift.core.Cut;
+import feedshift.core.FeedEntries;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.host.ToolClient;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /** Reads pages from one row node over its socket, with the two calls that a gateway makes. */
@@ -47,49 +46,35 @@ final class RowNodeClient implements PageReader {
       cutNanos = System.nanoTime();
       cut = visibleCut();
     }
-    Page page = new Page();
-    page.addAll(
-        client
-            .call(
-                node,
-                StoreApi.FEED,
-                new StoreApi.FeedQuery(
-                    cut.number(),
-                    cut.epochs()[layout.shardOf(user)],
-                    FeedKind.HOME,
-                    user,
-                    null,
-                    Page.LIMIT),
-                TIMEOUT)
-            .entries());
-    long[] posts = new long[2 * page.size()];
-    Arrays.setAll(posts, i -> i % 2 == 0 ? page.author(i / 2) : page.id(i / 2));
-    LongArrayList authors = page.authors();
-    LongArrayList restaurants = page.restaurants();
-    StoreApi.Gathered gathered =
-        client.call(
-            node,
-            StoreApi.GATHER,
-            new StoreApi.GatherQuery(
-                cut.number(),
-                cut.epochs(),
-                posts,
-                true,
-                authors.toLongArray(),
-                restaurants.toLongArray()),
-            TIMEOUT);
-    for (int at = 0; at < page.size(); at++) {
-      page.setPost(
-          at, gathered.postCounters()[at * Subject.POST.slots()], gathered.bodies().get(at), 0);
-      page.setCounts(
-          at,
-          Counts.pack(
-              gathered.userCounters(), authors.indexOf(page.author(at)) * Subject.USER.slots()),
-          Counts.pack(
-              gathered.restaurantCounters(),
-              restaurants.indexOf(page.restaurant(at)) * Subject.RESTAURANT.slots()));
+    var query =
+        new StoreApi.FeedQuery(
+            cut.number(),
+            cut.epochs()[layout.sharding().feedsOf(user)],
+            FeedKind.HOME,
+            user,
+            new StoreApi.Stretch(null, Page.LIMIT),
+            List.of());
+    StoreApi.FeedRow row = client.call(node, StoreApi.FEED, query, TIMEOUT);
+    return StorePages.of(withReferences(row, query.stretch()), true, this::gather);
+  }
+
+  private long[] withReferences(StoreApi.FeedRow row, StoreApi.Stretch stretch) {
+    if (row.references().length == 0) {
+      return row.entries();
     }
-    return page;
+    var query = new StoreApi.ReferencesQuery(cut.number(), cut.epochs(), row.references(), stretch);
+    long[] referred = client.call(node, StoreApi.REFERENCES, query, TIMEOUT).entries();
+    return FeedEntries.merge(row.entries(), referred, Page.LIMIT);
+  }
+
+  private StoreApi.Gathered gather(long[] posts, long[] users, long[] restaurants, int[] tags) {
+    int bytes = StoreApi.GatherQuery.MAX_BODY_BYTES;
+    return client.call(
+        node,
+        StoreApi.GATHER,
+        new StoreApi.GatherQuery(
+            cut.number(), cut.epochs(), posts, true, users, restaurants, tags, bytes),
+        TIMEOUT);
   }
 
   @Override

@@ -45,7 +45,12 @@ class EpochFenceTest {
                           store,
                           StoreApi.FEED,
                           new StoreApi.FeedQuery(
-                              cut, epoch, FeedKind.POSTS, Scenario.AUTHOR, null, 1))
+                              cut,
+                              epoch,
+                              FeedKind.POSTS,
+                              Scenario.AUTHOR,
+                              new StoreApi.Stretch(null, 1),
+                              List.of()))
                       .entries();
           BiFunction<Integer, Integer, long[]> counters =
               (store, epoch) ->
@@ -72,7 +77,14 @@ class EpochFenceTest {
             assertStale(() -> read.apply(list, 4));
           }
 
-          var query = new StoreApi.FeedQuery(cut, 4, FeedKind.POSTS, Scenario.AUTHOR, null, 1);
+          var query =
+              new StoreApi.FeedQuery(
+                  cut,
+                  4,
+                  FeedKind.POSTS,
+                  Scenario.AUTHOR,
+                  new StoreApi.Stretch(null, 1),
+                  List.of());
           assertThat(s.world.call(list, list, StoreApi.REHEARSE_FEED, query).entries())
               .contains(Scenario.AUTHOR);
           assertThatThrownBy(() -> s.world.call(gateway, list, StoreApi.REHEARSE_FEED, query))

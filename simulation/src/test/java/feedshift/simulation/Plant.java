@@ -20,7 +20,7 @@ enum Plant {
   /** In the row store, a post's backfilled state is written over its newer edits and deletes. */
   BLIND_BACKFILL("feedshift.store.RowStorage"),
   /** A store never refuses a stale epoch. */
-  NO_EPOCH_CHECK("feedshift.store.ReadService"),
+  NO_EPOCH_CHECK("feedshift.store.OpenShards"),
   /** A store's position is saved one step after its data. */
   POSITION_APART_FROM_DATA("feedshift.store.Step"),
   /** A restarted replica trusts its disk, even an empty one, and votes at once. */
@@ -67,7 +67,11 @@ enum Plant {
           && call.owner().asSymbol().displayName().equals(owner)
           && call.name().equalsString(method)) {
         code.invokestatic(
-            BUGS, method, call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
+            BUGS,
+            method,
+            call.opcode() == Opcode.INVOKESTATIC
+                ? call.typeSymbol()
+                : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
       } else {
         code.with(element);
       }

@@ -5,6 +5,7 @@ import feedshift.engine.Store;
 import feedshift.engine.Table;
 import feedshift.runtime.DiskFile;
 import feedshift.views.Tables;
+import feedshift.views.posts.PostBodies;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -18,11 +19,11 @@ public final class PlantedBugs {
 
   public static void sync(DiskFile file) {}
 
-  public static List<Table> all(Tables tables) {
-    Table posts = tables.posts();
+  public static List<Table> all() {
+    Table posts = PostBodies.TABLE;
     Table.CellMerger olderWins =
         (older, _, out) -> out.put(older.array(), older.position(), older.remaining());
-    List<Table> all = new ArrayList<>(tables.all());
+    List<Table> all = new ArrayList<>(Tables.all());
     all.set(posts.id(), new Table(posts.id(), posts.name(), false, olderWins));
     return all;
   }

@@ -307,10 +307,10 @@ class RecoveryScenariosTest {
         });
   }
 
-  /** Only the full pages of a directory are read from its file, and random runs are too small. */
+  /** Random runs seldom damage all three replicas' directories at once. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void everyPostDirectoryIsDamagedWhileItServes(boolean isFoundByReads) {
+  void everyPostDirectoryIsDamagedWhileItServes(boolean isFoundByAFollow) {
     int posts = 20_000;
     Scenario.play(
         12,
@@ -320,22 +320,24 @@ class RecoveryScenariosTest {
           app.save(EAST, app.follow(READER, 1, AUTHOR));
           app.save(EAST, App.each(0, posts, id -> app.checkin(AUTHOR, 2 * id, App.RESTAURANT)));
           s.operator.reach("start", "moved");
+          s.runMillis(31_000); // until the directories are in files
           s.clients.excusing(() -> {
-            for (int node : s.east(Role.ROW)) {
-              s.world
-                  .disk(node)
-                  .damage("rows/posts.directory", s.world.random().nextInt(500_000), 20_000);
+            for (int node : s.east(Role.LOG)) {
+              SimDisk disk = s.world.disk(node);
+              disk.files().stream()
+                  .filter(file -> file.matches("log-\\d+/posts/.*rows"))
+                  .forEach(file -> disk.damage(file, 100, (int) disk.size(file) * 9 / 10));
             }
-            if (isFoundByReads) {
-              assertThat(app.feed(EAST, READERS_FEED)).hasSize(posts);
+            if (isFoundByAFollow) {
+              app.save(EAST, app.follow(READER + 1, 1, AUTHOR));
+              assertThat(app.feed(EAST, "/v1/users/" + (READER + 1) + "/feed")).hasSize(posts);
             }
-            app.save(
-                EAST, App.each(0, posts, id -> app.checkin(AUTHOR, 2 * id + 1, App.RESTAURANT)));
+            app.save(EAST, App.each(0, posts / 2, id -> app.delete(AUTHOR, 2 * id + 1, 2 * id)));
             s.runMillis(3000);
           });
-          s.inBothOnceFresh(dc -> assertThat(app.feed(dc, READERS_FEED)).hasSize(2 * posts));
+          s.inBothOnceFresh(dc -> assertThat(app.feed(dc, READERS_FEED)).hasSize(posts / 2));
           s.operator.verify(EAST);
-          assertThat(s.cluster.diary.text()).contains("will be replayed from the log");
+          assertThat(s.cluster.diary.text()).contains("Rebuilding the post directory");
         });
   }
 

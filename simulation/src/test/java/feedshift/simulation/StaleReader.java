@@ -10,6 +10,7 @@ import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Plays a gateway that has missed a change of epoch. Real gateways take the epoch from the cut, so
@@ -59,7 +60,8 @@ final class StaleReader {
     loop.call(
         store,
         StoreApi.FEED,
-        new StoreApi.FeedQuery(cut.number(), stale, FeedKind.HOME, user, null, 1),
+        new StoreApi.FeedQuery(
+            cut.number(), stale, FeedKind.HOME, user, new StoreApi.Stretch(null, 1), List.of()),
         TIMEOUT,
         _ ->
             cluster.fail(

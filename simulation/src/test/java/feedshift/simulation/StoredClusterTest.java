@@ -120,7 +120,7 @@ class StoredClusterTest {
     "east-log-0/log-0/raft/ballot, 4, 0",
     "east-log-0/log-0/raft/.*log, 4, 8",
     "east-log-0/log-0/identities/.*manifest, 4, 0",
-    "east-row-0/rows/posts.directory, 0, 4",
+    "east-log-0/log-0/posts/manifest, 4, 0",
     "east-row-0/rows/shard-0/manifest, 4, 0",
     "east-row-0/rows/shard-0/.*rows, 4, 8"
   })
@@ -158,6 +158,7 @@ class StoredClusterTest {
   @ParameterizedTest
   @CsvSource({
     "east-log-0/log-0/identities/.*manifest, the identity index",
+    "east-log-0/log-0/posts/manifest, the post directory",
     "east-row-0/rows/shard-0/manifest, a shard"
   })
   void newerTablesAreRefused(String pattern, String owner) throws IOException {

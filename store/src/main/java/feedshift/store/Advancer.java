@@ -4,11 +4,9 @@ import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Role;
 import feedshift.runtime.DamagedData;
-import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
-import feedshift.views.DirectoryFull;
+import feedshift.views.feeds.ChangedFeeds;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +33,6 @@ final class Advancer implements Step.Owner {
   private static final long HEAP_BYTES_PER_EARLY_EVENT = 1500;
 
   private static final int MOST_REPLAY_ROUNDS = 5;
-  private static final Duration REGRANT_EVERY = Duration.ofSeconds(10);
 
   private static final long FULL_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -73,13 +70,10 @@ final class Advancer implements Step.Owner {
     log = new LogClient(node.loop(), node.layout(), host.node());
     planner = new StepPlanner(node, copies, log, throttle);
     resumeAt = host.nanoTime();
-    node.loop().execute(() -> node.loop().every(REGRANT_EVERY, this::regrant));
   }
 
-  private void regrant() {
-    copies.all().stream()
-        .filter(copy -> copy.isLive)
-        .forEach(copy -> CacheBudget.grantTo(copy, copies.all().size(), host));
+  LogClient log() {
+    return log;
   }
 
   /** Starts whatever can start. */
@@ -159,8 +153,7 @@ final class Advancer implements Step.Owner {
 
   private void start(List<Copy> group, Cut target) {
     Copy first = group.getFirst();
-    Disk scratch = first.isLive ? null : copies.scratch();
-    Step step = planner.plan(this, group, target, Objects.requireNonNull(cuts.newest()), scratch);
+    Step step = planner.plan(this, group, target, Objects.requireNonNull(cuts.newest()));
     group.forEach(copy -> copy.step = step);
     if (step.manner.isReplay()) {
       replay = step;
@@ -184,15 +177,14 @@ final class Advancer implements Step.Owner {
   }
 
   @Override
-  public void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds) {
+  public void advanced(Step step, Copy copy, long[] positions, ChangedFeeds changedFeeds) {
     if (copy.isClosed()) {
       return;
     }
     boolean isOneStep = copy.standsAtCut();
     copy.positions = positions;
     if (copy.isLive && Arrays.equals(positions, step.target.positions())) {
-      copy.publish(
-          step.target, isOneStep ? changedFeeds : Version.ANYTHING_CHANGED, cuts.oldestReadable());
+      copy.publish(step.target, isOneStep ? changedFeeds : ChangedFeeds.ALL, cuts.oldestReadable());
     }
   }
 
@@ -204,18 +196,13 @@ final class Advancer implements Step.Owner {
     switch (failure) {
       case DamagedData damage -> copies.damaged(copy, damage);
       case UncheckedIOException full -> waitForDisk(full);
-      case DirectoryFull full -> waitFor("a release that holds more posts", full);
       default -> host.crash(failure);
     }
   }
 
   void waitForDisk(UncheckedIOException failure) {
-    waitFor("the disk", failure);
-  }
-
-  private void waitFor(String what, RuntimeException failure) {
     if (host.nanoTime() - resumeAt >= 0) {
-      LOG.warn("waiting for {}: {}", what, failure.getMessage());
+      LOG.warn("waiting for the disk: {}", failure.getMessage());
     }
     resumeAt = host.nanoTime() + FULL_DISK_WAIT_NANOS;
   }
@@ -235,10 +222,7 @@ final class Advancer implements Step.Owner {
         copy.isLive = (endsRound && ++copy.replayRounds >= MOST_REPLAY_ROUNDS) || isNear;
         if (copy.isLive) {
           planner.shrinkRelay();
-          copy.reader.directory().limitCache(CacheBudget.directoryOnceLive(host));
           CacheBudget.grantTo(copy, copies.all().size(), host);
-        } else if (endsRound) {
-          CacheBudget.grantForCatchingUp(copy, copies.all().size(), host);
         }
       }
     }

@@ -1,77 +1,33 @@
 package feedshift.store;
 
-import feedshift.core.Cut;
-import feedshift.engine.Store;
+import feedshift.core.Role;
 import feedshift.runtime.Host;
-import feedshift.views.PostDirectory;
-import java.util.List;
+import feedshift.views.Tables;
 
-/**
- * How a row node divides its heap. A replay reads the post directory at random and needs room to
- * sort. Once copies are live, that memory goes to the tables that pages read.
- */
+/** How a store node divides its heap. None of the parts grows with the data. */
 final class CacheBudget {
-  /** The rest is for memory runs, the relay and the garbage collector. */
-  private static final int RESIDENT_PERCENT = 75;
-
-  private static final int STORED_BYTES_PER_EVENT = 40;
-
   private CacheBudget() {}
-
-  static long directoryDuringReplay(Host host) {
-    return host.heapBytes() / 5;
-  }
 
   static long relayDuringReplay(Host host) {
     return host.heapBytes() / 12;
-  }
-
-  /**
-   * What a backfill's step has left beside the directory, the relay and the live copies' cache, but
-   * enough to get on with.
-   */
-  static long sorting(List<Copy> onNode, Host host) {
-    long heap = host.heapBytes();
-    long indexes = onNode.getFirst().reader.directory().indexBytes();
-    long live =
-        onNode.stream().filter(copy -> copy.isLive).mapToLong(copy -> copy.store.bytes()).sum();
-    return sorting(heap, indexes, live);
-  }
-
-  static long sorting(long heap, long indexBytes, long liveBytes) {
-    return Math.max(heap / 12, Math.max(heap / 4, heap * 3 / 5 - indexBytes) - liveBytes);
   }
 
   static long relayOnceLive(Host host) {
     return host.heapBytes() / 64;
   }
 
-  /** The short ranges that follow the first round look followers up one by one. */
-  static void grantForCatchingUp(Copy copy, int copiesOnNode, Host host) {
-    copy.store.cache(
-        new Store.Cache(
-            List.of(copy.reader.tables().follows()),
-            List.of(),
-            host.heapBytes() / 3 / copiesOnNode));
+  /** For the changes that a step has fetched, and as much again for the sort of its posts. */
+  static long spool(Host host, boolean isReplay) {
+    return host.heapBytes() / (isReplay ? 12 : 32);
   }
 
-  static long directoryOnceLive(Host host) {
-    return host.heapBytes() / 12;
+  /** For all the shards that a step builds at once. A list node's heap is mostly its data. */
+  static long sorting(Host host, Role role, boolean isReplay) {
+    return host.heapBytes() / (isReplay && role == Role.ROW ? 3 : 8);
   }
 
-  /** Gives a live copy its share, which shrinks as the directory's indexes grow. */
+  /** Has a live copy preload its share of the node's cache. */
   static void grantTo(Copy copy, int copiesOnNode, Host host) {
-    PostDirectory directory = copy.reader.directory();
-    long tables =
-        host.heapBytes() * RESIDENT_PERCENT / 100
-            - directoryOnceLive(host)
-            - directory.indexBytes();
-    copy.store.cache(copy.reader.tables().cache(Math.max(0, tables) / copiesOnNode));
-  }
-
-  /** Whether the cache is likely to hold all of so many shards. */
-  static boolean holdsAll(Cut cut, int shards, Host host) {
-    long bytes = cut.events() * STORED_BYTES_PER_EVENT * shards / cut.epochs().length;
-    return bytes <= host.heapBytes() * RESIDENT_PERCENT / 100;
+    copy.store.cache(Tables.cache(host.heapBytes() / copiesOnNode));
   }
 }

@@ -3,9 +3,8 @@ package feedshift.store;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
-import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
-import feedshift.views.DamagedDirectory;
+import feedshift.views.sort.Scratch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,11 +25,11 @@ final class Copies {
   private final AtomicReferenceArray<@Nullable Copy> byShard;
   private final List<Copy> all = new ArrayList<>();
 
-  /** Null while there is no copy, so that a node which holds nothing keeps no directory either. */
+  /** Opened at first use, which a full disk may put off. */
   private @Nullable Storage storage;
 
   private boolean hasOpenedSaved;
-  private IntToLongFunction ownerOfShard = _ -> Mark.UNPROVEN;
+  private IntToLongFunction ownerOfShard = _ -> Mark.NOBODY;
 
   Copies(Loop loop, Layout layout, Supplier<Storage> storages) {
     this.loop = loop;
@@ -44,33 +43,24 @@ final class Copies {
     return byShard.get(shard);
   }
 
-  /** The posts and deletes in the directory. */
-  int posts() {
-    return storage == null ? 0 : storage.reader().directory().size();
-  }
-
   List<Copy> all() {
     return all;
   }
 
-  /**
-   * Opens what an earlier run left, once. All of it, so that each copy is checked against the
-   * directory before that grows.
-   */
+  /** Opens what an earlier run left, once. */
   void openSaved() {
     if (!hasOpenedSaved) {
       for (int shard : storage().savedShards()) {
         open(shard);
       }
       for (Copy copy : List.copyOf(all)) {
-        if (copy.owner != Mark.UNPROVEN && copy.owner != ownerOfShard.applyAsLong(copy.shard)) {
+        if (copy.owner != ownerOfShard.applyAsLong(copy.shard)) {
           LOG.warn(
               "shard {} will be replayed from the log: its files are of another shard, node or cluster",
               copy.shard);
           free(copy);
         }
       }
-      dropUnusedStorage();
       hasOpenedSaved = true;
     }
   }
@@ -91,19 +81,17 @@ final class Copies {
         free(copy);
       }
     }
-    dropUnusedStorage();
     wanted.stream().forEach(this::open);
   }
 
-  /** Frees what the damage spoils; the next {@link #keepOnly} replays it. Safe on any thread. */
+  /** Frees the copy; the next {@link #keepOnly} replays it. Safe on any thread. */
   void damaged(Copy copy, DamagedData damage) {
     loop.execute(() -> {
       if (copy.isClosed()) {
         return;
       }
       LOG.warn("shard {} will be replayed from the log: {}", copy.shard, damage.getMessage());
-      (damage instanceof DamagedDirectory ? List.copyOf(all) : List.of(copy)).forEach(this::free);
-      dropUnusedStorage();
+      free(copy);
     });
   }
 
@@ -111,12 +99,11 @@ final class Copies {
   void vouchFor(Copy copy) {
     if (!copy.isVouched) {
       copy.isVouched = true;
-      copy.owner = ownerOfShard.applyAsLong(copy.shard);
       storage().vouchFor(copy.shard);
     }
   }
 
-  @Nullable Disk scratch() {
+  Scratch scratch() {
     return storage().scratch();
   }
 
@@ -127,14 +114,6 @@ final class Copies {
     return storage;
   }
 
-  private void dropUnusedStorage() {
-    if (all.isEmpty() && storage != null) {
-      Storage unused = storage;
-      storage = null;
-      unused.close();
-    }
-  }
-
   private void open(int shard) {
     if (get(shard) != null) {
       return;
@@ -142,10 +121,9 @@ final class Copies {
     Copy[] opened = new Copy[1];
     Store store = storage().open(shard, damage -> loop.execute(() -> damaged(opened[0], damage)));
     Mark mark = Mark.of(store, layout);
-    boolean isEmpty = store.position().length == 0;
-    opened[0] = new Copy(shard, store, storage().reader(), mark.positions());
-    opened[0].owner = isEmpty ? ownerOfShard.applyAsLong(shard) : mark.owner();
-    opened[0].isVouched = storage().isVouched(shard) && (isEmpty || mark.owner() != Mark.UNPROVEN);
+    opened[0] = new Copy(shard, store, mark.positions());
+    opened[0].owner = mark.owner() == Mark.NOBODY ? ownerOfShard.applyAsLong(shard) : mark.owner();
+    opened[0].isVouched = storage().isVouched(shard);
     all.add(opened[0]);
     byShard.set(shard, opened[0]);
   }

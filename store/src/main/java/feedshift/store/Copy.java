@@ -2,7 +2,7 @@ package feedshift.store;
 
 import feedshift.core.Cut;
 import feedshift.engine.Store;
-import feedshift.views.ShardReader;
+import feedshift.views.feeds.ChangedFeeds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +24,6 @@ final class Copy {
 
   final int shard;
   final Store store;
-  final ShardReader reader;
 
   /** How much of each stream the store holds. Between two cuts after a step that stopped short. */
   long[] positions;
@@ -48,10 +47,9 @@ final class Copy {
   private volatile long bytes;
   private volatile long measuredAt;
 
-  Copy(int shard, Store store, ShardReader reader, long[] positions) {
+  Copy(int shard, Store store, long[] positions) {
     this.shard = shard;
     this.store = store;
-    this.reader = reader;
     this.positions = positions;
   }
 
@@ -75,7 +73,7 @@ final class Copy {
   }
 
   /** Makes the store's newest version readable, and drops those before {@code oldestCut}. */
-  void publish(Cut cut, long[] @Nullable [] changedFeeds, long oldestCut) {
+  void publish(Cut cut, ChangedFeeds changedFeeds, long oldestCut) {
     List<Version> versions = new ArrayList<>(window);
     versions.add(
         new Version(cut, store.version(), new SnapshotPool(store, store.version()), changedFeeds));

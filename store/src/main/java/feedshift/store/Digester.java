@@ -1,13 +1,15 @@
 package feedshift.store;
 
 import feedshift.core.ControlApi;
+import feedshift.core.Layout;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
-import feedshift.views.Digest;
+import feedshift.views.digest.Digest;
+import feedshift.views.digest.Sums;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,14 +26,19 @@ final class Digester {
 
   private final Host host;
   private final Loop loop;
+  private final Layout layout;
+  private final LogClient log;
   private final Throttle throttle;
   private final Step.Owner failures;
   private final Runnable onDigest;
   private final Map<Integer, Check> checks = new TreeMap<>();
 
-  Digester(Host host, Loop loop, Throttle throttle, Step.Owner failures, Runnable onDigest) {
-    this.host = host;
-    this.loop = loop;
+  Digester(
+      StoreNode node, LogClient log, Throttle throttle, Step.Owner failures, Runnable onDigest) {
+    host = node.host();
+    loop = node.loop();
+    layout = node.layout();
+    this.log = log;
     this.throttle = throttle;
     this.failures = failures;
     this.onDigest = onDigest;
@@ -97,7 +104,7 @@ final class Digester {
       return;
     }
     check.read(
-        (snapshot, pacer) -> Digest.rows(check.copy.reader, snapshot, query.bucket(), pacer),
+        (snapshot, pacer) -> Digest.rows(snapshot, query.bucket(), pacer),
         answer::complete,
         () -> answer.completeExceptionally(refusal));
   }
@@ -105,6 +112,7 @@ final class Digester {
   private final class Check {
     final Copy copy;
     final long cut;
+    final long[] positions;
     @Nullable Snapshot snapshot;
     @Nullable Digest digest;
     boolean isReading;
@@ -115,6 +123,7 @@ final class Digester {
       this.cut = cut;
       List<Version> window = copy.window();
       int index = Copy.indexOf(window, cut);
+      positions = index < 0 ? copy.positions : window.get(index).cut().positions();
       snapshot = index < 0 ? null : copy.store.pin(window.get(index).storeVersion());
     }
 
@@ -128,10 +137,7 @@ final class Digester {
         digest = missed;
         return;
       }
-      read(
-          (pinned, pacer) -> Digest.of(copy.reader, pinned, pacer),
-          this::finish,
-          () -> finish(missed));
+      read(Digest::of, this::finish, () -> finish(missed));
     }
 
     private void finish(Digest result) {
@@ -139,15 +145,17 @@ final class Digester {
       onDigest.run();
     }
 
-    <T> void read(BiFunction<Snapshot, Pacer, T> work, Consumer<T> onDone, Runnable onFailure) {
+    <T> void read(
+        BiFunction<Snapshot, Pacer, Sums<T>> work, Consumer<T> onDone, Runnable onFailure) {
       Snapshot pinned = Objects.requireNonNull(snapshot);
       isReading = true;
       loop.offload(
           host.background(),
           () -> work.apply(pinned, throttle.pacer(() -> isDropped)),
-          result -> {
+          sums -> {
             endReading();
-            onDone.accept(result);
+            new ReferenceSums(log, layout, sums, positions)
+                .resolve(() -> !isDropped, () -> onDone.accept(sums.result()), onFailure);
           },
           failure -> {
             endReading();

@@ -1,29 +1,23 @@
 package feedshift.store;
 
-import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.liststore.ListStore;
 import feedshift.runtime.DamagedData;
-import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
-import feedshift.views.PostDirectory;
-import feedshift.views.ShardReader;
+import feedshift.views.sort.Scratch;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Everything in memory, so nothing survives a restart. */
 final class ListStorage implements Storage {
+  private static final String SCRATCH = "list-scratch";
+
   private final Host host;
-  private final ShardReader reader;
+  private final Scratch scratch;
 
-  ListStorage(Host host, Layout layout) {
+  ListStorage(Host host) {
     this.host = host;
-    reader = new ShardReader(PostDirectory.inMemory(layout.streams()));
-  }
-
-  @Override
-  public ShardReader reader() {
-    return reader;
+    host.disk().delete(SCRATCH);
+    scratch = new Scratch(host.disk().folder(SCRATCH));
   }
 
   @Override
@@ -33,7 +27,7 @@ final class ListStorage implements Storage {
 
   @Override
   public Store open(int shard, Consumer<DamagedData> onDamage) {
-    return new ListStore(host, reader.tables());
+    return new ListStore(host);
   }
 
   /** The list store has one copy, so it cannot wait for a comparison. */
@@ -49,10 +43,7 @@ final class ListStorage implements Storage {
   public void erase(int shard) {}
 
   @Override
-  public @Nullable Disk scratch() {
-    return null;
+  public Scratch scratch() {
+    return scratch;
   }
-
-  @Override
-  public void close() {}
 }

@@ -5,6 +5,7 @@ import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +16,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches changes from a partition's replicas, trying one after another until one answers. */
+/**
+ * Fetches changes and posts from a partition's replicas, trying one after another until one
+ * answers.
+ */
 final class LogClient implements ChangeSource {
   private static final Duration LIVE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
@@ -51,6 +55,15 @@ final class LogClient implements ChangeSource {
           && Arrays.equals(query.shards(), other.shards());
     }
   }
+
+  private record Call<Q, R>(
+      Method<Q, R> method,
+      Q query,
+      int partition,
+      boolean isReplay,
+      BooleanSupplier isWanted,
+      Consumer<R> onAnswer,
+      Runnable onGivenUp) {}
 
   private final Loop loop;
   private final int[][] replicas;
@@ -99,7 +112,7 @@ final class LogClient implements ChangeSource {
       guesses.remove().giveUp();
     }
     if (guesses.isEmpty() || !guesses.getFirst().answers(query)) {
-      fetch(query, isWanted, onChanges, onGivenUp, 0, 0);
+      changes(query, isWanted, onChanges, onGivenUp);
       return;
     }
     Early begun = guesses.remove();
@@ -119,46 +132,85 @@ final class LogClient implements ChangeSource {
       guesses.remove().giveUp();
     }
     guesses.add(begun);
-    fetch(
+    changes(
         query,
         () -> begun.isWanted.getAsBoolean(),
         changes -> begun.onChanges.accept(changes),
-        () -> begun.onGivenUp.run(),
+        () -> begun.onGivenUp.run());
+  }
+
+  /** Calls exactly one of the callbacks, as {@link #fetch} does. */
+  void newestPosts(
+      LogApi.NewestPostsQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.NewestPosts> onPosts,
+      Runnable onGivenUp) {
+    ask(
+        new Call<>(
+            LogApi.NEWEST_POSTS,
+            query,
+            query.partition(),
+            query.replay(),
+            isWanted,
+            onPosts,
+            onGivenUp),
         0,
         0);
   }
 
-  private void fetch(
+  /** Calls exactly one of the callbacks, as {@link #fetch} does. */
+  void postSums(
+      LogApi.PostSumsQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.PostSums> onSums,
+      Runnable onGivenUp) {
+    ask(
+        new Call<>(LogApi.POST_SUMS, query, query.partition(), true, isWanted, onSums, onGivenUp),
+        0,
+        0);
+  }
+
+  private void changes(
       LogApi.ChangesQuery query,
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
-      Runnable onGivenUp,
-      int failures,
-      int timeouts) {
-    if (!isWanted.getAsBoolean()) {
-      onGivenUp.run();
+      Runnable onGivenUp) {
+    ask(
+        new Call<>(
+            LogApi.CHANGES,
+            query,
+            query.partition(),
+            query.replay(),
+            isWanted,
+            onChanges,
+            onGivenUp),
+        0,
+        0);
+  }
+
+  private <Q, R> void ask(Call<Q, R> call, int failures, int timeouts) {
+    if (!call.isWanted.getAsBoolean()) {
+      call.onGivenUp.run();
       return;
     }
-    int partition = query.partition();
-    int[] choices = query.replay() ? replay : live;
+    int partition = call.partition;
+    int[] choices = call.isReplay ? replay : live;
     int choice = choices[partition];
     // Only timeouts suggest that more time would help. A long wait is costly if the call is lost.
     int doublings = Math.min(timeouts / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
-    Duration timeout =
-        (query.replay() ? REPLAY_TIMEOUT : liveTimeout).multipliedBy(1L << doublings);
+    Duration timeout = (call.isReplay ? REPLAY_TIMEOUT : liveTimeout).multipliedBy(1L << doublings);
     loop.call(
         replicas[partition][choice],
-        LogApi.CHANGES,
-        query,
+        call.method,
+        call.query,
         timeout,
-        onChanges,
+        call.onAnswer,
         refusal -> {
           int timedOut = refusal.reason() == Refused.Reason.TIMEOUT ? 1 : 0;
           choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
           loop.schedule(
               failures == 0 ? Duration.ZERO : RETRY_DELAY,
-              () ->
-                  fetch(query, isWanted, onChanges, onGivenUp, failures + 1, timeouts + timedOut));
+              () -> ask(call, failures + 1, timeouts + timedOut));
         });
   }
 }

@@ -5,6 +5,7 @@ import feedshift.engine.Store;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.NewerFormat;
 
 /**
@@ -12,25 +13,22 @@ import feedshift.runtime.NewerFormat;
  *
  * @param format the version of the tables' cells
  * @param positions how much of each stream the data holds
- * @param directorySize how much of the post directory the data may refer to
  * @param owner see {@link #ownerOf}
  */
-record Mark(int format, long[] positions, int directorySize, long owner) {
-  /** The owner of a copy from before marks had one, until it has passed a verification. */
-  static final long UNPROVEN = 0;
+record Mark(int format, long[] positions, long owner) {
+  /** The owner of an empty store. */
+  static final long NOBODY = 0;
 
   private static final int FORMAT = 2;
+  private static final Codec<Mark> CODEC = Codec.of(Mark.class);
 
-  /** Format 1 ends before the owner. */
-  private static final Codec<Mark> CODEC = Codec.of(Mark.class).paddedWithZeros(1);
-
-  static byte[] encode(long[] positions, int directorySize, long owner) {
-    return CODEC.encode(new Mark(FORMAT, positions, directorySize, owner));
+  static byte[] encode(long[] positions, long owner) {
+    return CODEC.encode(new Mark(FORMAT, positions, owner));
   }
 
   /**
-   * Names one shard of one history of a data center. It names the node too, since a shard refers to
-   * its own node's post directory.
+   * Names one shard of one history of a data center. It names the node too, since verification
+   * relies on each node's copy being a build of its own.
    */
   static long ownerOf(long lineage, int node, int shard) {
     return Bytes.mix(Bytes.mix(lineage, node), shard) | 1;
@@ -39,9 +37,13 @@ record Mark(int format, long[] positions, int directorySize, long owner) {
   static Mark of(Store store, Layout layout) {
     byte[] bytes = store.position();
     if (bytes.length == 0) {
-      return new Mark(FORMAT, new long[layout.streams()], 0, UNPROVEN);
+      return new Mark(FORMAT, new long[layout.streams()], NOBODY);
     }
-    NewerFormat.check("a shard", (int) new ByteReader(bytes).getSignedVarLong(), FORMAT);
+    int format = (int) new ByteReader(bytes).getSignedVarLong();
+    NewerFormat.check("a shard", format, FORMAT);
+    if (format < FORMAT) {
+      throw new DamagedData("its tables are of an earlier release");
+    }
     return CODEC.decode(bytes);
   }
 }

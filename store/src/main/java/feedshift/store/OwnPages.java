@@ -1,16 +1,19 @@
 package feedshift.store;
 
 import feedshift.core.Cut;
+import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.SampledPost;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +54,15 @@ final class OwnPages {
 
   private void readFeed(SampledPost post, FeedKind kind, @Nullable FeedKey after, Runnable then) {
     long subject = kind == FeedKind.RESTAURANT ? post.restaurant() : post.author();
-    int shard = layout.shardOf(subject);
+    int shard = layout.sharding().feedsOf(subject);
     List<Version> window = windowOf(shard);
     if (window.isEmpty()) {
-      loop.execute(then);
+      List<Version> content = windowOf(layout.sharding().contentOf(post.author()));
+      if (content.isEmpty()) {
+        loop.execute(then);
+      } else {
+        gather(post, content.getLast().cut(), new long[0], then);
+      }
       return;
     }
     // Gateways ask at a cut that is a little older than the newest.
@@ -63,14 +71,18 @@ final class OwnPages {
     loop.call(
         host.node(),
         StoreApi.REHEARSE_FEED,
-        new StoreApi.FeedQuery(cut.number(), cut.epochs()[shard], kind, subject, after, limit),
+        new StoreApi.FeedQuery(
+            cut.number(),
+            cut.epochs()[shard],
+            kind,
+            subject,
+            new StoreApi.Stretch(after, limit),
+            List.of()),
         CALL_TIMEOUT,
         row -> {
           long[] entries = row.entries();
           if (entries.length > 0 && loop.random().nextInt(10) == 0) {
-            int last = entries.length - StoreApi.FeedRow.WIDTH;
-            readFeed(
-                post, kind, new FeedKey(entries[last], entries[last + 1], entries[last + 2]), then);
+            readFeed(post, kind, FeedEntries.key(entries, FeedEntries.count(entries) - 1), then);
           } else {
             gather(post, cut, entries, then);
           }
@@ -79,21 +91,23 @@ final class OwnPages {
   }
 
   private void gather(SampledPost own, Cut cut, long[] entries, Runnable then) {
-    List<SampledPost> page = new ArrayList<>(List.of(own));
-    for (int at = 0; at < entries.length; at += StoreApi.FeedRow.WIDTH) {
-      page.add(new SampledPost(entries[at + 2], entries[at + 1], entries[at + 3]));
-    }
+    Sharding sharding = layout.sharding();
+    long[] ownEntry = new long[FeedEntries.WIDTH];
+    FeedEntries.set(
+        ownEntry, 0, 0, own.id(), own.author(), RestaurantTag.of(own.restaurant(), sharding));
+    long[] page = FeedEntries.merge(entries, ownEntry, PAGE_ENTRIES);
     LongArrayList keys = new LongArrayList();
     LongArrayList users = new LongArrayList();
-    LongArrayList restaurants = new LongArrayList();
-    for (SampledPost post : page) {
-      if (isReadable(post.author(), cut)) {
+    IntArrayList tags = new IntArrayList();
+    for (int i = 0; i < FeedEntries.count(page); i++) {
+      FeedKey post = FeedEntries.key(page, i);
+      if (isReadable(sharding.contentOf(post.author()), cut)) {
         keys.add(post.author());
         keys.add(post.id());
         users.add(post.author());
       }
-      if (isReadable(post.restaurant(), cut)) {
-        restaurants.add(post.restaurant());
+      if (isReadable(RestaurantTag.shardOf(FeedEntries.tag(page, i), sharding), cut)) {
+        tags.add(FeedEntries.tag(page, i));
       }
     }
     boolean withBodies = loop.random().nextInt(4) > 0;
@@ -107,7 +121,9 @@ final class OwnPages {
             keys.toLongArray(),
             withBodies,
             users.toLongArray(),
-            restaurants.toLongArray()),
+            new long[0],
+            tags.toIntArray(),
+            StoreApi.GatherQuery.MAX_BODY_BYTES),
         CALL_TIMEOUT,
         _ -> {
           answered++;
@@ -118,8 +134,8 @@ final class OwnPages {
         _ -> then.run());
   }
 
-  private boolean isReadable(long subject, Cut cut) {
-    return Copy.indexOf(windowOf(layout.shardOf(subject)), cut.number()) >= 0;
+  private boolean isReadable(int shard, Cut cut) {
+    return Copy.indexOf(windowOf(shard), cut.number()) >= 0;
   }
 
   private List<Version> windowOf(int shard) {

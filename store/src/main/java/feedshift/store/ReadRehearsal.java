@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.SampledPost;
@@ -8,10 +7,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReadRehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRehearsal.class);
-
-  /** Smaller clusters have no traffic that cold code could not take. */
-  private static final int LEAST_POSTS = 10_000;
-
-  private static final int SAMPLED_POSTS = 1024;
 
   /** The optimizing compiler takes a method after 5,000 calls. */
   private static final int PAGES = 7000;
@@ -37,7 +29,7 @@ final class ReadRehearsal {
 
   private final Host host;
   private final Loop loop;
-  private final Layout layout;
+  private final PostSample sample;
   private final Role role;
   private final Copies copies;
   private final OwnPages pages;
@@ -45,22 +37,19 @@ final class ReadRehearsal {
   private boolean isWanted;
   private boolean isUnderWay;
   private long began;
-  private int wantedPages;
   private int asked;
 
   ReadRehearsal(StoreNode node, Copies copies, Throttle throttle) {
     host = node.host();
     loop = node.loop();
-    layout = node.layout();
     role = node.role();
     this.copies = copies;
     pages = new OwnPages(node, copies, throttle);
     isWanted = host.gainsFromRehearsal();
+    sample = node.sample();
     host.serve(
         StoreApi.SAMPLE,
-        (_, _) ->
-            CompletableFuture.supplyAsync(
-                () -> new StoreApi.Sample(sample(false)), host.workers()));
+        (_, _) -> CompletableFuture.completedFuture(new StoreApi.Sample(sample.posts())));
   }
 
   /** Whether cutovers should wait for it. A busy node goes on rehearsing without that favour. */
@@ -69,7 +58,7 @@ final class ReadRehearsal {
   }
 
   /** Begins when the first copy is readable, unless real reads have come first. */
-  void beginIfDue(int pagesReadBefore) {
+  void beginIfDue() {
     if (!isWanted || copies.all().stream().allMatch(copy -> copy.window().isEmpty())) {
       return;
     }
@@ -77,29 +66,14 @@ final class ReadRehearsal {
     isUnderWay = copies.all().stream().noneMatch(this::serves);
     if (isUnderWay) {
       began = host.nanoTime();
-      wantedPages = PAGES - pagesReadBefore;
       loop.schedule(LONGEST, this::end);
-      loop.offload(host.workers(), () -> sample(true), this::begin, _ -> end());
+      begin(sample.posts());
     }
   }
 
   private boolean serves(Copy copy) {
     List<Version> window = copy.window();
     return !window.isEmpty() && Role.servingIn(window.getLast().cut().epochs()[copy.shard]) == role;
-  }
-
-  private List<SampledPost> sample(boolean onlyOwnShards) {
-    return IntStream.range(0, layout.shards())
-        .mapToObj(copies::get)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .map(copy -> copy.reader.directory())
-        .filter(directory -> directory.size() >= LEAST_POSTS)
-        .map(directory ->
-            directory.sample(
-                SAMPLED_POSTS,
-                author -> !onlyOwnShards || copies.get(layout.shardOf(author)) != null))
-        .orElse(List.of());
   }
 
   private void begin(List<SampledPost> sampled) {
@@ -110,7 +84,7 @@ final class ReadRehearsal {
   }
 
   private void nextPage() {
-    if (posts.isEmpty() || asked >= wantedPages || copies.all().stream().anyMatch(this::serves)) {
+    if (posts.isEmpty() || asked >= PAGES || copies.all().stream().anyMatch(this::serves)) {
       end();
     }
     if (isUnderWay) {

@@ -1,16 +1,15 @@
 package feedshift.store;
 
-import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
-import feedshift.engine.Snapshot;
-import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
-import feedshift.views.ShardReader;
+import feedshift.views.feeds.FeedReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,59 +17,39 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Answers reads on the network threads, from immutable versions. This is the fence: a copy answers
- * only at a cut in which its store owns the shard, under the epoch that the caller names.
- */
+/** Answers reads on the network threads, from immutable versions. */
 final class ReadService {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int MOST_WAITING = 4096;
 
-  /** The copy is live and has yet to apply the cut. */
-  @SuppressWarnings("StaticAssignmentOfThrowable") // a refusal has no stack trace
-  private static final Refused NOT_YET =
-      new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
-
   private record Waiting(long deadline, BooleanSupplier attempt, CompletableFuture<?> answer) {}
-
-  /** The copies that answer, and the stores in whose epochs they do. */
-  private static final class Source {
-    final Set<Role> owners;
-    volatile Copies copies;
-
-    Source(Copies copies, Set<Role> owners) {
-      this.copies = copies;
-      this.owners = owners;
-    }
-  }
 
   private final Host host;
   private final Loop loop;
-  private final Layout layout;
-  private final Role role;
+  private final Sharding sharding;
+  private final Copies copies;
   private final DiskQueue disk;
-  private final Source rehearsed;
+  private final Set<Role> own;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
 
   ReadService(StoreNode node, Copies copies) {
     host = node.host();
     loop = node.loop();
-    layout = node.layout();
-    role = node.role();
+    sharding = node.layout().sharding();
+    this.copies = copies;
     disk = new DiskQueue(host);
-    serve(StoreApi.FEED, StoreApi.GATHER, new Source(copies, EnumSet.of(role)), _ -> true);
-    rehearsed = new Source(copies, EnumSet.of(Role.LIST, Role.ROW));
+    own = EnumSet.of(node.role());
+    serve(StoreApi.FEED, StoreApi.GATHER, own, _ -> true);
+    host.serve(StoreApi.REFERENCES, (_, query) -> answer(() -> references(query)));
     serve(
         StoreApi.REHEARSE_FEED,
         StoreApi.REHEARSE_GATHER,
-        rehearsed,
+        EnumSet.of(Role.LIST, Role.ROW),
         caller -> caller == host.node());
   }
 
@@ -78,24 +57,19 @@ final class ReadService {
   private void serve(
       Method<StoreApi.FeedQuery, StoreApi.FeedRow> feed,
       Method<StoreApi.GatherQuery, StoreApi.Gathered> gather,
-      Source source,
+      Set<Role> owners,
       IntPredicate callers) {
     host.serve(
         feed,
-        (from, query) -> callers.test(from) ? answer(() -> feed(query, source)) : notForOthers());
+        (from, query) -> callers.test(from) ? answer(() -> feed(query, owners)) : notForOthers());
     host.serve(
         gather,
-        (from, query) -> callers.test(from) ? answer(() -> gather(query, source)) : notForOthers());
+        (from, query) -> callers.test(from) ? answer(() -> gather(query, owners)) : notForOthers());
   }
 
   private static <R> CompletableFuture<R> notForOthers() {
     return CompletableFuture.failedFuture(
         new Refused(Refused.Reason.FAILED, "a node rehearses only with itself"));
-  }
-
-  /** Has these copies answer the node's own rehearsed reads, and no others. */
-  void rehearseOn(Copies copies) {
-    rehearsed.copies = copies;
   }
 
   /** Refuses reads of these shards from now on. The set must not change afterwards. */
@@ -108,7 +82,7 @@ final class ReadService {
     waiting.removeIf(read ->
         read.attempt().getAsBoolean()
             || (host.nanoTime() - read.deadline() > 0
-                && read.answer().completeExceptionally(NOT_YET)));
+                && read.answer().completeExceptionally(OpenShards.NOT_YET)));
   }
 
   @SuppressWarnings("ReferenceEquality") // NOT_YET is a marker
@@ -120,7 +94,7 @@ final class ReadService {
             disk.answer(read, answer);
             return true;
           } catch (RuntimeException e) {
-            return e != NOT_YET && answer.completeExceptionally(e);
+            return e != OpenShards.NOT_YET && answer.completeExceptionally(e);
           }
         };
     if (!attempt.getAsBoolean()) {
@@ -136,66 +110,69 @@ final class ReadService {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Source source) {
-    try (Opened shard = open(layout.shardOf(query.subject()), query.cut(), query.epoch(), source)) {
-      long[] entries =
-          shard.read((reader, snapshot) ->
-              reader.feed(snapshot, query.kind(), query.subject(), query.after(), query.limit()));
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Set<Role> owners) {
+    try (OpenShards shards = new OpenShards(copies, owners, barred, query.cut())) {
+      Opened shard = shards.open(sharding.feedsOf(query.subject()), query.epoch());
+      FeedReader reader = new FeedReader(query.stretch());
+      shards.read(
+          shard,
+          () -> reader.addFeed(shard.snapshot(), query.kind(), query.subject(), query.follows()));
+      long[] sharedAuthors = reader.sharedAuthors();
       long validThrough = query.cut();
-      for (Version later : shard.later) {
+      for (Version later : shard.later()) {
         // Between two versions that skip cuts, an entry may have come and gone.
         if (later.cut().number() != validThrough + 1
-            || later.cut().epochs()[shard.copy.shard] != query.epoch()
-            || later.mayHaveChanged(query.kind(), query.subject())) {
+            || later.cut().epochs()[shard.copy().shard] != query.epoch()
+            || later.changedFeeds().mayInclude(query.kind(), query.subject(), sharedAuthors)
+            || !query.follows().isEmpty()) {
           break;
         }
         validThrough = later.cut().number();
       }
-      return new StoreApi.FeedRow(validThrough, entries);
+      return new StoreApi.FeedRow(validThrough, reader.entries(), reader.references());
     }
   }
 
-  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Source source) {
+  private StoreApi.Referred references(StoreApi.ReferencesQuery query) {
+    try (OpenShards shards = new OpenShards(copies, own, barred, query.cut())) {
+      FeedReader reader = new FeedReader(query.stretch());
+      for (int at = 0; at < query.references().length; at += 2) {
+        long author = query.references()[at];
+        long boundary = query.references()[at + 1];
+        int number = sharding.feedsOf(author);
+        Opened shard = shards.open(number, query.epochs()[number]);
+        shards.read(shard, () -> reader.addPosts(shard.snapshot(), author, boundary));
+      }
+      return new StoreApi.Referred(reader.entries());
+    }
+  }
+
+  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Set<Role> owners) {
     Gathering gathering = new Gathering(query);
     Opened[] shardOfKey = new Opened[gathering.keys()];
-    @Nullable Opened[] shards = new Opened[layout.shards()];
-    try {
+    try (OpenShards shards = new OpenShards(copies, owners, barred, query.cut())) {
       for (int key = 0; key < shardOfKey.length; key++) {
-        int number = layout.shardOf(gathering.subjectOf(key));
-        Opened shard = shards[number];
-        if (shard == null) {
-          shard = open(number, query.cut(), query.epochs()[number], source);
-          shards[number] = shard;
-        }
-        shardOfKey[key] = shard;
-        gathering.add(key, shard.copy.reader.tables(), shard.snapshot);
+        int number = gathering.shardOf(key, sharding);
+        shardOfKey[key] = shards.open(number, query.epochs()[number]);
+        gathering.add(key, shardOfKey[key].snapshot());
       }
-      List<byte[]> bodies = gathering.answer().bodies();
+      List<byte[]> bodies = gathering.bodies();
       long room = Math.min(query.maxBodyBytes(), StoreApi.GatherQuery.MAX_BODY_BYTES);
       for (int key = 0; key < shardOfKey.length; key++) {
         int next = key;
-        shardOfKey[key].read((_, _) -> {
-          gathering.read(next);
-          return gathering;
-        });
+        shards.read(shardOfKey[key], () -> gathering.read(next));
         room -= key < bodies.size() ? bodies.get(key).length : 0;
         if (room < 0) {
-          return withCounters(bodies.subList(0, key), query, source);
+          return withCounters(bodies.subList(0, key), query, owners);
         }
       }
       return gathering.answer();
-    } finally {
-      for (Opened shard : shards) {
-        if (shard != null) {
-          shard.close();
-        }
-      }
     }
   }
 
   /** The answer to a gather whose other bodies do not fit. */
   private StoreApi.Gathered withCounters(
-      List<byte[]> bodies, StoreApi.GatherQuery query, Source source) {
+      List<byte[]> bodies, StoreApi.GatherQuery query, Set<Role> owners) {
     StoreApi.Gathered counters =
         gather(
             new StoreApi.GatherQuery(
@@ -204,76 +181,15 @@ final class ReadService {
                 query.posts(),
                 false,
                 query.users(),
-                query.restaurants()),
-            source);
+                query.restaurants(),
+                query.tags(),
+                0),
+            owners);
     return new StoreApi.Gathered(
-        counters.postCounters(), bodies, counters.userCounters(), counters.restaurantCounters());
-  }
-
-  private Opened open(int shard, long cut, int epoch, Source source) {
-    if (!source.owners.contains(Role.servingIn(epoch))) {
-      throw new Refused(
-          Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not the " + role + " store's");
-    }
-    Copies copies = source.copies;
-    Copy copy = copies.get(shard);
-    List<Version> window = copy == null ? List.of() : copy.window();
-    if (copy == null || window.isEmpty()) {
-      throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
-    }
-    if (barred.get(shard)) {
-      throw new Refused(Refused.Reason.NOT_READY, "shard " + shard + " is not verified here");
-    }
-    if (cut > window.getLast().cut().number()) {
-      throw NOT_YET;
-    }
-    int index = Copy.indexOf(window, cut);
-    if (index >= 0 && window.get(index).cut().epochs()[shard] != epoch) {
-      throw new Refused(
-          Refused.Reason.STALE_EPOCH,
-          "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
-    }
-    Snapshot snapshot = index < 0 ? null : window.get(index).snapshots().borrow();
-    if (snapshot == null) {
-      throw new Refused(
-          Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
-    }
-    return new Opened(
-        copies, copy, window.get(index), snapshot, window.subList(index + 1, window.size()));
-  }
-
-  private static final class Opened implements AutoCloseable {
-    final Copies copies;
-    final Copy copy;
-    final Version version;
-    final Snapshot snapshot;
-    final List<Version> later;
-
-    Opened(Copies copies, Copy copy, Version version, Snapshot snapshot, List<Version> later) {
-      this.copies = copies;
-      this.version = version;
-      this.copy = copy;
-      this.snapshot = snapshot;
-      this.later = later;
-    }
-
-    <T> T read(BiFunction<ShardReader, Snapshot, T> read) {
-      try {
-        return read.apply(copy.reader, snapshot);
-      } catch (DamagedData damage) {
-        copies.damaged(copy, damage);
-        throw new Refused(Refused.Reason.NOT_READY, "shard " + copy.shard + " is damaged here");
-      } catch (IllegalStateException e) {
-        // A freed copy's directory may be unmapped under a read.
-        throw copy.isClosed()
-            ? new Refused(Refused.Reason.NOT_READY, "shard " + copy.shard + " was freed")
-            : e;
-      }
-    }
-
-    @Override
-    public void close() {
-      version.snapshots().giveBack(snapshot);
-    }
+        counters.postCounters(),
+        bodies,
+        counters.userCounters(),
+        counters.restaurantCounters(),
+        counters.tagged());
   }
 }

@@ -6,10 +6,9 @@ import feedshift.engine.RowStore;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
-import feedshift.runtime.DiskFile;
 import feedshift.runtime.Host;
-import feedshift.views.PostDirectory;
-import feedshift.views.ShardReader;
+import feedshift.views.Tables;
+import feedshift.views.sort.Scratch;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,10 +17,15 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A folder with the post directory's file, and a row store for each shard. */
+/** A folder with a row store for each shard. */
 final class RowStorage implements Storage {
   private static final Logger LOG = LoggerFactory.getLogger(RowStorage.class);
-  private static final String DIRECTORY = "posts.directory";
+
+  /** What release 0.1.0 kept beside its shards. */
+  private static final String OLD_DIRECTORY = "posts.directory";
+
+  private static final String OLD_REHEARSAL = "rehearsal";
+
   private static final String SCRATCH = "scratch";
   private static final String SHARD = "shard-";
   private static final String VERIFIED = "verified-";
@@ -33,45 +37,25 @@ final class RowStorage implements Storage {
   private final Layout layout;
   private final Throttle throttle;
   private final Disk folder;
-  private final DiskFile directoryFile;
-  private final ShardReader reader;
+  private final Scratch scratch;
   private final long memoryPerShard;
 
-  /** The node's own storage. */
   RowStorage(Host host, Layout layout, Throttle throttle) {
-    this(host, layout, throttle, host.disk().folder("rows"), memoryPerShard(host, layout));
-  }
-
-  RowStorage(Host host, Layout layout, Throttle throttle, Disk folder, long memoryPerShard) {
     this.host = host;
     this.layout = layout;
     this.throttle = throttle;
-    this.folder = folder;
-    this.memoryPerShard = memoryPerShard;
+    folder = host.disk().folder("rows");
+    memoryPerShard = memoryPerShard(host, layout);
+    folder.delete(OLD_DIRECTORY);
+    host.disk().delete(OLD_REHEARSAL);
     folder.delete(SCRATCH);
-    directoryFile = folder.open(DIRECTORY);
-    try {
-      reader =
-          new ShardReader(
-              PostDirectory.open(
-                  layout.streams(), directoryFile, CacheBudget.directoryDuringReplay(host)));
-      folder.sync();
-    } catch (RuntimeException e) {
-      // On a full disk, this is tried again many times a second.
-      directoryFile.close();
-      throw e;
-    }
+    scratch = new Scratch(folder.folder(SCRATCH));
   }
 
   private static long memoryPerShard(Host host, Layout layout) {
     int nodesPerCopy =
         layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
     return host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);
-  }
-
-  @Override
-  public ShardReader reader() {
-    return reader;
   }
 
   @Override
@@ -100,13 +84,15 @@ final class RowStorage implements Storage {
     Store store =
         RowStore.open(
             host,
-            new AfterDirectory(folder.folder(SHARD + shard), directoryFile),
-            reader.tables().all(),
+            folder.folder(SHARD + shard),
+            Tables.all(),
             new RowStore.Options(
                 memoryPerShard, FLUSH_EVERY, () -> throttle.pacer(() -> false), onDamage, true));
-    if (Mark.of(store, layout).directorySize() > reader.directory().size()) {
+    try {
+      Mark.of(store, layout);
+    } catch (DamagedData e) {
       store.close();
-      throw new DamagedData("it refers to posts that the directory has lost");
+      throw e;
     }
     return store;
   }
@@ -136,58 +122,11 @@ final class RowStorage implements Storage {
   public void erase(int shard) {
     forgetVerification(shard);
     folder.delete(SHARD + shard);
-    // Durably, or a crash could bring the shard back beside a directory with other ordinals.
     folder.sync();
   }
 
   @Override
-  public Disk scratch() {
-    return folder.folder(SCRATCH);
-  }
-
-  @Override
-  public void close() {
-    directoryFile.close();
-    folder.delete(DIRECTORY);
-    folder.sync();
-  }
-
-  /** Syncs the directory before a manifest replaces the last, since feed files refer to it. */
-  private record AfterDirectory(Disk disk, DiskFile directory) implements Disk {
-    @Override
-    public void rename(String from, String to) {
-      directory.sync();
-      disk.rename(from, to);
-    }
-
-    @Override
-    public Disk folder(String name) {
-      return disk.folder(name);
-    }
-
-    @Override
-    public List<String> list() {
-      return disk.list();
-    }
-
-    @Override
-    public DiskFile open(String name) {
-      return disk.open(name);
-    }
-
-    @Override
-    public void delete(String name) {
-      disk.delete(name);
-    }
-
-    @Override
-    public void sync() {
-      disk.sync();
-    }
-
-    @Override
-    public long freeBytes() {
-      return disk.freeBytes();
-    }
+  public Scratch scratch() {
+    return scratch;
   }
 }

@@ -7,10 +7,12 @@ import feedshift.core.LogApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
-import feedshift.views.PostChanges;
-import feedshift.views.PostDirectory;
 import feedshift.views.ShardAdvance;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import feedshift.views.feeds.ChangedFeeds;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.StepPosts;
+import feedshift.views.sort.Scratch;
+import feedshift.views.sort.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,28 +33,34 @@ final class Step {
    *
    * @param throttle paces it, if it is to be paced
    * @param builders how many copies are built at once
-   * @param setsOldPostsApart see {@link ShardAdvance#build}
+   * @param buildBytes the memory of each builder
    */
   record Manner(
       boolean isReplay,
       ChangeSource source,
+      LogClient log,
       Executor threads,
       int builders,
       @Nullable Throttle throttle,
-      boolean setsOldPostsApart) {}
+      FanOutLimits limits,
+      Scratch scratch,
+      long buildBytes) {}
 
   /** What a step needs from the node. Called on the loop. */
   interface Owner {
     boolean isPaused(Copy copy);
 
     /** The copy's store now holds the positions. */
-    void advanced(Step step, Copy copy, long[] positions, long[] @Nullable [] changedFeeds);
+    void advanced(Step step, Copy copy, long[] positions, ChangedFeeds changedFeeds);
 
     void failed(Copy copy, RuntimeException failure);
 
     /** Nothing of the step is running any more. */
     void ended(Step step);
   }
+
+  /** Sorting takes about this many times the bytes of the headers. */
+  private static final int HEADER_GROWTH = 3;
 
   private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MOST_COUNTED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -66,7 +74,9 @@ final class Step {
   private final Layout layout;
   private final Owner owner;
   private final Spool spool;
-  private final PostDirectory directory;
+  private final PostCollector posts;
+  private final PostSample sample;
+  private final boolean holdsFeeds;
   private final int[] shards;
   private final long[] from;
   private final long[] reached;
@@ -88,15 +98,19 @@ final class Step {
     this.target = target;
     this.manner = manner;
     this.spool = spool;
-    directory = copies.getFirst().reader.directory();
     shards = copies.stream().mapToInt(copy -> copy.shard).toArray();
     from = copies.getFirst().positions;
     reached = from.clone();
+    sample = node.sample();
+    holdsFeeds = Arrays.stream(shards).anyMatch(layout.sharding()::holdsFeeds);
+    Workspace space =
+        new Workspace(CacheBudget.spool(host, manner.isReplay()), manner.scratch(), Pacer.NONE);
+    posts = new PostCollector(node, manner, space, Arrays.stream(from).sum() == 0);
   }
 
   void start() {
     if (Arrays.equals(from, target.positions())) {
-      copies.forEach(copy -> owner.advanced(this, copy, from, Version.NOTHING_CHANGED));
+      copies.forEach(copy -> owner.advanced(this, copy, from, ChangedFeeds.NONE));
       loop.execute(() -> owner.ended(this));
       return;
     }
@@ -155,7 +169,7 @@ final class Step {
   private void fetch(int partition) {
     LogApi.Place start = LogApi.Place.of(reached, partition);
     LogApi.Place end = LogApi.Place.of(target.positions(), partition);
-    if (start.equals(end) || spool.isFull()) {
+    if (start.equals(end) || spool.isFull() || posts.isFull()) {
       fetched();
     } else if (isHeld()) {
       held.add(() -> fetch(partition));
@@ -185,9 +199,12 @@ final class Step {
   private void keep(int partition, LogApi.Changes changes, long began) {
     Supplier<Boolean> keeper =
         () -> {
-          IntArrayList ordinals = new IntArrayList();
-          directory.learn(changes.headers(), ordinals);
-          spool.add(ordinals, changes.shards());
+          if (holdsFeeds) {
+            posts.add(changes);
+            spool.count((long) HEADER_GROWTH * changes.headers().length);
+          }
+          spool.add(changes.shards());
+          sample.offer(changes.shards());
           return true;
         };
     loop.offload(
@@ -206,24 +223,19 @@ final class Step {
   }
 
   private void fetched() {
-    if (--fetching > 0) {
-      return;
+    if (--fetching == 0) {
+      posts.fetchEarlier(reached, () -> !isAbandoned(), this::failAll, this::sortPosts);
     }
+  }
+
+  private void sortPosts() {
     if (isAbandoned()) {
       end();
       return;
     }
     loop.offload(
         manner.threads(),
-        () ->
-            new PostChanges(
-                directory,
-                from,
-                reached,
-                spool.takeOrdinals(),
-                shards,
-                layout.shards(),
-                pacer(this::isAbandoned)),
+        () -> posts.finish(pacer(this::isAbandoned)),
         this::buildMore,
         failure -> {
           failAll(failure);
@@ -231,10 +243,10 @@ final class Step {
         });
   }
 
-  private void buildMore(PostChanges posts) {
+  private void buildMore(StepPosts sorted) {
     if (nextCopy < copies.size() && isHeld()) {
       if (building == 0) {
-        held.add(() -> buildMore(posts));
+        held.add(() -> buildMore(sorted));
       }
       return;
     }
@@ -242,7 +254,7 @@ final class Step {
       int index = nextCopy++;
       Copy copy = copies.get(index);
       if (!isCancelled && !copy.isClosed() && !owner.isPaused(copy)) {
-        build(posts, index, copy);
+        build(sorted, index, copy);
       }
     }
     if (building == 0) {
@@ -250,19 +262,26 @@ final class Step {
     }
   }
 
-  private void build(PostChanges posts, int index, Copy copy) {
+  private void build(StepPosts sorted, int index, Copy copy) {
     building++;
     loop.offload(
         manner.threads(),
         () -> {
           Pacer pacer = pacer(() -> isCancelled || copy.isClosed());
           copy.store.forgetBefore(copy.oldestStoreVersion());
-          ShardAdvance.Result result =
+          ShardAdvance.Result result;
+          try (ShardAdvance advance =
               new ShardAdvance(
-                      copy.reader.tables(), posts, copy.shard, spool.take(index, pacer), pacer)
-                  .build(copy.store, manner.setsOldPostsApart());
-          copy.store.appendTogether(
-              result.runs(), Mark.encode(reached, directory.size(), copy.owner));
+                  copy.store,
+                  layout.sharding(),
+                  copy.shard,
+                  sorted,
+                  manner.limits(),
+                  new Workspace(manner.buildBytes(), manner.scratch(), pacer))) {
+            spool.drain(index, advance::add);
+            result = advance.build();
+          }
+          copy.store.appendTogether(result.runs(), Mark.encode(reached, copy.owner));
           if (manner.isReplay()) {
             // Left to the first live step, a list store's folding would hold up cuts for seconds.
             copy.store.forgetBefore(copy.oldestStoreVersion());
@@ -273,12 +292,12 @@ final class Step {
         result -> {
           building--;
           owner.advanced(this, copy, reached, result.changedFeeds());
-          buildMore(posts);
+          buildMore(sorted);
         },
         failure -> {
           building--;
           owner.failed(copy, failure);
-          buildMore(posts);
+          buildMore(sorted);
         });
   }
 
@@ -289,7 +308,8 @@ final class Step {
   }
 
   private void end() {
-    spool.discard();
+    spool.close();
+    posts.close();
     loop.execute(() -> owner.ended(this));
   }
 }

@@ -2,10 +2,13 @@ package feedshift.store;
 
 import feedshift.core.Cut;
 import feedshift.core.Role;
-import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.sort.Workspace;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link Step} runs: its source, its threads, its pace and its memory. */
@@ -18,16 +21,12 @@ final class StepPlanner {
 
   private static final int MOST_BUILDERS = 8;
 
-  /** An estimate, over all shards. If it is too low, the spool overflows as usual. */
-  private static final int CHANGE_BYTES_PER_EVENT = 46;
-
   private final StoreNode node;
   private final Host host;
   private final Copies copies;
   private final LogClient log;
   private final Relays relays;
   private final Throttle throttle;
-  private long steps;
 
   StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle) {
     this.node = node;
@@ -38,19 +37,15 @@ final class StepPlanner {
     relays = new Relays(host, node.loop(), node.layout(), log, throttle);
   }
 
-  /**
-   * A step for copies that stand at the same positions. Only a row node's replay has scratch space.
-   */
-  Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest, @Nullable Disk scratch) {
-    long events = target.events() - Arrays.stream(group.getFirst().positions).sum();
-    long bytes = events * CHANGE_BYTES_PER_EVENT * group.size() / target.epochs().length;
-    SortingRoom room =
-        new SortingRoom(
-            scratch == null ? host.heapBytes() : CacheBudget.sorting(copies.all(), host),
-            (double) group.size() / target.epochs().length,
-            threads());
-    Spool spool = new Spool(group.size(), limits(scratch, bytes, room), scratch, "step-" + steps++);
-    return new Step(node, owner, group, target, manner(group, target, newest), spool);
+  /** A step for copies that stand at the same positions. */
+  Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest) {
+    Step.Manner manner = manner(group, target, newest);
+    long memory = CacheBudget.spool(host, manner.isReplay());
+    // A replay takes all that its disk can hold, so that it writes each row once.
+    long most = manner.isReplay() ? Math.max(memory, manner.scratch().freeBytes() / 2) : memory;
+    Workspace space =
+        new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
+    return new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
   }
 
   /** The node's replay is over, and its copies' cache needs the memory. */
@@ -62,41 +57,39 @@ final class StepPlanner {
     Copy first = group.getFirst();
     if (first.isLive) {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
-      return new Step.Manner(
-          false, log, host.workers(), liveBuilders(behind, group.size()), null, false);
+      return manner(false, log, host.workers(), liveBuilders(behind, group.size()), null);
     }
+    int builders = Math.min(threads(), group.size());
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
-      return new Step.Manner(true, log, host.workers(), threads(), null, false);
+      return manner(true, log, host.workers(), builders, null);
     }
+    ChangeSource source = isMoving(group, target) ? relays : log;
+    return manner(true, source, host.background(), builders, throttleFor(first.replayRounds));
+  }
+
+  private Step.Manner manner(
+      boolean isReplay,
+      ChangeSource source,
+      Executor threads,
+      int builders,
+      @Nullable Throttle pace) {
+    FanOutLimits limits = FanOutLimits.of(host.heapBytes(), node.layout().sharding().feedShards());
     return new Step.Manner(
-        true,
-        isMoving(group, target) ? relays : log,
-        host.background(),
-        threads(),
-        throttleFor(first.replayRounds),
-        node.role() == Role.ROW
-            && Arrays.stream(first.positions).sum() == 0
-            && !CacheBudget.holdsAll(target, group.size(), host));
+        isReplay,
+        source,
+        log,
+        threads,
+        builders,
+        pace,
+        isReplay ? limits.withoutBudget() : limits,
+        copies.scratch(),
+        CacheBudget.sorting(host, node.role(), isReplay) / Math.min(builders, host.cores()));
   }
 
   /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */
   private @Nullable Throttle throttleFor(int roundsDone) {
     return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.machineOnly() : null;
-  }
-
-  private Spool.Limits limits(@Nullable Disk scratch, long expectedBytes, SortingRoom room) {
-    long heap = host.heapBytes();
-    if (scratch == null) {
-      return new Spool.Limits(heap / 32, heap / 32, heap / 32, heap / 128, room);
-    }
-    // A range that fits needs no room for reading shards back, and spares the disk its writes.
-    return new Spool.Limits(
-        expectedBytes <= heap / 3 ? heap / 3 : heap / 12,
-        Math.max(heap / 32, scratch.freeBytes() * 2 / 3),
-        heap * 2 / 7 / threads(),
-        heap / 128,
-        room);
   }
 
   private int threads() {

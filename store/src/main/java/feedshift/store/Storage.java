@@ -4,24 +4,15 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
-import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
-import feedshift.views.ShardReader;
+import feedshift.views.sort.Scratch;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Where a node keeps its post directory and its copies: all that differs between the two stores.
- */
-interface Storage extends AutoCloseable {
+/** Where a node keeps its copies: all that differs between the two stores. */
+interface Storage {
   static Storage open(Role role, Host host, Layout layout, Throttle throttle) {
-    return role == Role.LIST
-        ? new ListStorage(host, layout)
-        : new RowStorage(host, layout, throttle);
+    return role == Role.LIST ? new ListStorage(host) : new RowStorage(host, layout, throttle);
   }
-
-  /** The node's directory, and the tables that refer to it. */
-  ShardReader reader();
 
   /** The shards that an earlier run of this node left behind. */
   int[] savedShards();
@@ -38,10 +29,6 @@ interface Storage extends AutoCloseable {
   /** Forgets a shard whose store is closed. */
   void erase(int shard);
 
-  /** A folder for a replay's overflow, or null if there is no disk. */
-  @Nullable Disk scratch();
-
-  /** Forgets the directory, once no store is open. */
-  @Override
-  void close();
+  /** For what a step cannot hold in memory. */
+  Scratch scratch();
 }

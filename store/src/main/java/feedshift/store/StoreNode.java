@@ -11,4 +11,8 @@ import feedshift.runtime.Loop;
  * @param loop owns the role's state
  * @param role which of the two stores this is
  */
-record StoreNode(Host host, Loop loop, Layout layout, Role role) {}
+record StoreNode(Host host, Loop loop, Layout layout, Role role, PostSample sample) {
+  StoreNode(Host host, Loop loop, Layout layout, Role role) {
+    this(host, loop, layout, role, new PostSample());
+  }
+}

@@ -46,7 +46,6 @@ public final class StoreRole {
   private final Digester digester;
   private final ReadService reads;
   private final ReadRehearsal rehearsal;
-  private final MoveRehearsal moveRehearsal;
   private final Vouching vouching;
   private final BitSet wanted = new BitSet();
 
@@ -71,11 +70,10 @@ public final class StoreRole {
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
-    digester = new Digester(host, loop, throttle, advancer, this::report);
+    digester = new Digester(node, advancer.log(), throttle, advancer, this::report);
     vouching = new Vouching(host);
     reads = new ReadService(node, copies);
     rehearsal = new ReadRehearsal(node, copies, throttle);
-    moveRehearsal = new MoveRehearsal(node, copies, reads, isOnlyRow && MoveRehearsal.suits(host));
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -134,9 +132,8 @@ public final class StoreRole {
     try {
       copies.openSaved();
       if (plan != null) {
-        moveRehearsal.follow(wanted.isEmpty(), cuts.newest());
         copies.keepOnly(wanted);
-        rehearsal.beginIfDue(moveRehearsal.pagesRead());
+        rehearsal.beginIfDue();
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();
@@ -175,11 +172,7 @@ public final class StoreRole {
         leader,
         ControlApi.FOLLOW,
         new ControlApi.StoreReport(
-            cuts.newestNumber(),
-            plan == null ? -1 : plan.version(),
-            reports,
-            freeDiskBytes,
-            copies.posts()),
+            cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes, 0),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           isCalling &= call != calls;

@@ -13,13 +13,18 @@ import feedshift.core.EventView;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
+import feedshift.engine.RunsSnapshot;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
-import feedshift.views.ChangeSet;
-import feedshift.views.ChangeWriter;
+import feedshift.views.changes.ChangeSet;
+import feedshift.views.changes.ChangeWriter;
+import feedshift.views.counters.CounterCell;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.directory.PostDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +90,8 @@ class AdvancerTest {
       Copy copy = copies.get(Layout.bucket(user, SHARDS));
       long[] counters = new long[Counters.Subject.USER.slots()];
       try (Snapshot snapshot = copy.store.read(copy.store.version())) {
-        copy.reader.counters(snapshot, Counters.Subject.USER, user, 0, counters, 0);
+        CounterCell.read(
+            snapshot.get(CounterTables.of(Counters.Subject.USER), user, 0), counters, 0);
       }
       assertThat(Arrays.stream(counters).max()).hasValue(5000 / USERS);
     }
@@ -162,7 +168,12 @@ class AdvancerTest {
 
   private LogApi.Changes changes(LogApi.ChangesQuery query) {
     replayStarts.add(query.from().east());
-    ChangeWriter writer = new ChangeWriter(SHARDS);
+    ChangeWriter writer =
+        new ChangeWriter(
+            Sharding.unsplit(SHARDS),
+            new PostDirectory(new RunsSnapshot(List.of())),
+            query.from(),
+            query.to());
     for (long offset = query.from().east(); offset < query.to().east(); offset++) {
       ByteWriter bytes = new ByteWriter();
       new Event(
@@ -176,7 +187,7 @@ class AdvancerTest {
               null,
               null)
           .write(bytes);
-      writer.add(new EventView().wrap(bytes.array(), 0, bytes.size()), 0, offset, true);
+      writer.add(new EventView().wrap(bytes.array(), 0, bytes.size()), Dc.EAST, offset, true);
       eventsRead++;
     }
     ChangeSet changes = writer.finish();

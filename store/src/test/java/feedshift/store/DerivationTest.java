@@ -8,25 +8,26 @@ import feedshift.core.EventType;
 import feedshift.core.EventView;
 import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
-import feedshift.core.Layout;
-import feedshift.core.PostState;
-import feedshift.engine.RowStore;
+import feedshift.core.FollowState;
+import feedshift.core.LogApi.Place;
+import feedshift.core.Sharding;
+import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
-import feedshift.engine.Store;
 import feedshift.liststore.ListStore;
-import feedshift.runtime.ByteWriter;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
-import feedshift.views.ChangeSet;
-import feedshift.views.ChangeWriter;
-import feedshift.views.Digest;
-import feedshift.views.PostChanges;
-import feedshift.views.PostDirectory;
-import feedshift.views.ShardAdvance;
-import feedshift.views.ShardReader;
+import feedshift.store.ViewsRig.Logged;
 import feedshift.views.Tables;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import feedshift.views.counters.CounterCell;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.posts.PostBodies;
+import feedshift.views.sort.Scratch;
+import feedshift.views.sort.Workspace;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -44,57 +45,66 @@ import org.junit.jupiter.api.Test;
 /** Any order of arrival, any repeats and any ranges give the API's answers on both stores. */
 class DerivationTest {
   private static final int SHARDS = 2;
-  private static final int USERS = 6;
+  private static final int USERS = 8;
   private static final int RESTAURANTS = 3;
   private static final long EPOCH = 1_700_000_000_000L;
 
-  private record Logged(Event event, boolean counts) {}
-
-  @Property(tries = 60)
-  void rangesAndOrderMakeNoDifference(@ForAll long seed) {
+  /** Limits and memory are often tiny, so that references and scratch files are everywhere. */
+  @Property(tries = 80)
+  void rangesOrderAndLimitsMakeNoDifference(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    List<Event> events = events(random, random.nextInt(1, 900));
-    NaiveViews model = new NaiveViews(events);
+    List<Event> events = events(random, random.nextInt(1, 1500));
     SimWorld world = new SimWorld(seed);
     Host host = world.host(0);
-    Node list = new Node(PostDirectory.inMemory(2), (tables, _) -> new ListStore(host, tables));
-    Node row =
-        new Node(
-            PostDirectory.open(2, host.disk().open("directory"), 0),
-            (tables, shard) ->
-                RowStore.open(
-                    host,
-                    host.disk().folder("s" + shard),
-                    tables.all(),
-                    new RowStore.Options(
-                        random.nextInt(4096),
-                        Duration.ofMillis(20),
-                        () -> Pacer.NONE,
-                        damage -> {
-                          throw damage;
-                        })));
-    for (Node node : List.of(list, row)) {
-      List<List<Logged>> streams = arrivals(events, random);
-      // Shard by shard, so that the second replays against a directory that is already ahead.
-      for (int shard = 0; shard < SHARDS; shard++) {
-        int longestRange = random.nextBoolean() ? 10 : 1000;
-        for (long[] from = new long[2];
-            from[0] < streams.get(0).size() || from[1] < streams.get(1).size(); ) {
-          long[] start = from;
-          from =
-              IntStream.range(0, 2)
-                  .mapToLong(
-                      s -> Math.min(streams.get(s).size(), start[s] + random.nextInt(longestRange)))
-                  .toArray();
-          node.advance(shard, streams, start, from);
+    Sharding sharding =
+        random.nextInt(4) == 0 ? new Sharding(SHARDS + 1, 1) : Sharding.unsplit(SHARDS);
+    Disk scratchFolder = host.disk().folder("scratch");
+    Scratch scratch = new Scratch(scratchFolder);
+    ViewsRig list =
+        new ViewsRig(host, sharding, arrivals(events, random), _ -> new ListStore(host), random);
+    ViewsRig row =
+        new ViewsRig(
+            host,
+            sharding,
+            arrivals(events, random),
+            shard -> ViewsRig.rowStore(host, "s" + shard, Tables.all(), random.nextInt(4096)),
+            random);
+    for (ViewsRig rig : List.of(list, row)) {
+      for (int shard = 0; shard < sharding.count(); shard++) {
+        int longestFetch = new int[] {4, 30, 1000}[random.nextInt(3)];
+        FanOutLimits limits =
+            new FanOutLimits(
+                random.nextInt(1, USERS),
+                1 << random.nextInt(10),
+                random.nextInt(500),
+                random.nextInt(5));
+        while (!rig.reached(shard).equals(rig.end)) {
+          List<Place> stops = new ArrayList<>(List.of(rig.reached(shard)));
+          for (int fetches = random.nextInt(1, 4); fetches > 0; fetches--) {
+            stops.add(ViewsRig.after(stops.getLast(), rig.end, longestFetch, random));
+          }
+          rig.advance(
+              shard,
+              stops,
+              limits,
+              new Workspace(1L << random.nextInt(4, 24), scratch, Pacer.NONE));
           world.runFor(Duration.ofMillis(5));
         }
       }
-      node.assertEqualTo(model, random);
+      assertEqualToModel(rig, events, random);
+      assertOwnWritesAreLaidOver(rig, events, random);
     }
-    for (int shard = 0; shard < SHARDS; shard++) {
-      assertThat(row.digest(shard).buckets()).isEqualTo(list.digest(shard).buckets());
+    long entries = 0;
+    for (int shard = 0; shard < sharding.count(); shard++) {
+      assertThat(row.digest(shard)).usingRecursiveComparison().isEqualTo(list.digest(shard));
+      entries += row.digest(shard).entries();
     }
+    assertThat(entries)
+        .isEqualTo(
+            LongStream.range(0, USERS)
+                .map(user -> row.feed(FeedKind.HOME, user, 200).size())
+                .sum());
+    assertThat(scratchFolder.list()).isEmpty();
   }
 
   @Test
@@ -105,11 +115,18 @@ class DerivationTest {
         List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
     Set<List<Long>> digests = new HashSet<>();
     for (int count = 0; count <= events.size(); count++) {
-      Node node = new Node(PostDirectory.inMemory(2), (tables, _) -> new ListStore(host, tables));
+      ViewsRig rig =
+          new ViewsRig(
+              host,
+              Sharding.unsplit(SHARDS),
+              streams,
+              _ -> new ListStore(host),
+              new SplittableRandom(count));
       List<Long> sums = new ArrayList<>();
       for (int shard = 0; shard < SHARDS; shard++) {
-        node.advance(shard, streams, new long[2], new long[] {count, 0});
-        Arrays.stream(node.digest(shard).buckets()).forEach(sums::add);
+        rig.advance(
+            shard, List.of(new Place(count, 0)), new FanOutLimits(1, 1, 0, 0), Workspace.IN_MEMORY);
+        Arrays.stream(rig.digest(shard).buckets()).forEach(sums::add);
       }
       digests.add(sums);
     }
@@ -142,7 +159,7 @@ class DerivationTest {
               type,
               subject,
               type.namesPost() ? random.nextInt(1 + count / 4) : 0,
-              0,
+              type == EventType.REVIEW ? random.nextInt(1, 6) : 0,
               text,
               null));
     }
@@ -162,99 +179,63 @@ class DerivationTest {
     return streams;
   }
 
-  private interface Opener {
-    Store open(Tables tables, int shard);
+  private static void assertEqualToModel(
+      ViewsRig rig, List<Event> events, SplittableRandom random) {
+    NaiveViews model = new NaiveViews(events);
+    for (long subject = 0; subject < USERS; subject++) {
+      for (FeedKind kind : FeedKind.values()) {
+        assertThat(rig.feed(kind, subject, random.nextInt(1, 200)))
+            .as("%s of %d", kind, subject)
+            .isEqualTo(model.feed(kind, subject));
+      }
+      try (Snapshot content = rig.newest(rig.sharding.contentOf(subject));
+          Snapshot feeds = rig.newest(rig.sharding.feedsOf(subject))) {
+        long[] counters = new long[Counters.Subject.USER.slots()];
+        ByteReader cell = content.get(CounterTables.of(Counters.Subject.USER), subject, 0);
+        if (cell != null) {
+          CounterCell.read(cell, counters, 0);
+        }
+        assertThat(counters).isEqualTo(model.userCounters(subject));
+        ByteReader rating = feeds.get(FeedTables.RATINGS, subject, 0);
+        assertThat(
+                rating == null
+                    ? List.of(0L, 0L)
+                    : List.of(rating.getSignedVarLong(), rating.getSignedVarLong()))
+            .isEqualTo(model.rating(subject));
+      }
+    }
+    for (Event post : model.posts()) {
+      try (Snapshot content = rig.newest(rig.sharding.contentOf(post.actor()))) {
+        EventView stored =
+            new EventView().wrapNext(content.get(PostBodies.TABLE, post.actor(), post.id()));
+        assertThat(stored.toEvent()).usingRecursiveComparison().isEqualTo(post);
+      }
+    }
   }
 
-  private static final class Node {
-    private final ShardReader reader;
-    private final Store[] stores = new Store[SHARDS];
-
-    Node(PostDirectory directory, Opener opener) {
-      reader = new ShardReader(directory);
-      Arrays.setAll(stores, shard -> opener.open(reader.tables(), shard));
-    }
-
-    void advance(int shard, List<List<Logged>> streams, long[] from, long[] to) {
-      ChangeWriter writer = new ChangeWriter(SHARDS);
-      for (int stream = 0; stream < 2; stream++) {
-        for (int offset = (int) from[stream]; offset < to[stream]; offset++) {
-          Logged logged = streams.get(stream).get(offset);
-          ByteWriter bytes = new ByteWriter();
-          logged.event().write(bytes);
-          writer.add(
-              new EventView().wrap(bytes.array(), 0, bytes.size()),
-              stream,
-              offset,
-              logged.counts());
-        }
-      }
-      ChangeSet changes = writer.finish();
-      IntArrayList ordinals = new IntArrayList();
-      reader.directory().learn(changes.headers(), ordinals);
-      PostChanges posts =
-          new PostChanges(
-              reader.directory(),
-              from,
-              to,
-              List.of(ordinals),
-              new int[] {shard},
-              SHARDS,
-              Pacer.NONE);
-      Store store = stores[shard];
-      store.appendTogether(
-          new ShardAdvance(
-                  reader.tables(), posts, shard, List.of(changes.shards()[shard]), Pacer.NONE)
-              .build(store, store instanceof RowStore && Arrays.stream(from).sum() == 0)
-              .runs(),
-          Mark.encode(to, 0, 0));
-      store.forgetBefore(store.version() - 2);
-    }
-
-    Snapshot newest(int shard) {
-      return stores[shard].pin(stores[shard].version());
-    }
-
-    Digest digest(int shard) {
-      try (Snapshot snapshot = newest(shard)) {
-        return Digest.of(reader, snapshot, Pacer.NONE);
+  /** A user's follows, unfollows and a delete, which the shards have not applied. */
+  private static void assertOwnWritesAreLaidOver(
+      ViewsRig rig, List<Event> events, SplittableRandom random) {
+    long user = random.nextInt(USERS);
+    List<Event> all = new ArrayList<>(events);
+    List<StoreApi.OwnFollow> follows = new ArrayList<>();
+    for (long followee = 0; followee < USERS; followee++) {
+      if (followee != user && random.nextBoolean()) {
+        boolean isFollow = random.nextBoolean();
+        long time = EPOCH + (random.nextBoolean() ? 0 : 100_000);
+        EventType type = isFollow ? EventType.FOLLOW : EventType.UNFOLLOW;
+        all.add(new Event(user, all.size(), time, type, followee, 0, 0, null, null));
+        follows.add(
+            new StoreApi.OwnFollow(
+                followee, FollowState.stamp(time, isFollow), all.getLast().id()));
       }
     }
-
-    void assertEqualTo(NaiveViews model, SplittableRandom random) {
-      for (long subject = 0; subject < USERS; subject++) {
-        try (Snapshot snapshot = newest(Layout.bucket(subject, SHARDS))) {
-          for (FeedKind kind : FeedKind.values()) {
-            assertThat(pageThrough(snapshot, kind, subject, random.nextInt(1, 200)))
-                .as("%s of %d", kind, subject)
-                .isEqualTo(model.feed(kind, subject));
-          }
-          long[] counters = new long[Counters.Subject.USER.slots()];
-          reader.counters(snapshot, Counters.Subject.USER, subject, 0, counters, 0);
-          assertThat(counters).isEqualTo(model.userCounters(subject));
-          for (List<Long> entry : model.feed(FeedKind.POSTS, subject)) {
-            Event post = PostState.shown(reader.post(snapshot, subject, entry.get(1)));
-            assertThat(List.of(post.time(), post.id(), post.actor(), post.subject()))
-                .isEqualTo(entry);
-          }
-        }
-      }
-    }
-
-    private List<List<Long>> pageThrough(
-        Snapshot snapshot, FeedKind kind, long subject, int limit) {
-      List<List<Long>> entries = new ArrayList<>();
-      FeedKey after = null;
-      while (true) {
-        long[] page = reader.feed(snapshot, kind, subject, after, limit);
-        for (int at = 0; at < page.length; at += 4) {
-          entries.add(List.of(page[at], page[at + 1], page[at + 2], page[at + 3]));
-          after = new FeedKey(page[at], page[at + 1], page[at + 2]);
-        }
-        if (page.length < 4 * limit) {
-          return entries;
-        }
-      }
-    }
+    long deleted =
+        rig.feed(FeedKind.POSTS, user, 200).stream().mapToLong(FeedKey::id).findFirst().orElse(0);
+    all.add(new Event(user, all.size(), EPOCH, EventType.DELETE, user, deleted, 0, null, null));
+    assertThat(
+            rig.feed(
+                FeedKind.HOME, user, random.nextInt(1, 200), follows, new long[] {user, deleted}))
+        .isEqualTo(new NaiveViews(all).feed(FeedKind.HOME, user));
   }
 }

@@ -2,7 +2,10 @@ package feedshift.store;
 
 import feedshift.core.Event;
 import feedshift.core.EventType;
+import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
+import feedshift.runtime.ByteWriter;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +16,8 @@ record NaiveViews(List<Event> events) {
   private static final Comparator<Event> BY_TIME_AND_ID =
       Comparator.comparingLong(Event::time).thenComparingLong(Event::id);
 
-  /** Time, id, author and restaurant of each entry. */
-  List<List<Long>> feed(FeedKind kind, long subject) {
+  /** The posts that are shown. */
+  Collection<Event> posts() {
     Map<List<Long>, Event> shown = new HashMap<>();
     for (Event event : events) {
       if (event.type().isPost() && !isDeleted(event)) {
@@ -24,21 +27,45 @@ record NaiveViews(List<Event> events) {
             (a, b) ->
                 Comparator.comparingLong(Event::time)
                             .thenComparingLong(Event::subject)
+                            .thenComparingLong(NaiveViews::contentHash)
                             .compare(a, b)
                         >= 0
                     ? a
                     : b);
       }
     }
-    return shown.values().stream()
+    return shown.values();
+  }
+
+  private static long contentHash(Event event) {
+    ByteWriter bytes = new ByteWriter();
+    event.write(bytes);
+    return Event.contentHash(bytes.array(), 0, bytes.size());
+  }
+
+  /** The number of a restaurant's undeleted reviews, and the sum of their ratings. */
+  List<Long> rating(long restaurant) {
+    var ratings =
+        posts().stream()
+            .filter(post -> post.type() == EventType.REVIEW && post.subject() == restaurant)
+            .mapToLong(Event::rating)
+            .summaryStatistics();
+    return List.of(ratings.getCount(), ratings.getSum());
+  }
+
+  List<FeedKey> feed(FeedKind kind, long subject) {
+    Map<Long, Boolean> followed = new HashMap<>();
+    return posts().stream()
         .filter(post ->
             switch (kind) {
-              case HOME -> post.actor() == subject || follows(subject, post.actor());
+              case HOME ->
+                  post.actor() == subject
+                      || followed.computeIfAbsent(post.actor(), author -> follows(subject, author));
               case POSTS -> post.actor() == subject;
               case RESTAURANT -> post.subject() == subject;
             })
         .sorted(BY_TIME_AND_ID.thenComparingLong(Event::actor).reversed())
-        .map(post -> List.of(post.time(), post.id(), post.actor(), post.subject()))
+        .map(post -> new FeedKey(post.time(), post.id(), post.actor()))
         .toList();
   }
 

@@ -12,6 +12,7 @@ import feedshift.core.StoreApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
+import feedshift.views.feeds.ChangedFeeds;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class ReadServiceTest {
       new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
-  private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host, layout));
+  private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host));
   private final ReadService reads =
       new ReadService(new StoreNode(host, loop, layout, Role.LIST), copies);
 
@@ -48,12 +49,16 @@ class ReadServiceTest {
       copies
           .all()
           .getFirst()
-          .publish(new Cut(cut, new long[2], new int[] {1}), Version.NOTHING_CHANGED, 0);
+          .publish(new Cut(cut, new long[2], new int[] {1}), ChangedFeeds.NONE, 0);
     }
   }
 
   private StoreApi.FeedRow feedAt(long cut) {
     return world.call(
-        1, 0, StoreApi.FEED, new StoreApi.FeedQuery(cut, 1, FeedKind.HOME, 7, null, 10));
+        1,
+        0,
+        StoreApi.FEED,
+        new StoreApi.FeedQuery(
+            cut, 1, FeedKind.HOME, 7, new StoreApi.Stretch(null, 10), List.of()));
   }
 }

@@ -1,59 +1,66 @@
 package feedshift.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.Pacer;
+import feedshift.simhost.SimWorld;
+import feedshift.views.sort.Scratch;
+import feedshift.views.sort.Workspace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SpoolTest {
-  private static final int SHARDS = 16;
-  private static final int MIB = 1 << 20;
-  private static final long PLENTY = Long.MAX_VALUE;
-
+  private final Disk folder = new SimWorld(1).host(0).disk();
   private final Spool spool =
-      new Spool(
-          SHARDS,
-          new Spool.Limits(PLENTY, PLENTY, PLENTY, PLENTY, new SortingRoom(2 * MIB, 1, 1)),
-          null,
-          "step");
+      new Spool(2, new Workspace(1000, new Scratch(folder), Pacer.NONE), 50_000);
 
   @Test
-  void aFewPostsAmongManyEventsLeaveRoom() {
-    add(1500, MIB, SHARDS);
-    assertThat(spool.isFull()).isFalse();
-  }
-
-  @Test
-  void theSameBytesOfPostsAloneFillIt() {
-    add(MIB / 35, MIB, SHARDS);
-    assertThat(spool.isFull()).isTrue();
-  }
-
-  @Test
-  void postsThatCrowdIntoOneShardFillItSooner() {
-    add(15_000, MIB / 16, SHARDS);
-    assertThat(spool.isFull()).isFalse();
-    add(0, MIB / 4, 1);
-    assertThat(spool.isFull()).isTrue();
-  }
-
-  @Test
-  void aRangeThatFitsAnEmptyNodeDoesNotFitBesideAFullCache() {
-    long heap = 300 * MIB;
-    long indexes = 40 * MIB;
-    for (long live : new long[] {0, heap}) {
-      SortingRoom room = new SortingRoom(CacheBudget.sorting(heap, indexes, live), 1.0 / SHARDS, 1);
-      assertThat(room.isExceededBy(10 * MIB, 1_500_000, 1)).isEqualTo(live > 0);
-      assertThat(room.isExceededBy(MIB, 150_000, 1)).isFalse();
+  void slicesBeyondItsMemoryComeBackFromScratchFiles() {
+    for (int i = 1; i <= 100; i++) {
+      add(i);
     }
+    assertThat(folder.list()).hasSize(1);
+    assertThat(spool.isFull()).isFalse();
+    List<Integer> seen = new ArrayList<>();
+    spool.drain(
+        0,
+        slice -> {
+          assertThat(slice.bytes()[slice.offset() + slice.length() - 1])
+              .isEqualTo((byte) slice.length());
+          seen.add(slice.length());
+        });
+    assertThat(seen).isEqualTo(IntStream.rangeClosed(1, 100).boxed().toList());
+    assertThat(folder.list()).isEmpty();
   }
 
-  private void add(int posts, int bytes, int shards) {
-    spool.add(
-        IntArrayList.wrap(new int[posts]),
-        IntStream.range(0, SHARDS)
-            .mapToObj(shard -> new byte[shard < shards ? bytes / shards : 0])
-            .toList());
+  @Test
+  void whatAStepKeepsElsewhereCountsTowardItsLimit() {
+    add(100);
+    spool.count(49_900);
+    assertThat(spool.isFull()).isFalse();
+    add(1);
+    assertThat(spool.isFull()).isTrue();
+  }
+
+  @Test
+  void aDamagedScratchFileIsNoticed() {
+    IntStream.range(0, 100).forEach(_ -> add(100));
+    try (DiskFile file = folder.open(folder.list().getFirst())) {
+      file.write(50, new byte[1], 0, 1);
+    }
+    assertThatThrownBy(() -> spool.drain(0, _ -> {})).isInstanceOf(DamagedData.class);
+  }
+
+  private void add(int length) {
+    byte[] slice = new byte[length];
+    Arrays.fill(slice, (byte) length);
+    spool.add(List.of(slice, new byte[0]));
   }
 }

@@ -1,58 +1,81 @@
 package feedshift.views;
 
 import feedshift.core.Counters.Subject;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.engine.Lookups;
 import feedshift.engine.Snapshot;
+import feedshift.runtime.ByteReader;
+import feedshift.views.counters.CounterCell;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.counters.TagCell;
+import feedshift.views.posts.PostBodies;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Answers one gather from the snapshots of its shards. Its keys are the query's posts, users and
- * restaurants, numbered in turn. All are added, and then read in the same order.
+ * Answers one gather from the snapshots of its shards. Its keys are the query's posts, users,
+ * restaurants and tags, numbered in turn. All are added, and then read in the same order.
  */
 public final class Gathering {
   private final StoreApi.GatherQuery query;
-  private final StoreApi.Gathered gathered;
   private final Lookups lookups;
-  private final int posts;
-  private final int postsAndUsers;
+  private final int firstUser;
+  private final int firstRestaurant;
+  private final int firstTag;
+  private final long[] postCounters;
+  private final List<byte[]> bodies;
+  private final long[] userCounters;
+  private final long[] restaurantCounters;
+  private final LongArrayList tagged;
+  private final ByteReader noCell = new ByteReader();
   private int nextLookup;
 
   public Gathering(StoreApi.GatherQuery query) {
     this.query = query;
-    posts = query.posts().length / 2;
-    postsAndUsers = posts + query.users().length;
-    lookups = new Lookups(keys() + posts);
-    gathered =
-        new StoreApi.Gathered(
-            new long[posts * Subject.POST.slots()],
-            query.bodies() ? Arrays.asList(new byte[posts][]) : List.of(),
-            new long[query.users().length * Subject.USER.slots()],
-            new long[query.restaurants().length * Subject.RESTAURANT.slots()]);
+    firstUser = query.posts().length / 2;
+    firstRestaurant = firstUser + query.users().length;
+    firstTag = firstRestaurant + query.restaurants().length;
+    lookups = new Lookups(keys() + firstUser);
+    postCounters = new long[firstUser * Subject.POST.slots()];
+    bodies = query.bodies() ? Arrays.asList(new byte[firstUser][]) : List.of();
+    userCounters = new long[query.users().length * Subject.USER.slots()];
+    restaurantCounters = new long[query.restaurants().length * Subject.RESTAURANT.slots()];
+    tagged = new LongArrayList(query.tags().length * StoreApi.Gathered.TAGGED_WIDTH);
   }
 
   public int keys() {
-    return postsAndUsers + query.restaurants().length;
+    return firstTag + query.tags().length;
   }
 
-  /** The user or restaurant whose shard holds the key. */
-  public long subjectOf(int key) {
-    if (key < posts) {
-      return query.posts()[2 * key];
+  public int shardOf(int key, Sharding sharding) {
+    return key < firstTag
+        ? sharding.contentOf(rowOf(key))
+        : RestaurantTag.shardOf((int) rowOf(key), sharding);
+  }
+
+  private long rowOf(int key) {
+    if (key < firstRestaurant) {
+      return key < firstUser ? query.posts()[2 * key] : query.users()[key - firstUser];
     }
-    return key < postsAndUsers
-        ? query.users()[key - posts]
-        : query.restaurants()[key - postsAndUsers];
+    return key < firstTag
+        ? query.restaurants()[key - firstRestaurant]
+        : query.tags()[key - firstTag];
   }
 
-  public void add(int key, Tables tables, Snapshot snapshot) {
-    long post = key < posts ? query.posts()[2 * key + 1] : 0;
-    Subject kind =
-        key < posts ? Subject.POST : key < postsAndUsers ? Subject.USER : Subject.RESTAURANT;
-    lookups.add(snapshot, tables.counters(kind), subjectOf(key), post);
-    if (key < posts && query.bodies()) {
-      lookups.add(snapshot, tables.posts(), subjectOf(key), post);
+  public void add(int key, Snapshot snapshot) {
+    if (key < firstUser) {
+      lookups.add(snapshot, CounterTables.of(Subject.POST), rowOf(key), query.posts()[2 * key + 1]);
+      if (query.bodies()) {
+        lookups.add(snapshot, PostBodies.TABLE, rowOf(key), query.posts()[2 * key + 1]);
+      }
+    } else if (key < firstTag) {
+      Subject subject = key < firstRestaurant ? Subject.USER : Subject.RESTAURANT;
+      lookups.add(snapshot, CounterTables.of(subject), rowOf(key), 0);
+    } else {
+      lookups.add(snapshot, CounterTables.TAGS, rowOf(key), 0);
     }
   }
 
@@ -61,23 +84,44 @@ public final class Gathering {
     if (nextLookup == 0) {
       lookups.prepare();
     }
-    if (key >= postsAndUsers) {
-      readCounters(Subject.RESTAURANT, gathered.restaurantCounters(), key - postsAndUsers);
-    } else if (key >= posts) {
-      readCounters(Subject.USER, gathered.userCounters(), key - posts);
-    } else {
-      readCounters(Subject.POST, gathered.postCounters(), key);
+    if (key < firstUser) {
+      readCounters(Subject.POST, postCounters, key);
       if (query.bodies()) {
-        gathered.bodies().set(key, ShardReader.stateOf(lookups.get(nextLookup++)));
+        bodies.set(key, copyOf(nextCell()));
       }
+    } else if (key < firstRestaurant) {
+      readCounters(Subject.USER, userCounters, key - firstUser);
+    } else if (key < firstTag) {
+      readCounters(Subject.RESTAURANT, restaurantCounters, key - firstRestaurant);
+    } else {
+      TagCell.read(nextCell(), tagged);
     }
   }
 
+  /** The posts' states, as far as they have been read. */
+  public List<byte[]> bodies() {
+    return bodies;
+  }
+
   public StoreApi.Gathered answer() {
-    return gathered;
+    return new StoreApi.Gathered(
+        postCounters, bodies, userCounters, restaurantCounters, tagged.toLongArray());
   }
 
   private void readCounters(Subject subject, long[] into, int index) {
-    ShardReader.countersOf(lookups.get(nextLookup++), subject, into, index);
+    ByteReader cell = nextCell();
+    if (cell.hasRemaining()) {
+      CounterCell.read(cell, into, index * subject.slots());
+    }
+  }
+
+  /** The next key's cell, which is empty if there is none. */
+  private ByteReader nextCell() {
+    ByteReader cell = lookups.get(nextLookup++);
+    return cell == null ? noCell : cell;
+  }
+
+  private static byte[] copyOf(ByteReader cell) {
+    return Arrays.copyOfRange(cell.array(), cell.position(), cell.position() + cell.remaining());
   }
 }

@@ -1,77 +1,41 @@
 package feedshift.views;
 
 import feedshift.core.Counters;
-import feedshift.core.FeedKind;
-import feedshift.core.PostState;
 import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.posts.PostBodies;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A shard's tables, the same in both stores. Their ids and cells are part of the stored format. */
 public final class Tables {
-  private final FeedOrder order;
-  private final List<Table> all;
+  private static final List<Table> ALL =
+      Stream.of(FeedTables.ALL, List.of(PostBodies.TABLE), CounterTables.ALL)
+          .flatMap(List::stream)
+          .toList();
 
-  public Tables(FeedOrder order) {
-    this.order = order;
-    FeedMerger feeds = new FeedMerger(order);
-    Table.CellMerger sums = CounterCell::merge;
-    all =
-        List.of(
-            new Table(0, "home_feeds", true, feeds),
-            new Table(1, "user_posts", true, feeds),
-            new Table(2, "restaurant_feeds", true, feeds),
-            new Table(3, "follows", true, (Table.CellMerger) FollowCell::merge),
-            new Table(4, "posts", false, (Table.CellMerger) PostState::merge),
-            new Table(5, "user_counters", false, sums),
-            new Table(6, "restaurant_counters", false, sums),
-            new Table(7, "post_counters", false, sums));
-  }
+  private Tables() {}
 
-  public FeedOrder order() {
-    return order;
-  }
-
-  public List<Table> all() {
-    return all;
+  /** In the order of their ids. */
+  public static List<Table> all() {
+    return ALL;
   }
 
   /**
-   * What is worth caching. Pages and fan-out read counters and follows of any age, but mostly show
-   * recent posts.
+   * What is worth preloading. Pages and fan-out read counters and follows of any age, but mostly
+   * show recent posts.
    */
-  public Store.Cache cache(long bytes) {
+  public static Store.Cache cache(long bytes) {
     return new Store.Cache(
         List.of(
-            counters(Counters.Subject.RESTAURANT),
-            counters(Counters.Subject.USER),
-            counters(Counters.Subject.POST),
-            follows()),
-        List.of(posts(), feed(FeedKind.HOME)),
+            CounterTables.TAGS,
+            CounterTables.of(Counters.Subject.USER),
+            CounterTables.of(Counters.Subject.POST),
+            FeedTables.SHARED_POSTS,
+            FeedTables.FOLLOWS),
+        List.of(PostBodies.TABLE, FeedTables.HOME),
         bytes);
-  }
-
-  /** A row for each feed, as {@link FeedCells} describes. */
-  public Table feed(FeedKind kind) {
-    return all.get(kind.ordinal());
-  }
-
-  /**
-   * A row for each followee, and in it a cell of at most 18 bytes for each follower in this shard.
-   */
-  public Table follows() {
-    return all.get(3);
-  }
-
-  /** A {@link PostState} at (author, id). */
-  public Table posts() {
-    return all.get(4);
-  }
-
-  /**
-   * A few bytes at (user, 0), (restaurant, 0) or (author, id). They grow slowly with the counts.
-   */
-  public Table counters(Counters.Subject subject) {
-    return all.get(5 + subject.ordinal());
   }
 }

@@ -3,12 +3,31 @@ package feedshift.views;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Counters;
+import feedshift.core.Dc;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.EventView;
+import feedshift.core.LogApi;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
+import feedshift.engine.Cells;
+import feedshift.engine.MemoryRun;
+import feedshift.engine.Run;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.RunsSnapshot;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
+import feedshift.views.changes.ChangeWriter;
+import feedshift.views.changes.Slice;
+import feedshift.views.counters.CounterAdvance;
+import feedshift.views.counters.CounterCell;
+import feedshift.views.counters.CounterTables;
+import feedshift.views.counters.TagCell;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.sort.Records;
+import feedshift.views.sort.Workspace;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Sorting, summing and packing lose nothing, whatever the ids look like. */
@@ -28,7 +48,7 @@ class PackingTest {
 
   @Test
   void recordsSortByTheirLeadingFieldsAndKeepTheRest() {
-    for (int width = 2; width <= 4; width++) {
+    for (int width = 2; width <= 5; width++) {
       for (int bits : ID_BITS) {
         for (int size : SIZES) {
           checkSort(width, bits, size);
@@ -67,12 +87,12 @@ class PackingTest {
     Map<List<Object>, Long> expected = new HashMap<>();
     List<byte[]> slices = new ArrayList<>();
     for (int slice = 0; slice < 3; slice++) {
-      ChangeWriter writer = new ChangeWriter(1);
+      ChangeWriter writer = newWriter();
       for (int offset = 0; offset < size; offset++) {
         EventType type = EventType.values()[random.nextInt(EventType.values().length)];
         EventView event = event(type, id(bits), id(bits), id(bits));
         boolean counts = random.nextInt(10) > 0;
-        writer.add(event, 0, offset, counts);
+        writer.add(event, Dc.EAST, offset, counts);
         if (counts) {
           Counters.count(
               event,
@@ -87,10 +107,10 @@ class PackingTest {
 
   @Test
   void aHotPostTakesAFewBytesAndItsSumOutgrowsAnInt() {
-    ChangeWriter writer = new ChangeWriter(1);
+    ChangeWriter writer = newWriter();
     EventView like = event(EventType.LIKE, 1, Long.MAX_VALUE, Long.MAX_VALUE);
     for (int offset = 0; offset < 100_000; offset++) {
-      writer.add(like, 0, offset, true);
+      writer.add(like, Dc.EAST, offset, true);
     }
     byte[] slice = writer.finish().shards()[0];
 
@@ -100,21 +120,72 @@ class PackingTest {
             List.of(Counters.Subject.POST, Long.MAX_VALUE, Long.MAX_VALUE, 0), 5_000_000_000L);
   }
 
+  private static ChangeWriter newWriter() {
+    LogApi.Place start = new LogApi.Place(0, 0);
+    return new ChangeWriter(
+        Sharding.unsplit(1), new PostDirectory(new RunsSnapshot(List.of())), start, start);
+  }
+
+  private static Run counterRun(List<byte[]> slices) {
+    try (CounterAdvance advance = new CounterAdvance(Sharding.unsplit(1), Workspace.IN_MEMORY);
+        RunBuilder run = MemoryRun.builder()) {
+      slices.forEach(slice -> advance.add(new Slice(slice)));
+      advance.write(run);
+      return run.finish();
+    }
+  }
+
+  @Test
+  void restaurantsThatShareATagKeepWholeCountsInWhateverOrderRunsMerge() {
+    Sharding sharding = Sharding.unsplit(1 << 22); // which leaves four tags for each shard
+    int tag = RestaurantTag.of(0, sharding);
+    long[] sharing =
+        LongStream.iterate(0, id -> id + 1)
+            .filter(id -> RestaurantTag.of(id, sharding) == tag)
+            .limit(12)
+            .toArray();
+    long[] reviews = new long[sharing.length];
+    List<Run> runs = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      ChangeWriter writer = newWriter();
+      for (int event = random.nextInt(25); event > 0; event--) {
+        int restaurant = random.nextInt(sharing.length);
+        reviews[restaurant]++;
+        writer.add(event(EventType.REVIEW, 1, sharing[restaurant], 0), Dc.EAST, 0, true);
+      }
+      try (CounterAdvance advance = new CounterAdvance(sharding, Workspace.IN_MEMORY);
+          RunBuilder run = MemoryRun.builder()) {
+        advance.add(new Slice(writer.finish().shards()[0]));
+        advance.write(run);
+        runs.add(run.finish());
+      }
+    }
+    LongArrayList expected = new LongArrayList();
+    for (int i = 0; i < 8; i++) {
+      expected.addElements(expected.size(), new long[] {sharing[i], reviews[i], 0, 0});
+    }
+    for (int order = 0; order < 5; order++) {
+      Collections.shuffle(runs, random);
+      LongArrayList found = new LongArrayList();
+      TagCell.read(new RunsSnapshot(runs).get(CounterTables.TAGS, tag, 0), found);
+      assertThat(found.toLongArray()).isEqualTo(expected.toLongArray());
+    }
+  }
+
   private static Map<List<Object>, Long> sums(List<byte[]> slices) {
     Map<List<Object>, Long> sums = new HashMap<>();
+    Run run = counterRun(slices);
     for (Counters.Subject subject : Counters.Subject.values()) {
-      CounterSums.write(
-          subject,
-          new ShardChanges(slices, Pacer.NONE),
-          (key, post, value, offset, length) -> {
-            long[] counts = new long[subject.slots()];
-            CounterCell.read(new ByteReader(value, offset, length), counts, 0);
-            for (int slot = 0; slot < counts.length; slot++) {
-              if (counts[slot] > 0) {
-                assertThat(sums.put(List.of(subject, key, post, slot), counts[slot])).isNull();
-              }
-            }
-          });
+      for (Cells cells = run.cells(CounterTables.of(subject)); cells.next(); ) {
+        long[] counts = new long[subject.slots()];
+        CounterCell.read(cells.value(), counts, 0);
+        for (int slot = 0; slot < counts.length; slot++) {
+          if (counts[slot] > 0) {
+            assertThat(sums.put(List.of(subject, cells.row(), cells.column(), slot), counts[slot]))
+                .isNull();
+          }
+        }
+      }
     }
     return sums;
   }

@@ -1,0 +1,209 @@
+package feedshift.log;
+
+import feedshift.core.LogApi.Place;
+import feedshift.engine.RowStore;
+import feedshift.engine.Snapshot;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.NewerFormat;
+import feedshift.runtime.Pacer;
+import feedshift.runtime.Refused;
+import feedshift.views.directory.DirectoryTables;
+import feedshift.views.directory.DirectoryUpdate;
+import feedshift.views.directory.PostDirectory;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica's directory of posts level with its committed log, away from the loop that
+ * acknowledges writes. The directory is derived, so it may lose its newest part in a crash, and is
+ * rebuilt if it is missing, damaged or of another log. Safe on any thread.
+ */
+final class DirectoryKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryKeeper.class);
+
+  static final String FOLDER = "posts";
+  private static final int VERSION = 1;
+  private static final Codec<LogPoint> POSITION = Codec.of(LogPoint.class);
+  private static final Duration FLUSH_EVERY = Duration.ofSeconds(30);
+  private static final long MOST_SLICE_BYTES = 2 << 20;
+
+  /** A reader brings the directory up to date itself if that takes no more than so many slices. */
+  private static final int SLICES_FOR_A_READER = 8;
+
+  private final Partition partition;
+  private final Disk folder;
+  private final RecentEntries recent;
+  private final LogReader reader;
+  private final long sliceBytes;
+  private final AtomicBoolean isCatchingUp = new AtomicBoolean();
+
+  private volatile RowStore store;
+  private volatile LogPoint applied = LogPoint.START;
+
+  /** Whether {@code applied} is known to be a point of this replica's log. */
+  private volatile boolean isProven;
+
+  /** What is wrong with the store. Each store has its own, so a late report harms no later one. */
+  private volatile AtomicReference<@Nullable DamagedData> damage = new AtomicReference<>();
+
+  DirectoryKeeper(Partition partition, Disk folder, RecentEntries recent, LogReader reader) {
+    this.partition = partition;
+    this.folder = folder;
+    this.recent = recent;
+    this.reader = reader;
+    sliceBytes = Math.min(MOST_SLICE_BYTES, partition.heapShare(32));
+    try {
+      store = open();
+    } catch (DamagedData e) {
+      store = openEmpty(e);
+    }
+  }
+
+  private RowStore open() {
+    AtomicReference<@Nullable DamagedData> found = new AtomicReference<>();
+    long memory = Math.min(partition.heapShare(32), 16 << 20);
+    RowStore opened =
+        RowStore.open(
+            partition.host(),
+            folder.folder(FOLDER),
+            DirectoryTables.ALL,
+            new RowStore.Options(memory, FLUSH_EVERY, () -> Pacer.NONE, found::set));
+    ByteReader position = new ByteReader(opened.position());
+    if (position.hasRemaining()) {
+      NewerFormat.check("the post directory", position.getByte(), VERSION);
+    }
+    applied = position.hasRemaining() ? POSITION.read(position) : LogPoint.START;
+    isProven = applied.index() == 0;
+    damage = found;
+    return opened;
+  }
+
+  private RowStore openEmpty(DamagedData cause) {
+    LOG.warn(
+        "Rebuilding the post directory of partition {}: {}",
+        partition.number(),
+        cause.getMessage());
+    folder.delete(FOLDER);
+    folder.sync();
+    return open();
+  }
+
+  /** Whether it is close enough to the log's end to answer. */
+  boolean isReady() {
+    return isProven
+        && recent.committed().eventBytes() - applied.eventBytes()
+            <= SLICES_FOR_A_READER * sliceBytes;
+  }
+
+  /** Reads a directory that covers a committed place, or throws {@link Refused}. */
+  <T> T read(Place place, Function<PostDirectory, T> reading) {
+    try (Snapshot snapshot = covering(place)) {
+      return reading.apply(new PostDirectory(snapshot));
+    } catch (DamagedData e) {
+      damage.compareAndSet(null, e);
+      throw notReady();
+    } catch (UncheckedIOException e) {
+      throw notReady();
+    }
+  }
+
+  /** The lock is held for one slice at most, since a directory that is far behind refuses first. */
+  private Snapshot covering(Place place) {
+    if (!isReady() && !(isProven && applied.place().holds(place))) {
+      throw notReady();
+    }
+    synchronized (this) {
+      while (!applied.place().holds(place)) {
+        if (!isReady() || !addSlice()) {
+          throw notReady();
+        }
+      }
+      Snapshot snapshot = damage.get() == null ? store.pin(store.version()) : null;
+      if (snapshot == null) {
+        throw notReady();
+      }
+      return snapshot;
+    }
+  }
+
+  /**
+   * Starts catching up on a worker, unless that is under way.
+   *
+   * @param isLogCurrent whether the replica has all that its group has committed
+   */
+  void keepUp(boolean isLogCurrent) {
+    boolean hasWork =
+        damage.get() != null || !isProven || recent.committed().index() > applied.index();
+    if (hasWork && isCatchingUp.compareAndSet(false, true)) {
+      partition.host().workers().execute(() -> catchUp(isLogCurrent));
+    }
+  }
+
+  private void catchUp(boolean isLogCurrent) {
+    boolean goesOn = false;
+    try {
+      goesOn =
+          repairOrAddSlice(isLogCurrent)
+              && recent.committed().eventBytes() - applied.eventBytes() > sliceBytes;
+    } catch (DamagedData e) {
+      damage.compareAndSet(null, e);
+    } catch (Refused | UncheckedIOException e) {
+      LOG.debug("The post directory of partition {} has to wait", partition.number(), e);
+    } finally {
+      isCatchingUp.set(false);
+    }
+    if (goesOn) {
+      keepUp(isLogCurrent);
+    }
+  }
+
+  private synchronized boolean repairOrAddSlice(boolean isLogCurrent) {
+    DamagedData found = damage.get();
+    if (found != null) {
+      isProven = false;
+      store.close();
+      store = openEmpty(found);
+    }
+    if (!isProven) {
+      boolean isReached = recent.committed().index() >= applied.index();
+      isProven = isReached && reader.pointAt(applied.index()).equals(applied);
+      if (!isProven && (isReached || isLogCurrent)) {
+        throw new DamagedData("it was not derived from this log");
+      }
+    }
+    return isProven && addSlice();
+  }
+
+  /** Adds the next stretch of the log. False if there is none, or the store cannot take it now. */
+  private boolean addSlice() {
+    LogPoint end = reader.pointAfter(applied, sliceBytes);
+    if (end.index() <= applied.index() || store.isBehind() || damage.get() != null) {
+      return false;
+    }
+    DirectoryUpdate update = new DirectoryUpdate();
+    reader.forEach(
+        applied.place(),
+        end.place(),
+        (event, stream, offset, _) -> update.add(event, stream, offset));
+    ByteWriter position = new ByteWriter().putByte(VERSION);
+    POSITION.write(end, position);
+    store.append(update.build(store), position.toArray());
+    store.forgetBefore(store.version());
+    applied = end;
+    return true;
+  }
+
+  private Refused notReady() {
+    return new Refused(Refused.Reason.NOT_READY, "the post directory is catching up");
+  }
+}

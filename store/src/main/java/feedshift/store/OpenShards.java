@@ -1,0 +1,94 @@
+package feedshift.store;
+
+import feedshift.core.Role;
+import feedshift.engine.Snapshot;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
+ * cut in which its store owns the shard, under the epoch that the caller names.
+ */
+final class OpenShards implements AutoCloseable {
+  /** The copy is live and has yet to apply the cut. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // a refusal has no stack trace
+  static final Refused NOT_YET =
+      new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
+
+  /**
+   * A copy at the cut.
+   *
+   * @param later the versions after it
+   */
+  record Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {}
+
+  private final Copies copies;
+  private final Set<Role> owners;
+  private final BitSet barred;
+  private final long cut;
+  private final List<Opened> opened = new ArrayList<>(4);
+
+  /** Takes the stores in whose epochs the copies answer, and the shards that may not be read. */
+  OpenShards(Copies copies, Set<Role> owners, BitSet barred, long cut) {
+    this.copies = copies;
+    this.owners = owners;
+    this.barred = barred;
+    this.cut = cut;
+  }
+
+  /** Opens a shard, unless it is open already, or throws {@link Refused}. */
+  Opened open(int shard, int epoch) {
+    for (Opened each : opened) {
+      if (each.copy.shard == shard) {
+        return each;
+      }
+    }
+    if (!owners.contains(Role.servingIn(epoch))) {
+      throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not this store's");
+    }
+    Copy copy = copies.get(shard);
+    List<Version> window = copy == null ? List.of() : copy.window();
+    if (copy == null || window.isEmpty()) {
+      throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
+    }
+    if (barred.get(shard)) {
+      throw new Refused(Refused.Reason.NOT_READY, "shard " + shard + " is not verified here");
+    }
+    if (cut > window.getLast().cut().number()) {
+      throw NOT_YET;
+    }
+    int index = Copy.indexOf(window, cut);
+    if (index >= 0 && window.get(index).cut().epochs()[shard] != epoch) {
+      throw new Refused(
+          Refused.Reason.STALE_EPOCH,
+          "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
+    }
+    Snapshot snapshot = index < 0 ? null : window.get(index).snapshots().borrow();
+    if (snapshot == null) {
+      throw new Refused(
+          Refused.Reason.CUT_TOO_OLD, "cut " + cut + " is outside the window of shard " + shard);
+    }
+    opened.add(
+        new Opened(copy, window.get(index), snapshot, window.subList(index + 1, window.size())));
+    return opened.getLast();
+  }
+
+  /** Runs a read of one shard. If that meets damage, the copy is replaced and the read refused. */
+  void read(Opened shard, Runnable read) {
+    try {
+      read.run();
+    } catch (DamagedData damage) {
+      copies.damaged(shard.copy, damage);
+      throw new Refused(Refused.Reason.NOT_READY, "shard " + shard.copy.shard + " is damaged here");
+    }
+  }
+
+  @Override
+  public void close() {
+    opened.forEach(shard -> shard.version.snapshots().giveBack(shard.snapshot));
+  }
+}

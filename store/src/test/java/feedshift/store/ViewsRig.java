@@ -1,0 +1,238 @@
+package feedshift.store;
+
+import feedshift.core.Dc;
+import feedshift.core.Event;
+import feedshift.core.EventView;
+import feedshift.core.FeedEntries;
+import feedshift.core.FeedKey;
+import feedshift.core.FeedKind;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Place;
+import feedshift.core.Sharding;
+import feedshift.core.StoreApi;
+import feedshift.engine.RowStore;
+import feedshift.engine.Run;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.views.ShardAdvance;
+import feedshift.views.changes.ChangeSet;
+import feedshift.views.changes.ChangeWriter;
+import feedshift.views.changes.EarlierPosts;
+import feedshift.views.changes.FollowChange;
+import feedshift.views.changes.Slice;
+import feedshift.views.digest.Digest;
+import feedshift.views.digest.Sums;
+import feedshift.views.directory.DirectoryTables;
+import feedshift.views.directory.DirectoryUpdate;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.FeedReader;
+import feedshift.views.feeds.PostTable;
+import feedshift.views.feeds.PostTableBuilder;
+import feedshift.views.feeds.StepPosts;
+import feedshift.views.sort.Workspace;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** One partition's log and directory with a copy of each shard, driven without a network. */
+final class ViewsRig {
+  /** An event in a stream. A repeat does not count. */
+  record Logged(Event event, boolean counts) {}
+
+  static final Place START = new Place(0, 0);
+
+  final Sharding sharding;
+  final Place end;
+  private final List<List<Logged>> streams;
+  private final Store directory;
+  private final Store[] stores;
+  private final Place[] reached;
+
+  /** Takes the east's stream and the west's. The directory learns them in random pieces. */
+  ViewsRig(
+      Host host,
+      Sharding sharding,
+      List<List<Logged>> streams,
+      IntFunction<Store> opener,
+      RandomGenerator random) {
+    this.sharding = sharding;
+    this.streams = streams;
+    end = new Place(streams.get(0).size(), streams.get(1).size());
+    stores = new Store[sharding.count()];
+    Arrays.setAll(stores, opener);
+    reached = new Place[stores.length];
+    Arrays.fill(reached, START);
+    directory = rowStore(host, "directory" + random.nextInt(), DirectoryTables.ALL, 1 << 20);
+    for (Place from = START; !from.equals(end); ) {
+      Place to = after(from, end, 2 + (int) (end.east() + end.west()) / 10, random);
+      DirectoryUpdate update = new DirectoryUpdate();
+      forEach(from, to, (event, stream, offset, _) -> update.add(event, stream, offset));
+      directory.append(update.build(directory), new byte[0]);
+      from = to;
+    }
+  }
+
+  static Store rowStore(Host host, String folder, List<Table> tables, long memoryBytes) {
+    return RowStore.open(
+        host,
+        host.disk().folder(folder),
+        tables,
+        new RowStore.Options(
+            memoryBytes,
+            Duration.ofMillis(20),
+            () -> Pacer.NONE,
+            damage -> {
+              throw damage;
+            }));
+  }
+
+  /** A place that is less than so many events further in each stream. */
+  static Place after(Place from, Place end, int bound, RandomGenerator random) {
+    return new Place(
+        Math.min(end.east(), from.east() + random.nextInt(bound)),
+        Math.min(end.west(), from.west() + random.nextInt(bound)));
+  }
+
+  Place reached(int shard) {
+    return reached[shard];
+  }
+
+  /** Advances a shard in one step that fetches up to each stop in turn. Returns the runs' bytes. */
+  long advance(int shard, List<Place> stops, FanOutLimits limits, Workspace space) {
+    boolean isFromStart = reached[shard].equals(START);
+    List<Slice> slices = new ArrayList<>();
+    LongSet followees = new LongOpenHashSet();
+    try (PostTableBuilder changes = new PostTableBuilder(space);
+        PostTableBuilder earlier = new PostTableBuilder(space);
+        Snapshot records = directory.pin(directory.version())) {
+      PostDirectory posts = new PostDirectory(records);
+      for (Place stop : stops) {
+        ChangeWriter writer = new ChangeWriter(sharding, posts, reached[shard], stop);
+        forEach(reached[shard], stop, writer::add);
+        ChangeSet set = writer.finish();
+        changes.add(set.headers());
+        slices.add(new Slice(set.shards()[shard]));
+        ByteReader follows = slices.getLast().read(Slice.Section.FOLLOWS);
+        for (FollowChange change = new FollowChange(); change.next(follows); ) {
+          followees.add(change.followee);
+        }
+        reached[shard] = stop;
+      }
+      int most = limits.mostPerAuthor();
+      var query =
+          new LogApi.NewestPostsQuery(
+              0,
+              reached[shard],
+              followees.toLongArray(),
+              most,
+              (long) most * (1 + followees.size() / 2),
+              false);
+      earlier.add(EarlierPosts.list(posts, query, sharding));
+      Store store = stores[shard];
+      try (PostTable changed = changes.finish(Pacer.NONE);
+          PostTable all = earlier.finish(Pacer.NONE);
+          ShardAdvance advance =
+              new ShardAdvance(
+                  store,
+                  sharding,
+                  shard,
+                  new StepPosts(changed, isFromStart ? null : all),
+                  limits,
+                  space)) {
+        slices.forEach(advance::add);
+        List<Run> runs = advance.build().runs();
+        long bytes = runs.stream().mapToLong(Run::bytes).sum();
+        store.appendTogether(runs, new byte[] {1});
+        store.forgetBefore(store.version() - 2);
+        return bytes;
+      }
+    }
+  }
+
+  private interface Visitor {
+    void visit(EventView event, Dc stream, long offset, boolean counts);
+  }
+
+  private void forEach(Place from, Place to, Visitor visitor) {
+    for (Dc stream : Dc.values()) {
+      for (long offset = from.position(stream); offset < to.position(stream); offset++) {
+        Logged logged = streams.get(stream.ordinal()).get((int) offset);
+        ByteWriter bytes = new ByteWriter();
+        logged.event().write(bytes);
+        visitor.visit(
+            new EventView().wrap(bytes.array(), 0, bytes.size()), stream, offset, logged.counts());
+      }
+    }
+  }
+
+  Snapshot newest(int shard) {
+    return stores[shard].pin(stores[shard].version());
+  }
+
+  Digest digest(int shard) {
+    try (Snapshot snapshot = newest(shard);
+        Snapshot records = directory.pin(directory.version())) {
+      Sums<Digest> sums = Digest.of(snapshot, Pacer.NONE);
+      List<Sums.Reference> references = sums.lacking();
+      long[] pairs =
+          references.stream()
+              .flatMapToLong(each -> LongStream.of(each.author(), each.boundary()))
+              .toArray();
+      long[] found = new PostDirectory(records).sums(pairs, reached[shard]);
+      for (int i = 0; i < references.size(); i++) {
+        sums.resolve(references.get(i), found[2 * i], found[2 * i + 1]);
+      }
+      return sums.result();
+    }
+  }
+
+  /** Reads a feed's row alone. */
+  FeedReader row(
+      FeedKind kind, long subject, StoreApi.Stretch stretch, List<StoreApi.OwnFollow> follows) {
+    try (Snapshot snapshot = newest(sharding.feedsOf(subject))) {
+      FeedReader reader = new FeedReader(stretch);
+      reader.addFeed(snapshot, kind, subject, follows);
+      return reader;
+    }
+  }
+
+  /** A whole feed, page by page, with its references resolved as a gateway does. */
+  List<FeedKey> feed(
+      FeedKind kind, long subject, int limit, List<StoreApi.OwnFollow> follows, long[] deleted) {
+    List<FeedKey> feed = new ArrayList<>();
+    while (true) {
+      var stretch =
+          new StoreApi.Stretch(feed.isEmpty() ? null : feed.getLast(), null, limit, deleted);
+      FeedReader row = row(kind, subject, stretch, follows);
+      FeedReader referred = new FeedReader(stretch);
+      long[] references = row.references();
+      for (int at = 0; at < references.length; at += 2) {
+        try (Snapshot snapshot = newest(sharding.feedsOf(references[at]))) {
+          referred.addPosts(snapshot, references[at], references[at + 1]);
+        }
+      }
+      long[] page = FeedEntries.merge(row.entries(), referred.entries(), limit);
+      IntStream.range(0, FeedEntries.count(page)).forEach(i -> feed.add(FeedEntries.key(page, i)));
+      if (FeedEntries.count(page) < limit) {
+        return feed;
+      }
+    }
+  }
+
+  List<FeedKey> feed(FeedKind kind, long subject, int limit) {
+    return feed(kind, subject, limit, List.of(), new long[0]);
+  }
+}

@@ -1,0 +1,172 @@
+package feedshift.views.changes;
+
+import feedshift.core.Counters;
+import feedshift.core.Dc;
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.core.LogApi.Place;
+import feedshift.core.PostState;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.PostRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first half of the derivation, which runs on a log node: it sorts the effects of a range's
+ * events by shard. Twins, rivals and deletes are settled here, so stores hear only which posts
+ * enter and leave feeds between the range's two ends.
+ */
+public final class ChangeWriter {
+  private static final byte[] NOTHING = {};
+  private static final Counters.Subject[] SUBJECTS = Counters.Subject.values();
+
+  private final Sharding sharding;
+  private final Place from;
+  private final Place to;
+  private final List<Long2ObjectMap<List<PostRecord>>> siblingsByStream;
+  private final ByteWriter headers = new ByteWriter();
+  private final Header lastHeader = new Header();
+  private final @Nullable SliceWriter[] slices;
+  private final Counters.Sink counters =
+      (subject, key, post, slot) ->
+          contentOf(key).counters[subject.ordinal()].raise(key, post, slot);
+
+  /** Takes a directory that covers the range's end. It is not used afterwards. */
+  public ChangeWriter(Sharding sharding, PostDirectory directory, Place from, Place to) {
+    this.sharding = sharding;
+    this.from = from;
+    this.to = to;
+    slices = new SliceWriter[sharding.count()];
+    siblingsByStream =
+        Arrays.stream(Dc.values()).map(stream -> directory.siblings(stream, from, to)).toList();
+  }
+
+  /**
+   * Adds one of the range's events.
+   *
+   * @param counts false for a repeat: all effects but the counters' are idempotent
+   */
+  public void add(EventView event, Dc stream, long offset, boolean counts) {
+    EventType type = event.type();
+    if (type == EventType.FOLLOW || type == EventType.UNFOLLOW) {
+      SliceWriter slice = sliceOf(sharding.feedsOf(event.actor()));
+      // Where one shard holds both, the change stands for the follower's own counter too.
+      slice.lastFollow.write(event, counts && !sharding.isSplit(), slice.follows);
+      if (counts && sharding.isSplit()) {
+        Counters.count(event, counters);
+      } else if (counts) {
+        Counters.countForOthers(event, counters);
+      }
+      return;
+    }
+    if (counts) {
+      Counters.count(event, counters);
+    }
+    if (type != EventType.LIKE && type != EventType.UNLIKE) {
+      PostState.of(event, contentOf(event.actor()).postStates);
+    }
+    if (PostRecord.isKeptFor(type)) {
+      settle(event, stream, offset);
+    }
+  }
+
+  /** A range takes away what was shown at its start, and brings what is shown at its end. */
+  private void settle(EventView event, Dc stream, long offset) {
+    List<PostRecord> siblings = siblingsByStream.get(stream.ordinal()).get(offset);
+    if (siblings == null) {
+      if (event.type().isPost()) {
+        replace(event.actor(), null, PostRecord.of(event, stream, offset));
+      }
+    } else if (isFirstInRange(siblings, stream, offset)) {
+      long id = PostState.postId(event);
+      replace(
+          event.actor(), PostRecord.shown(siblings, id, from), PostRecord.shown(siblings, id, to));
+    }
+  }
+
+  /** One of a post's events in the range speaks for all of them. */
+  private boolean isFirstInRange(List<PostRecord> siblings, Dc stream, long offset) {
+    return siblings.stream()
+        .filter(sibling -> sibling.isInside(to) && !sibling.isInside(from))
+        .allMatch(sibling ->
+            sibling.stream() == stream
+                ? sibling.offset() >= offset
+                : sibling.stream().ordinal() > stream.ordinal());
+  }
+
+  /**
+   * Where the two have one place in a feed, the store's sum of the removal and the entry is zero.
+   */
+  private void replace(long author, @Nullable PostRecord before, @Nullable PostRecord after) {
+    if (before != null) {
+      write(author, before, true);
+    }
+    if (after != null) {
+      write(author, after, false);
+    }
+  }
+
+  private void write(long author, PostRecord post, boolean isRemoval) {
+    Header.Kind kind = isRemoval ? Header.Kind.HIDDEN : Header.Kind.SHOWN;
+    int tag = RestaurantTag.of(post.restaurant(), sharding);
+    lastHeader.write(kind, author, post.time(), post.id(), tag, headers);
+    SliceWriter slice = sliceOf(sharding.feedsOf(post.restaurant()));
+    slice.lastRestaurantPost.write(author, post, isRemoval, slice.restaurantPosts);
+  }
+
+  public ChangeSet finish() {
+    byte[][] shards = new byte[slices.length][];
+    ByteWriter scratch = new ByteWriter();
+    for (int shard = 0; shard < shards.length; shard++) {
+      SliceWriter slice = slices[shard];
+      shards[shard] = slice == null ? NOTHING : slice.toArray(scratch.clear());
+    }
+    return new ChangeSet(headers.toArray(), shards);
+  }
+
+  private SliceWriter contentOf(long subject) {
+    return sliceOf(sharding.contentOf(subject));
+  }
+
+  private SliceWriter sliceOf(int shard) {
+    SliceWriter slice = slices[shard];
+    if (slice == null) {
+      slice = new SliceWriter();
+      slices[shard] = slice;
+    }
+    return slice;
+  }
+
+  /** One shard's changes. */
+  private static final class SliceWriter {
+    final ByteWriter follows = new ByteWriter(0);
+    final FollowChange lastFollow = new FollowChange();
+    final ByteWriter restaurantPosts = new ByteWriter(0);
+    final RestaurantChange lastRestaurantPost = new RestaurantChange();
+    final ByteWriter postStates = new ByteWriter(0);
+    final CounterChanges[] counters = new CounterChanges[SUBJECTS.length];
+
+    SliceWriter() {
+      Arrays.setAll(counters, subject -> new CounterChanges(SUBJECTS[subject]));
+    }
+
+    /** The bytes of a {@link Slice}. */
+    byte[] toArray(ByteWriter out) {
+      for (ByteWriter section : List.of(follows, restaurantPosts, postStates)) {
+        out.putInt(section.size()).put(section.array(), 0, section.size());
+      }
+      for (CounterChanges section : counters) {
+        int start = out.putInt(0).size();
+        section.write(out);
+        Bytes.setInt(out.array(), start - Integer.BYTES, out.size() - start);
+      }
+      return out.toArray();
+    }
+  }
+}

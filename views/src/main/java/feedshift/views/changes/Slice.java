@@ -1,0 +1,45 @@
+package feedshift.views.changes;
+
+import feedshift.core.Counters;
+import feedshift.runtime.ByteReader;
+
+/** One shard's part of a {@link ChangeSet}: its sections in order, each after its length. */
+public record Slice(byte[] bytes, int offset, int length) {
+  /** The parts of a slice. */
+  public enum Section {
+    /** {@link FollowChange}s of the shard's users. */
+    FOLLOWS,
+    /** {@link RestaurantChange}s. */
+    RESTAURANT_POSTS,
+    /** The sized post, edit and delete events of the shard's users. */
+    POST_STATES,
+    USER_COUNTERS,
+    RESTAURANT_COUNTERS,
+    POST_COUNTERS;
+
+    /** The section with the subject's {@link CounterChanges}. */
+    public static Section counting(Counters.Subject subject) {
+      return switch (subject) {
+        case USER -> USER_COUNTERS;
+        case RESTAURANT -> RESTAURANT_COUNTERS;
+        case POST -> POST_COUNTERS;
+      };
+    }
+  }
+
+  public Slice(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader read(Section section) {
+    ByteReader in = new ByteReader(bytes, offset, length);
+    if (length == 0) {
+      return in;
+    }
+    for (int earlier = 0; earlier < section.ordinal(); earlier++) {
+      in.skip(in.getInt());
+    }
+    int size = in.getInt();
+    return in.wrap(bytes, in.skip(size), size);
+  }
+}

@@ -1,0 +1,2 @@
+/** The counters of users, restaurants and posts. */
+package feedshift.views.counters;

@@ -1,0 +1,66 @@
+package feedshift.views.digest;
+
+import feedshift.core.StoreApi;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Pacer;
+import feedshift.views.Tables;
+import feedshift.views.feeds.FeedTables;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
+
+/**
+ * A summary of a shard's logical content that is equal on every right copy, whatever its store, its
+ * runs, and the places where it chose references instead of entries.
+ *
+ * @param buckets {@link #BUCKETS_PER_TABLE} sums for each table
+ * @param entries how many entries the home feeds hold
+ */
+public record Digest(long[] buckets, long entries) {
+  private static final int BUCKETS_PER_TABLE = 32;
+
+  /** Reads all of a shard. */
+  public static Sums<Digest> of(Snapshot snapshot, Pacer pacer) {
+    Sums<Digest> sums = new Sums<>(Digest::new);
+    sums.reserve(Tables.all().size() * BUCKETS_PER_TABLE);
+    TableScan scan = new TableScan(snapshot, sums, pacer);
+    for (Table table : Tables.all()) {
+      if (!table.equals(FeedTables.SHARED_POSTS)) {
+        scan.add(table, row -> bucketOf(table, row));
+      }
+    }
+    return sums;
+  }
+
+  /** The rows behind one bucket, for naming the keys on which two copies differ. */
+  public static Sums<StoreApi.BucketRows> rows(Snapshot snapshot, int bucket, Pacer pacer) {
+    Table table = Tables.all().get(bucket / BUCKETS_PER_TABLE);
+    LongArrayList keys = new LongArrayList();
+    Sums<StoreApi.BucketRows> sums =
+        new Sums<>((hashes, _) -> {
+          // A row that adds up to nothing is the same as no row.
+          int[] rows = IntStream.range(0, hashes.length).filter(row -> hashes[row] != 0).toArray();
+          return new StoreApi.BucketRows(
+              table.name(),
+              IntStream.of(rows).mapToLong(keys::getLong).toArray(),
+              IntStream.of(rows).mapToLong(row -> hashes[row]).toArray());
+        });
+    new TableScan(snapshot, sums, pacer)
+        .add(
+            table,
+            row -> {
+              if (bucketOf(table, row) != bucket) {
+                return TableScan.LEFT_OUT;
+              }
+              keys.add(row);
+              sums.reserve(keys.size());
+              return keys.size() - 1;
+            });
+    return sums;
+  }
+
+  private static int bucketOf(Table table, long row) {
+    return table.id() * BUCKETS_PER_TABLE + Math.floorMod(Bytes.mix(row), BUCKETS_PER_TABLE);
+  }
+}

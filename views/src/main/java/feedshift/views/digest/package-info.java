@@ -1,0 +1,2 @@
+/** Summaries of a shard by which its copies are compared. */
+package feedshift.views.digest;

@@ -1,0 +1,113 @@
+package feedshift.views.directory;
+
+import static feedshift.views.directory.DirectoryTables.BY_ID;
+import static feedshift.views.directory.DirectoryTables.BY_TIME;
+import static feedshift.views.directory.DirectoryTables.SIBLINGS;
+
+import feedshift.core.Dc;
+import feedshift.core.EventView;
+import feedshift.engine.CellSink;
+import feedshift.engine.Run;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the next stretch of a partition's events into one run for its directory. */
+public final class DirectoryUpdate {
+  /** Some records for one cell. */
+  private record Addition(long row, long column, List<PostRecord> records) {
+    static final Comparator<Addition> ORDER =
+        (one, other) ->
+            one.row != other.row
+                ? Long.compare(one.row, other.row)
+                : Long.compare(one.column, other.column);
+  }
+
+  private final List<Addition> arrivals = new ArrayList<>();
+
+  /** Adds an event. Each stream's events come in the order of their offsets. */
+  public void add(EventView event, Dc stream, long offset) {
+    if (PostRecord.isKeptFor(event.type())) {
+      PostRecord record = PostRecord.of(event, stream, offset);
+      arrivals.add(new Addition(event.actor(), record.id(), List.of(record)));
+    }
+  }
+
+  /** The run for a store that holds all earlier events. The caller appends it. */
+  public Run build(Store store) {
+    List<Addition> byId = joined(arrivals);
+    List<Addition> byTime = new ArrayList<>();
+    List<Addition> siblings = new ArrayList<>();
+    try (Snapshot before = Objects.requireNonNull(store.pin(store.version()))) {
+      for (Addition post : byId) {
+        List<PostRecord> all = withStored(post, before.get(BY_ID, post.row, post.column));
+        for (PostRecord record : all) {
+          if (!record.isDelete()) {
+            long column = DirectoryTables.column(record.time(), record.id());
+            byTime.add(new Addition(post.row, column, all));
+          }
+          if (all.size() > 1) {
+            siblings.add(new Addition(record.stream().ordinal(), record.offset(), all));
+          }
+        }
+      }
+    }
+    try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
+      write(byId, run.table(BY_ID));
+      write(joined(byTime), run.table(BY_TIME));
+      write(joined(siblings), run.table(SIBLINGS));
+      return run.finish();
+    }
+  }
+
+  /**
+   * All of a post's records. A delete after the same stream's first changes nothing at any place,
+   * so it is dropped, also from the arrivals. That keeps the list short.
+   */
+  private static List<PostRecord> withStored(Addition post, @Nullable ByteReader stored) {
+    List<PostRecord> all = new ArrayList<>(2);
+    if (stored != null) {
+      PostRecord.readInto(all, stored);
+    }
+    post.records.removeIf(record -> {
+      boolean isRepeatedDelete =
+          record.isDelete()
+              && all.stream().anyMatch(old -> old.isDelete() && old.stream() == record.stream());
+      if (!isRepeatedDelete) {
+        all.add(record);
+      }
+      return isRepeatedDelete;
+    });
+    return all;
+  }
+
+  /** Sorts the additions, and makes one of those for the same cell. The sort is stable. */
+  private static List<Addition> joined(List<Addition> additions) {
+    additions.sort(Addition.ORDER);
+    List<Addition> cells = new ArrayList<>(additions.size());
+    for (Addition addition : additions) {
+      if (cells.isEmpty() || Addition.ORDER.compare(cells.getLast(), addition) != 0) {
+        cells.add(new Addition(addition.row, addition.column, new ArrayList<>(addition.records)));
+      } else {
+        cells.getLast().records.addAll(addition.records);
+      }
+    }
+    return cells;
+  }
+
+  private static void write(List<Addition> cells, CellSink out) {
+    ByteWriter value = new ByteWriter();
+    for (Addition cell : cells) {
+      PostRecord.write(cell.records, value.clear());
+      out.add(cell.row, cell.column, value.array(), 0, value.size());
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package feedshift.views.directory;
+
+import feedshift.core.Dc;
+import feedshift.core.FeedKey;
+import feedshift.core.LogApi.Place;
+import feedshift.engine.Snapshot;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads one partition's directory of posts. Each record knows where it lies in the log, so the
+ * directory answers as of any place that the snapshot covers.
+ */
+public record PostDirectory(Snapshot snapshot) {
+  /** A walk passes at most this many deleted posts for each post that it may list. */
+  private static final int MOST_PASSED_PER_LISTED = 4;
+
+  /**
+   * An author's newest posts.
+   *
+   * @param boundary 0 if these are all of them. Otherwise they are all that are newer than this
+   *     time
+   */
+  public record Newest(List<PostRecord> posts, long boundary) {}
+
+  /** The events of a stream in a range that have siblings, by offset, each with all of them. */
+  public Long2ObjectMap<List<PostRecord>> siblings(Dc stream, Place from, Place to) {
+    Long2ObjectMap<List<PostRecord>> byOffset = new Long2ObjectOpenHashMap<>();
+    RowWalk walk =
+        new RowWalk(snapshot, DirectoryTables.SIBLINGS, stream.ordinal(), from.position(stream));
+    while (walk.next() && walk.column < to.position(stream)) {
+      byOffset.put(walk.column, List.copyOf(walk.records));
+    }
+    return byOffset;
+  }
+
+  /** A hint that {@link #newest} is about to be asked for the first {@code count} authors. */
+  public void expect(long[] authors, int count) {
+    snapshot.expect(DirectoryTables.BY_TIME, authors, count);
+  }
+
+  /**
+   * At most {@code most} of an author's posts at a place, for work that does not grow beyond it.
+   */
+  public Newest newest(long author, Place place, int most) {
+    List<PostRecord> posts = new ArrayList<>();
+    RowWalk walk = new RowWalk(snapshot, DirectoryTables.BY_TIME, author, 0);
+    for (long passed = 0; walk.next(); passed++) {
+      addShown(walk, place, posts);
+      if (posts.size() > most || passed > (long) MOST_PASSED_PER_LISTED * (most + 1)) {
+        long boundary = DirectoryTables.timeOf(walk.column);
+        posts.removeIf(post -> post.time() == boundary);
+        return new Newest(posts, boundary);
+      }
+    }
+    return new Newest(posts, 0);
+  }
+
+  /** Sums up references as a digest would. See {@link feedshift.core.LogApi.PostSums}. */
+  public long[] sums(long[] references, Place place) {
+    LongArrayList sums = new LongArrayList(references.length);
+    LongArrayList boundaries = new LongArrayList();
+    for (int at = 0; at < references.length; at += 2) {
+      boundaries.add(references[at + 1]);
+      if (at + 2 == references.length || references[at + 2] != references[at]) {
+        sums.addElements(sums.size(), sumsThrough(references[at], place, boundaries.toLongArray()));
+        boundaries.clear();
+      }
+    }
+    return sums.toLongArray();
+  }
+
+  /** One walk serves all of an author's boundaries, which rise. */
+  private long[] sumsThrough(long author, Place place, long[] boundaries) {
+    long[] sums = new long[2 * boundaries.length];
+    int boundary = boundaries.length - 1;
+    long first = DirectoryTables.firstColumn(boundaries[boundary]);
+    RowWalk walk = new RowWalk(snapshot, DirectoryTables.BY_TIME, author, first);
+    for (List<PostRecord> posts = new ArrayList<>(); walk.next(); posts.clear()) {
+      addShown(walk, place, posts);
+      for (PostRecord post : posts) {
+        while (boundary > 0 && post.time() <= boundaries[boundary - 1]) {
+          boundary--;
+        }
+        sums[2 * boundary] += FeedKey.hash(post.time(), post.id(), author);
+        sums[2 * boundary + 1]++;
+      }
+    }
+    for (int i = 2; i < sums.length; i++) {
+      sums[i] += sums[i - 2];
+    }
+    return sums;
+  }
+
+  /** A rival of another time is in the cell too, but is listed from a cell of its own. */
+  private static void addShown(RowWalk walk, Place place, List<PostRecord> into) {
+    long time = DirectoryTables.timeOf(walk.column);
+    for (PostRecord record : walk.records) {
+      if (record.time() == time
+          && record.equals(PostRecord.shown(walk.records, record.id(), place))) {
+        into.add(record);
+      }
+    }
+  }
+}

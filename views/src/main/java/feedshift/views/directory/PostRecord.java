@@ -1,0 +1,105 @@
+package feedshift.views.directory;
+
+import feedshift.core.Dc;
+import feedshift.core.EventType;
+import feedshift.core.EventView;
+import feedshift.core.LogApi.Place;
+import feedshift.core.PostState;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the directory knows of one post or delete event. The records of one author and id are
+ * <em>siblings</em>: a post, its twin, a rival under the same identity, and its deletes.
+ *
+ * @param id the post's id, also for a delete
+ * @param stream with the offset, where the event lies in its partition
+ * @param time 0 for a delete, as are the fields after it
+ */
+public record PostRecord(
+    long id, Dc stream, long offset, long time, long restaurant, int rating, long contentHash) {
+  private static final Dc[] STREAMS = Dc.values();
+
+  public static PostRecord of(EventView event, Dc stream, long offset) {
+    return event.type() == EventType.DELETE
+        ? new PostRecord(event.post(), stream, offset, 0, 0, 0, 0)
+        : new PostRecord(
+            event.id(),
+            stream,
+            offset,
+            event.time(),
+            event.subject(),
+            event.rating(),
+            event.contentHash());
+  }
+
+  /** Whether the directory keeps a record of such an event. */
+  public static boolean isKeptFor(EventType type) {
+    return type.isPost() || type == EventType.DELETE;
+  }
+
+  /** The post with this id that feeds show at a place in the log, or null if there is none. */
+  public static @Nullable PostRecord shown(List<PostRecord> records, long id, Place place) {
+    PostRecord best = null;
+    for (PostRecord record : records) {
+      if (record.id == id && record.isInside(place)) {
+        if (record.isDelete()) {
+          return null;
+        }
+        best = best == null || record.outranks(best) ? record : best;
+      }
+    }
+    return best;
+  }
+
+  public boolean isDelete() {
+    return time == 0;
+  }
+
+  public boolean isInside(Place place) {
+    return offset < place.position(stream);
+  }
+
+  private boolean outranks(PostRecord other) {
+    int rank = PostState.rank(time, restaurant, other.time, other.restaurant);
+    return rank > 0 || (rank == 0 && contentHash > other.contentHash);
+  }
+
+  /** Adds a cell's records to the list, but for those that it has already. */
+  static List<PostRecord> readInto(List<PostRecord> records, ByteReader cell) {
+    while (cell.hasRemaining()) {
+      long id = cell.getLong();
+      long where = cell.getVarLong();
+      long time = cell.getVarLong();
+      Dc stream = STREAMS[(int) where & 1];
+      PostRecord record =
+          time == 0
+              ? new PostRecord(id, stream, where >>> 1, 0, 0, 0, 0)
+              : new PostRecord(
+                  id, stream, where >>> 1, time, cell.getLong(), cell.getByte(), cell.getLong());
+      if (!records.contains(record)) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  static ByteWriter write(List<PostRecord> records, ByteWriter out) {
+    for (PostRecord record : records) {
+      out.putLong(record.id).putVarLong(record.offset << 1 | record.stream.ordinal());
+      out.putVarLong(record.time);
+      if (!record.isDelete()) {
+        out.putLong(record.restaurant).putByte(record.rating).putLong(record.contentHash);
+      }
+    }
+    return out;
+  }
+
+  /** Two cells add up to the union of their records. */
+  static void merge(ByteReader older, ByteReader newer, ByteWriter out) {
+    write(readInto(readInto(new ArrayList<>(2), older), newer), out);
+  }
+}

@@ -1,0 +1,73 @@
+package feedshift.views.feeds;
+
+import feedshift.core.FeedKey;
+import feedshift.core.RestaurantTag;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
+
+/**
+ * Reads one cell of a feed's entries, newest first. A feed's row has its {@link Markers} in column
+ * 0, if it has any, and then chunks in the following columns. See docs/formats/shards.md.
+ */
+public final class Chunk {
+  /** The most entries in a chunk, so that one byte numbers their authors. */
+  public static final int MOST_ENTRIES = 255;
+
+  static final int TIME_SHIFT = 16;
+  private static final int TAG_MASK = (1 << RestaurantTag.BITS) - 1;
+
+  public long time;
+  public long id;
+  public long author;
+
+  /** The post's {@link RestaurantTag}. */
+  public int tag;
+
+  /** Whether this takes the same entry out of an older run. The two vanish when they meet. */
+  public boolean isRemoval;
+
+  private final ByteReader in = new ByteReader();
+  private int authorsAt;
+  private int left;
+
+  /** The number of entries in a cell, which is 0 for one of markers. */
+  public static int count(ByteReader cell) {
+    return cell.array()[cell.position()] & 0xff;
+  }
+
+  /** Stands before the cell's first entry. The cell's bytes must stay as they are. */
+  public Chunk open(ByteReader cell) {
+    long head = in.wrap(cell.array(), cell.position(), cell.remaining()).getLong();
+    left = (int) head & 0xff;
+    authorsAt = in.position() + in.remaining() - Long.BYTES * ((int) head >>> Byte.SIZE & 0xff);
+    time = head >>> TIME_SHIFT;
+    return this;
+  }
+
+  /** Moves to the next entry. False at the end. */
+  public boolean next() {
+    if (left == 0) {
+      return false;
+    }
+    left--;
+    long step = in.getVarLong();
+    time -= step >>> 1;
+    isRemoval = (step & 1) != 0;
+    byte[] bytes = in.array();
+    int at = in.skip(Long.BYTES + Integer.BYTES);
+    id = Bytes.getLong(bytes, at);
+    int authorAndTag = Bytes.getInt(bytes, at + Long.BYTES);
+    tag = authorAndTag & TAG_MASK;
+    author = Bytes.getLong(bytes, authorsAt + Long.BYTES * (authorAndTag >>> RestaurantTag.BITS));
+    return true;
+  }
+
+  /** Negative if this entry comes earlier in a feed. */
+  public int orderAgainst(Chunk other) {
+    return FeedKey.compare(time, id, author, other.time, other.id, other.author);
+  }
+
+  int orderAgainst(FeedKey key) {
+    return FeedKey.compare(time, id, author, key.time(), key.id(), key.author());
+  }
+}

@@ -1,0 +1,119 @@
+package feedshift.views.feeds;
+
+import feedshift.engine.CellSink;
+import feedshift.engine.Touches;
+import feedshift.views.changes.Header;
+import feedshift.views.sort.RecordCursor;
+import feedshift.views.sort.RecordSorter;
+import feedshift.views.sort.Workspace;
+
+/**
+ * What a step gives to the rows of one feed table. A delivery names an author's posts in a {@link
+ * PostTable}, so the sort by row handles one record for each author, not one for each entry.
+ */
+final class Deliveries implements AutoCloseable {
+  private static final int MARKER_CODE = 2;
+
+  private final StepPosts posts;
+  private final Workspace space;
+
+  /** A row, and twice the slot of a head, plus 1 if it is among the posts for new followers. */
+  private final RecordSorter deliveries;
+
+  /** A row, an author, and twice the boundary, plus 1 for a reset. */
+  private final RecordSorter markers;
+
+  private final Header header = new Header();
+
+  /** The next deliveries, whose posts have been touched. */
+  private final long[] batch = new long[2 * Touches.BATCH];
+
+  private int next;
+  private int batched;
+
+  Deliveries(StepPosts posts, Workspace space) {
+    this.posts = posts;
+    this.space = space;
+    deliveries = new RecordSorter(2, 1, space.part(2));
+    markers = new RecordSorter(3, 2, space.part(4));
+  }
+
+  /** Gives a row the changes of the author whose head is in the slot. */
+  void addChanges(long row, long slot) {
+    deliveries.add(row, slot << 1);
+  }
+
+  /** Gives a row the earlier posts of the author whose head is in the slot. */
+  void addEarlier(long row, long slot) {
+    deliveries.add(row, slot << 1 | 1);
+  }
+
+  void addMarker(long row, long author, long boundary, boolean resets) {
+    markers.add(row, author).set(MARKER_CODE, boundary << 1 | (resets ? 1 : 0));
+  }
+
+  /** Writes the rows. Past {@code most} entries of one author, a row gets a reference instead. */
+  void write(long most, CellSink out, ChangedRows changed) {
+    RecordCursor sorted = deliveries.sorted();
+    RecordCursor marks = markers.sorted();
+    try (RowDraft draft = new RowDraft(space.part(4))) {
+      while (hasDelivery(sorted) || marks.hasRecord()) {
+        long row = next < batched ? batch[next] : marks.get(0);
+        row = marks.hasRecord() ? Math.min(row, marks.get(0)) : row;
+        for (; marks.isAt(row); marks.advance()) {
+          long code = marks.get(MARKER_CODE);
+          draft.mark(marks.get(1), code >>> 1, (code & 1) != 0);
+        }
+        for (; hasDelivery(sorted) && batch[next] == row; next += 2) {
+          expand(batch[next + 1], most, draft);
+        }
+        draft.write(row, out);
+        changed.add(row);
+      }
+    }
+  }
+
+  private boolean hasDelivery(RecordCursor sorted) {
+    if (next == batched) {
+      next = 0;
+      for (batched = 0; batched < batch.length && sorted.hasRecord(); sorted.advance()) {
+        batch[batched++] = sorted.get(0);
+        batch[batched++] = sorted.get(1);
+      }
+      long sum = 0;
+      for (int at = 1; at < batched; at += 2) {
+        sum += tableOf(batch[at]).touch(batch[at] >>> 1);
+      }
+      Touches.keep(sum);
+    }
+    return next < batched;
+  }
+
+  private PostTable tableOf(long delivery) {
+    return (delivery & 1) == 0 ? posts.changes() : posts.forNewFollowers();
+  }
+
+  private void expand(long delivery, long most, RowDraft draft) {
+    PostTable table = tableOf(delivery);
+    long head = delivery >>> 1;
+    long count = table.read(head, header).time;
+    long author = header.id;
+    long boundary = count > most ? table.read(head + 1 + most, header).time : 0;
+    for (long slot = head + 1, last = head + Math.min(count, most); slot <= last; slot++) {
+      if (table.read(slot, header).kind == Header.Kind.BOUNDARY) {
+        boundary = header.time;
+      } else if (header.time > boundary) {
+        draft.add(header.time, header.id, author, header.tag, header.kind == Header.Kind.HIDDEN);
+      }
+    }
+    if (boundary > 0) {
+      draft.mark(author, boundary, false);
+    }
+  }
+
+  @Override
+  public void close() {
+    deliveries.close();
+    markers.close();
+  }
+}

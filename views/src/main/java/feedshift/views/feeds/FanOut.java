@@ -1,0 +1,228 @@
+package feedshift.views.feeds;
+
+import static feedshift.views.feeds.FeedTables.FOLLOWS;
+import static feedshift.views.feeds.FeedTables.SHARED_POSTS;
+import static feedshift.views.feeds.PostTable.NO_SLOT;
+
+import feedshift.core.FollowState;
+import feedshift.engine.CellSink;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Touches;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
+import feedshift.views.sort.RecordCursor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a range's posts with one shard's follows, author by author. Whoever follows an author at
+ * both ends gets the author's changes. A gained follower gets the author's posts as of the end, and
+ * a lost one gets a reset. An author with too many followers gets a shared row instead.
+ */
+final class FanOut {
+  /** What the join gives out. A slot is that of an author's head, who has so many headers. */
+  interface Output {
+    void changes(long user, long slot, long count);
+
+    void earlier(long user, long slot, long count);
+
+    void marker(long user, long author, long boundary, boolean resets);
+
+    Deliveries shared();
+
+    Deliveries userPosts();
+  }
+
+  /** One author of a batch. */
+  private static final class Visit {
+    long author;
+    long slot;
+    long count;
+    int firstPair;
+    int endPair;
+  }
+
+  private final RecordCursor follows;
+  private final PostTable.Authors changed;
+  private final PostTable.Authors earlier;
+  private final @Nullable Snapshot before;
+  private final LongPredicate isInShard;
+  private final int mostFollowers;
+  private final CellSink followsOut;
+  private final Output out;
+
+  private final Visit[] visits = new Visit[Touches.BATCH];
+  private final long[] authors = new long[Touches.BATCH];
+  private final FollowBatch pairs = new FollowBatch();
+  private final StoredFollowers stored = new StoredFollowers();
+  private final LongArrayList kept = new LongArrayList();
+  private final LongArrayList gained = new LongArrayList();
+
+  /**
+   * Prepares the join.
+   *
+   * @param follows what {@link FollowBatch#sortInto} sorted
+   * @param before the shard at the range's start, or null if that is the very beginning
+   * @param followsOut gets the cells of the follows table
+   */
+  FanOut(
+      StepPosts posts,
+      RecordCursor follows,
+      @Nullable Snapshot before,
+      LongPredicate isInShard,
+      int mostFollowers,
+      CellSink followsOut,
+      Output out) {
+    this.follows = follows;
+    this.before = before;
+    this.isInShard = isInShard;
+    this.mostFollowers = mostFollowers;
+    this.followsOut = followsOut;
+    this.out = out;
+    changed = posts.changes().new Authors();
+    earlier = posts.forNewFollowers().new Authors();
+    Arrays.setAll(visits, _ -> new Visit());
+  }
+
+  /** How many bytes of the range's posts the join has passed. */
+  long postBytesPassed() {
+    return changed.slot() * PostTable.SLOT_BYTES;
+  }
+
+  /**
+   * Joins the next few authors, whose stored followers are looked up together. False at the end.
+   */
+  boolean joinBatch() {
+    pairs.clear();
+    int count = 0;
+    for (; count < visits.length && (changed.hasAuthor() || follows.hasRecord()); count++) {
+      authors[count] = take(visits[count]);
+    }
+    if (before != null) {
+      before.expect(FOLLOWS, authors, count);
+    }
+    for (int i = 0; i < count; i++) {
+      join(visits[i]);
+    }
+    return count > 0;
+  }
+
+  private long take(Visit visit) {
+    boolean hasChanges =
+        changed.hasAuthor() && (!follows.hasRecord() || changed.author() <= follows.get(0));
+    visit.author = hasChanges ? changed.author() : follows.get(0);
+    visit.slot = hasChanges ? changed.slot() : NO_SLOT;
+    visit.count = hasChanges ? changed.count() : 0;
+    if (hasChanges) {
+      changed.advance();
+    }
+    visit.firstPair = pairs.size();
+    pairs.take(follows, visit.author);
+    visit.endPair = pairs.size();
+    return visit.author;
+  }
+
+  private void join(Visit visit) {
+    long author = visit.author;
+    if (visit.slot != NO_SLOT && isInShard.test(author)) {
+      out.userPosts().addChanges(author, visit.slot);
+      // Authors see their own posts in their home feed.
+      out.changes(author, visit.slot, visit.count);
+    }
+    boolean isShared = before != null && !before.row(SHARED_POSTS, author).isEmpty();
+    boolean listsAll = !isShared && (before == null || visit.slot != NO_SLOT || isSampled(visit));
+    findFollowers(visit, listsAll);
+    boolean hasEarlier = !gained.isEmpty() && earlier.reach(author);
+    if (isShared) {
+      referToSharedRow(gained, author);
+      if (visit.slot != NO_SLOT) {
+        out.shared().addChanges(author, visit.slot);
+      }
+    } else if (listsAll && !gained.isEmpty() && kept.size() + gained.size() > mostFollowers) {
+      // The marker makes the row exist even while the author has no posts.
+      out.shared().addMarker(author, author, 0, false);
+      if (hasEarlier) {
+        out.shared().addEarlier(author, earlier.slot());
+      }
+      referToSharedRow(kept, author);
+      referToSharedRow(gained, author);
+    } else {
+      for (int i = 0; visit.slot != NO_SLOT && i < kept.size(); i++) {
+        out.changes(kept.getLong(i), visit.slot, visit.count);
+      }
+      for (int i = 0; hasEarlier && i < gained.size(); i++) {
+        out.earlier(gained.getLong(i), earlier.slot(), earlier.count());
+      }
+    }
+  }
+
+  /**
+   * A shared row starts from the author's earlier posts, which only a follow brings. So now and
+   * then a follow has the followers counted, and an author gets the row soon after passing the
+   * limit.
+   */
+  private boolean isSampled(Visit visit) {
+    for (int pair = visit.firstPair; pair < visit.endPair; pair++) {
+      if (Math.floorMod(Bytes.mix(visit.author, pairs.follower(pair)), mostFollowers / 4 + 1)
+          == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Fills {@code gained}, and {@code kept} too if it lists all. It deals with the lost followers.
+   */
+  private void findFollowers(Visit visit, boolean listsAll) {
+    kept.clear();
+    gained.clear();
+    if (before != null && listsAll) {
+      stored.pair = visit.firstPair;
+      stored.endPair = visit.endPair;
+      before.scanRow(FOLLOWS, visit.author, stored);
+    }
+    for (int pair = visit.firstPair; pair < visit.endPair; pair++) {
+      long follower = pairs.follower(pair);
+      ByteReader cell =
+          before == null || listsAll ? null : before.get(FOLLOWS, visit.author, follower);
+      if (cell != null) {
+        pairs.meet(pair, cell);
+      }
+      if (pairs.followsAfter(pair)) {
+        (pairs.followedBefore(pair) ? kept : gained).add(follower);
+      } else if (pairs.followedBefore(pair)) {
+        out.marker(follower, visit.author, 0, true);
+      }
+      pairs.write(visit.author, pair, followsOut);
+    }
+  }
+
+  private void referToSharedRow(LongArrayList users, long author) {
+    for (int i = 0; i < users.size(); i++) {
+      out.marker(users.getLong(i), author, Markers.SHARED, false);
+    }
+  }
+
+  /** Keeps the followers that the range has no event for, and shows the other pairs their cells. */
+  private final class StoredFollowers implements CellSink {
+    private final ByteReader cell = new ByteReader();
+    int pair;
+    int endPair;
+
+    @Override
+    public void add(long followee, long follower, byte[] value, int offset, int length) {
+      while (pair < endPair && pairs.follower(pair) < follower) {
+        pair++;
+      }
+      cell.wrap(value, offset, length);
+      if (pair < endPair && pairs.follower(pair) == follower) {
+        pairs.meet(pair, cell);
+      } else if (FollowState.follows(cell.getVarLong())) {
+        kept.add(follower);
+      }
+    }
+  }
+}

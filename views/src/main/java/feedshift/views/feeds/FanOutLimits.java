@@ -1,0 +1,39 @@
+package feedshift.views.feeds;
+
+/**
+ * What keeps any event from being heavy. Past each limit a shard writes references instead of
+ * entries, which changes no answer.
+ *
+ * @param mostFollowers an author with more followers in the shard gets a shared row
+ * @param mostPerAuthor the most entries of one author that one step gives one home feed
+ * @param baseEntries the home feed entries that a step may always write in the shard
+ * @param entriesPerEvent what each post or follow adds to that
+ */
+public record FanOutLimits(
+    int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent) {
+  private static final int MOST_FOLLOWERS_IN_ALL_SHARDS = 1 << 14;
+  private static final int LEAST_FOLLOWERS = 64;
+
+  /** More than the longest page. */
+  private static final int MOST_PER_AUTHOR = 256;
+
+  private static final int BASE_ENTRIES_IN_ALL_SHARDS = 1 << 18;
+
+  /** Several times what the usual post or follow costs. */
+  private static final int ENTRIES_PER_EVENT = 200;
+
+  /** The limits of a live step. A heap of less than a few dozen megabytes lowers them. */
+  public static FanOutLimits of(long heapBytes, int feedShards) {
+    int followers = Math.max(LEAST_FOLLOWERS, MOST_FOLLOWERS_IN_ALL_SHARDS / feedShards);
+    return new FanOutLimits(
+        Math.clamp(heapBytes >> 16, 1, followers),
+        Math.clamp(heapBytes >> 14, 1, MOST_PER_AUTHOR),
+        Math.min(heapBytes >> 8, BASE_ENTRIES_IN_ALL_SHARDS) / feedShards,
+        Math.clamp(heapBytes >> 16, 1, ENTRIES_PER_EVENT));
+  }
+
+  /** For a replay, which no cut waits for, and which works in bounded memory. */
+  public FanOutLimits withoutBudget() {
+    return new FanOutLimits(mostFollowers, mostPerAuthor, Long.MAX_VALUE, 0);
+  }
+}

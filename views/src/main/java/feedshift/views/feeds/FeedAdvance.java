@@ -1,0 +1,149 @@
+package feedshift.views.feeds;
+
+import feedshift.core.Sharding;
+import feedshift.engine.Run;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
+import feedshift.runtime.ByteReader;
+import feedshift.views.changes.FollowChange;
+import feedshift.views.changes.Slice;
+import feedshift.views.sort.RecordSorter;
+import feedshift.views.sort.Workspace;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Turns a range's changes into one shard's part of the {@link FeedTables}. */
+public final class FeedAdvance implements AutoCloseable {
+  /** What a home feed entry takes, on the low side. */
+  private static final int ENTRY_BYTES = 16;
+
+  private final Sharding sharding;
+  private final int shard;
+  private final StepPosts posts;
+  private final FanOutLimits limits;
+  private final Workspace space;
+  private final RecordSorter follows;
+  private final RestaurantFeeds restaurants;
+  private final Outbox outbox;
+  private final ChangedFeeds changed = new ChangedFeeds();
+  private long followEvents;
+
+  public FeedAdvance(
+      Sharding sharding, int shard, StepPosts posts, FanOutLimits limits, Workspace space) {
+    this.sharding = sharding;
+    this.shard = shard;
+    this.posts = posts;
+    this.limits = limits;
+    this.space = space;
+    follows = FollowBatch.newSorter(space.part(2));
+    restaurants = new RestaurantFeeds(sharding, space.part(8));
+    outbox = new Outbox();
+  }
+
+  public void add(Slice slice) {
+    ByteReader section = slice.read(Slice.Section.FOLLOWS);
+    for (FollowChange change = new FollowChange(); change.next(section); followEvents++) {
+      FollowBatch.sortInto(follows, change);
+    }
+    restaurants.add(slice.read(Slice.Section.RESTAURANT_POSTS));
+  }
+
+  /** Roughly what the home feeds will take, for a usual fan-out. */
+  public long expectedBytes() {
+    return ENTRY_BYTES * (4 * followEvents + 32 * posts.changes().size() / sharding.feedShards());
+  }
+
+  /**
+   * Writes the tables to the run, for a store that stands at the range's start.
+   *
+   * @param mostPostBytes feeds read the range's posts at random, so they take only this much of
+   *     them at a time, which the page cache can hold
+   * @param moreRuns gets the home feeds of each such part but the last
+   */
+  public ChangedFeeds write(
+      Store store, RunBuilder run, long mostPostBytes, Consumer<Run> moreRuns) {
+    try (Snapshot before =
+        posts.isFromStart() ? null : Objects.requireNonNull(store.pin(store.version()))) {
+      FanOut fanOut =
+          new FanOut(
+              posts,
+              follows.sorted(),
+              before,
+              author -> sharding.feedsOf(author) == shard,
+              limits.mostFollowers(),
+              run.table(FeedTables.FOLLOWS),
+              outbox);
+      for (long partStart = 0; fanOut.joinBatch(); space.pacer().step()) {
+        if (fanOut.postBytesPassed() - partStart > mostPostBytes) {
+          partStart = fanOut.postBytesPassed();
+          try (RunBuilder part = store.newRun(expectedBytes(), space.pacer())) {
+            writeHomeFeeds(part);
+            moreRuns.accept(part.finish());
+          }
+        }
+      }
+    }
+    follows.close();
+    outbox.shared.write(
+        Long.MAX_VALUE, run.table(FeedTables.SHARED_POSTS), changed.of(FeedTables.SHARED_POSTS));
+    writeHomeFeeds(run);
+    outbox.userPosts.write(
+        Long.MAX_VALUE, run.table(FeedTables.USER_POSTS), changed.of(FeedTables.USER_POSTS));
+    restaurants.write(run, changed.of(FeedTables.RESTAURANT));
+    return changed;
+  }
+
+  private void writeHomeFeeds(RunBuilder run) {
+    long events = followEvents + posts.changes().size() / sharding.feedShards();
+    long budget = limits.baseEntries() + events * limits.entriesPerEvent();
+    int most = outbox.cost.mostPerDelivery(budget, limits.mostPerAuthor());
+    outbox.home.write(most, run.table(FeedTables.HOME), changed.of(FeedTables.HOME));
+    outbox.home.close();
+    outbox.home = new Deliveries(posts, space.part(2));
+  }
+
+  @Override
+  public void close() {
+    follows.close();
+    restaurants.close();
+    outbox.home.close();
+    outbox.shared.close();
+    outbox.userPosts.close();
+  }
+
+  /** Collects what the fan-out gives to each table. */
+  private final class Outbox implements FanOut.Output {
+    final EntryBudget cost = new EntryBudget();
+    final Deliveries shared = new Deliveries(posts, space.part(16));
+    final Deliveries userPosts = new Deliveries(posts, space.part(16));
+    Deliveries home = new Deliveries(posts, space.part(2));
+
+    @Override
+    public void changes(long user, long slot, long count) {
+      home.addChanges(user, slot);
+      cost.add(count);
+    }
+
+    @Override
+    public void earlier(long user, long slot, long count) {
+      home.addEarlier(user, slot);
+      cost.add(count);
+    }
+
+    @Override
+    public void marker(long user, long author, long boundary, boolean resets) {
+      home.addMarker(user, author, boundary, resets);
+    }
+
+    @Override
+    public Deliveries shared() {
+      return shared;
+    }
+
+    @Override
+    public Deliveries userPosts() {
+      return userPosts;
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package feedshift.views.feeds;
+
+import feedshift.engine.CellSink;
+import feedshift.engine.Table;
+import java.util.List;
+
+/** Adds up the runs of a feed, for the engine. */
+final class FeedMerger implements Table.RowMerger {
+  private record Tools(RowSum sum, RowWriter writer) {}
+
+  private static final ThreadLocal<Tools> TOOLS =
+      ThreadLocal.withInitial(() -> new Tools(new RowSum(), new RowWriter()));
+
+  @Override
+  public void merge(long row, List<Table.RowPart> parts, CellSink out) {
+    Tools tools = TOOLS.get();
+    tools.sum.start(parts);
+    tools.sum.drainTo(tools.writer.start(row, tools.sum.markers(), out));
+  }
+}

@@ -1,0 +1,151 @@
+package feedshift.views.feeds;
+
+import feedshift.core.FeedEntries;
+import feedshift.core.FeedKey;
+import feedshift.core.FeedKind;
+import feedshift.core.FollowState;
+import feedshift.core.StoreApi;
+import feedshift.engine.Cells;
+import feedshift.engine.ColdRead;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one stretch of a feed from rows, touching little more than the entries it returns. */
+public final class FeedReader {
+  /** A read of more rows leaves the network thread, where it would hold up other readers. */
+  private static final int MOST_QUICK_ROWS = 32;
+
+  private final StoreApi.Stretch stretch;
+  private final RowSum sum = new RowSum();
+
+  /** Authors and boundaries. */
+  private final LongArrayList references = new LongArrayList(0);
+
+  private final LongArrayList sharedAuthors = new LongArrayList(0);
+  private long[] entries = {};
+  private int rows;
+
+  public FeedReader(StoreApi.Stretch stretch) {
+    this.stretch = stretch;
+  }
+
+  /** Adds a feed, as it is after the owner's follows and unfollows that the snapshot lacks. */
+  public void addFeed(
+      Snapshot snapshot, FeedKind kind, long subject, List<StoreApi.OwnFollow> follows) {
+    ByteReader changed = follows.isEmpty() ? null : markersOf(snapshot, subject, follows);
+    addRow(snapshot, FeedTables.of(kind), subject, stretch.after(), changed);
+    snapshot.expect(FeedTables.SHARED_POSTS, sharedAuthors.elements(), sharedAuthors.size());
+    for (int i = 0; i < sharedAuthors.size(); i++) {
+      addRow(snapshot, FeedTables.SHARED_POSTS, sharedAuthors.getLong(i), stretch.after(), null);
+    }
+  }
+
+  /** Adds what a reference stands for: the author's posts of the boundary's time and older. */
+  public void addPosts(Snapshot snapshot, long author, long boundary) {
+    FeedKey start = new FeedKey(boundary + 1, -1, -1);
+    FeedKey after = stretch.after();
+    addRow(
+        snapshot,
+        FeedTables.USER_POSTS,
+        author,
+        after != null && after.compareTo(start) > 0 ? after : start,
+        null);
+  }
+
+  /** The first entries of all that was added, as {@link FeedEntries}. */
+  public long[] entries() {
+    return entries;
+  }
+
+  /** The authors and boundaries of the references that may have entries among those. */
+  public long[] references() {
+    FeedKey end = end();
+    LongArrayList needed = new LongArrayList(0);
+    for (int at = 0; at < references.size(); at += 2) {
+      if (end == null || references.getLong(at + 1) >= end.time()) {
+        needed.addElements(needed.size(), references.elements(), at, 2);
+      }
+    }
+    return needed.toLongArray();
+  }
+
+  /** The authors whose shared rows were read. */
+  public long[] sharedAuthors() {
+    return sharedAuthors.toLongArray();
+  }
+
+  /** The first place that is too late to matter, if there is one. */
+  private @Nullable FeedKey end() {
+    return FeedEntries.count(entries) == stretch.limit()
+        ? FeedEntries.key(entries, stretch.limit() - 1)
+        : stretch.before();
+  }
+
+  private void addRow(
+      Snapshot snapshot,
+      Table table,
+      long row,
+      @Nullable FeedKey after,
+      @Nullable ByteReader newestMarkers) {
+    if (++rows > MOST_QUICK_ROWS) {
+      ColdRead.throwIfForbidden();
+    }
+    List<Cells> runs = snapshot.row(table, row);
+    List<StoredPart> parts = new ArrayList<>(runs.size());
+    runs.forEach(cells -> parts.add(new StoredPart(cells, row, after)));
+    sum.start(parts);
+    Markers markers = sum.markers();
+    if (newestMarkers != null) {
+      markers.overlay(newestMarkers, parts.size());
+    }
+    for (int i = 0; i < markers.size(); i++) {
+      if (markers.boundary(i) == Markers.SHARED) {
+        sharedAuthors.add(markers.author(i));
+      } else if (markers.boundary(i) > 0) {
+        references.add(markers.author(i));
+        references.add(markers.boundary(i));
+      }
+    }
+    entries = FeedEntries.merge(entries, readEntries(after), stretch.limit());
+  }
+
+  private long[] readEntries(@Nullable FeedKey after) {
+    FeedKey end = end();
+    long[] read = {};
+    int count = 0;
+    Chunk entry = sum.entry();
+    while (count < stretch.limit() && sum.next() && (end == null || entry.orderAgainst(end) < 0)) {
+      if (!entry.isRemoval
+          && (after == null || entry.orderAgainst(after) > 0)
+          && !stretch.hides(entry.author, entry.id)) {
+        read = count == 0 ? new long[stretch.limit() * FeedEntries.WIDTH] : read;
+        FeedEntries.set(read, count++, entry.time, entry.id, entry.author, entry.tag);
+      }
+    }
+    return count == FeedEntries.count(read) ? read : Arrays.copyOf(read, count * FeedEntries.WIDTH);
+  }
+
+  /** The markers that the follows would bring, had the shard applied them. */
+  private static ByteReader markersOf(
+      Snapshot snapshot, long user, List<StoreApi.OwnFollow> follows) {
+    Markers markers = new Markers();
+    for (StoreApi.OwnFollow follow : follows) {
+      ByteReader cell = snapshot.get(FeedTables.FOLLOWS, follow.followee(), user);
+      long stamp = cell == null ? FollowState.NEVER : cell.getVarLong();
+      long id = cell == null ? 0 : cell.getLong();
+      boolean isFollow = FollowState.follows(follow.stamp());
+      if (isFollow != FollowState.follows(stamp)
+          && FollowState.beats(follow.stamp(), follow.id(), stamp, id)) {
+        markers.add(follow.followee(), isFollow ? Markers.SHARED - 1 : 0, true);
+      }
+    }
+    return new ByteReader(markers.write(new ByteWriter()).toArray());
+  }
+}

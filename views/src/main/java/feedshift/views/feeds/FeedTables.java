@@ -1,0 +1,42 @@
+package feedshift.views.feeds;
+
+import feedshift.core.FeedKind;
+import feedshift.core.FollowState;
+import feedshift.engine.Table;
+import java.util.List;
+
+/** The tables of a shard that holds feeds. A run is written in the order of their ids. */
+public final class FeedTables {
+  private static final Table.RowMerger FEEDS = new FeedMerger();
+
+  /** A {@link FollowState} at (followee, follower), for the followers in this shard. */
+  public static final Table FOLLOWS =
+      new Table(0, "follows", true, (Table.CellMerger) FollowState::merge);
+
+  /**
+   * The posts of each author who has very many followers in this shard. Their home feeds all refer
+   * to this one row, so a post costs the shard one entry.
+   */
+  public static final Table SHARED_POSTS = new Table(1, "shared_posts", true, FEEDS);
+
+  public static final Table HOME = new Table(2, "home_feeds", true, FEEDS);
+  public static final Table USER_POSTS = new Table(3, "user_posts", true, FEEDS);
+  public static final Table RESTAURANT = new Table(4, "restaurant_feeds", true, FEEDS);
+
+  /** A {@link RatingCell} at (restaurant, 0). */
+  public static final Table RATINGS =
+      new Table(5, "ratings", false, (Table.CellMerger) RatingCell::merge);
+
+  public static final List<Table> ALL =
+      List.of(FOLLOWS, SHARED_POSTS, HOME, USER_POSTS, RESTAURANT, RATINGS);
+
+  private FeedTables() {}
+
+  public static Table of(FeedKind kind) {
+    return switch (kind) {
+      case HOME -> HOME;
+      case POSTS -> USER_POSTS;
+      case RESTAURANT -> RESTAURANT;
+    };
+  }
+}

@@ -1,0 +1,132 @@
+package feedshift.views.feeds;
+
+import feedshift.core.RestaurantTag;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DamagedData;
+import feedshift.views.changes.Header;
+import feedshift.views.sort.ScratchFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Header}s of one step, sorted once for all of a node's shards. It is an array of slots:
+ * for each author a head, and then that author's headers, newest first. A large one is a mapped
+ * scratch file, so each slot carries a small check. Safe on any thread.
+ */
+public final class PostTable implements AutoCloseable {
+  public static final PostTable EMPTY = new PostTable(MemorySegment.ofArray(new byte[0]), null);
+
+  /** Stands for an author who has no head here. */
+  static final long NO_SLOT = -1;
+
+  static final int SLOT_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int TIME_BITS = 48;
+  private static final long TIME_MASK = (1L << TIME_BITS) - 1;
+  private static final int TAG_MASK = (1 << RestaurantTag.BITS) - 1;
+  private static final Header.Kind[] KINDS = Header.Kind.values();
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private final MemorySegment slots;
+  private final @Nullable ScratchFile file;
+
+  PostTable(MemorySegment slots, @Nullable ScratchFile file) {
+    this.slots = slots;
+    this.file = file;
+  }
+
+  /** A head has its number of headers in the place of a time, and its author in that of an id. */
+  static void writeSlot(long time, long id, int kindAndTag, ByteWriter out) {
+    out.putLong(check(time, id, kindAndTag) | time).putLong(id).putInt(kindAndTag);
+  }
+
+  private static long check(long time, long id, int kindAndTag) {
+    return (time + Long.rotateLeft(id, 17) + kindAndTag + 1) * 0x9e3779b97f4a7c15L & ~TIME_MASK;
+  }
+
+  long size() {
+    return slots.byteSize() / SLOT_BYTES;
+  }
+
+  /** Reads a slot into the header, all but its author. */
+  Header read(long slot, Header into) {
+    long at = slot * SLOT_BYTES;
+    long first = slots.get(LONG, at);
+    int kindAndTag = slots.get(INT, at + 2 * Long.BYTES);
+    into.time = first & TIME_MASK;
+    into.id = slots.get(LONG, at + Long.BYTES);
+    if ((first & ~TIME_MASK) != check(into.time, into.id, kindAndTag)) {
+      throw new DamagedData("a scratch file of posts is damaged");
+    }
+    into.kind = KINDS[kindAndTag >>> RestaurantTag.BITS];
+    into.tag = kindAndTag & TAG_MASK;
+    return into;
+  }
+
+  /** Reads a little of a head and its first headers; see {@link feedshift.engine.Touches}. */
+  long touch(long head) {
+    long at = head * SLOT_BYTES;
+    long ahead = Math.min(at + 4 * SLOT_BYTES, slots.byteSize() - SLOT_BYTES);
+    return slots.get(LONG, at) + slots.get(LONG, ahead);
+  }
+
+  /** Walks the authors in the order of their ids. */
+  final class Authors {
+    private final Header head = new Header();
+    private long slot;
+
+    Authors() {
+      readHead();
+    }
+
+    boolean hasAuthor() {
+      return slot < size();
+    }
+
+    long author() {
+      return head.id;
+    }
+
+    /** How many headers the author has. */
+    long count() {
+      return head.time;
+    }
+
+    /** The slot of the author's head. */
+    long slot() {
+      return slot;
+    }
+
+    void advance() {
+      slot += 1 + count();
+      readHead();
+    }
+
+    /** Moves on to an author, or to the next after them. Says whether they are here. */
+    boolean reach(long author) {
+      while (hasAuthor() && author() < author) {
+        advance();
+      }
+      return hasAuthor() && author() == author;
+    }
+
+    private void readHead() {
+      if (hasAuthor()) {
+        read(slot, head);
+      }
+    }
+  }
+
+  /** Nothing may be reading it any more. */
+  @Override
+  public void close() {
+    if (file != null) {
+      file.close();
+    }
+  }
+}

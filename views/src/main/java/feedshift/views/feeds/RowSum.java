@@ -1,0 +1,148 @@
+package feedshift.views.feeds;
+
+import feedshift.engine.Table;
+import feedshift.runtime.DamagedData;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Adds up the runs of one feed's row, entry by entry, so a row of any length takes little memory.
+ * Reads, compactions and the list store all use it. One of these serves many rows in turn.
+ */
+public final class RowSum {
+  /** One run's entries. */
+  private static final class Part {
+    final Chunk chunk = new Chunk();
+    Table.RowPart cells;
+    int run;
+
+    Part(Table.RowPart cells) {
+      this.cells = cells;
+    }
+  }
+
+  private final Markers markers = new Markers();
+  private final Chunk current = new Chunk();
+  private Part[] parts = {};
+
+  /** The first so many parts have entries left. */
+  private int open;
+
+  private boolean isStarted;
+
+  /** Starts on a row's parts, oldest first, and reads their markers. */
+  public void start(List<? extends Table.RowPart> runs) {
+    markers.clear();
+    open = 0;
+    isStarted = false;
+    if (parts.length < runs.size()) {
+      parts = Arrays.copyOf(parts, runs.size());
+    }
+    for (int run = 0; run < runs.size(); run++) {
+      Table.RowPart cells = runs.get(run);
+      if (Chunk.count(cells.value()) == 0) {
+        markers.overlay(cells.value(), run);
+        if (!cells.next()) {
+          continue;
+        }
+      }
+      if (parts[open] == null) {
+        parts[open] = new Part(cells);
+      }
+      parts[open].cells = cells;
+      parts[open++].run = run;
+    }
+  }
+
+  /** The sum of the parts' markers. */
+  public Markers markers() {
+    return markers;
+  }
+
+  /** The entry that {@link #next} moved to. */
+  public Chunk entry() {
+    return current;
+  }
+
+  /** Writes all the entries that are left. */
+  public void drainTo(RowWriter out) {
+    while (next()) {
+      out.add(current);
+    }
+    out.finish();
+  }
+
+  /** Moves to the next entry or removal that no other run cancels. False at the end. */
+  public boolean next() {
+    if (!isStarted) {
+      isStarted = true;
+      for (int i = open - 1; i >= 0; i--) {
+        parts[i].chunk.open(parts[i].cells.value());
+        advance(i);
+      }
+    }
+    while (open > 0) {
+      int first = 0;
+      boolean isTied = false;
+      for (int i = 1; i < open; i++) {
+        int order = parts[i].chunk.orderAgainst(parts[first].chunk);
+        isTied = order == 0 || (isTied && order > 0);
+        first = order < 0 ? i : first;
+      }
+      take(parts[first].chunk);
+      if (!isTied) {
+        advance(first);
+        return true;
+      }
+      if (addUpTies()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void take(Chunk entry) {
+    current.time = entry.time;
+    current.id = entry.id;
+    current.author = entry.author;
+    current.tag = entry.tag;
+    current.isRemoval = entry.isRemoval;
+  }
+
+  /** Passes the current entry in all parts, and says whether anything is left of it. */
+  private boolean addUpTies() {
+    int balance = 0;
+    for (int i = open - 1; i >= 0; i--) {
+      if (parts[i].chunk.orderAgainst(current) == 0) {
+        balance += parts[i].chunk.isRemoval ? -1 : 1;
+        advance(i);
+      }
+    }
+    if (Math.abs(balance) > 1) {
+      throw new DamagedData("a feed entry was applied twice");
+    }
+    current.isRemoval = balance < 0;
+    return balance != 0;
+  }
+
+  /**
+   * Moves a part to its next entry that is not void, or drops it. Lower parts keep their places.
+   */
+  private void advance(int index) {
+    Part part = parts[index];
+    Chunk chunk = part.chunk;
+    while (true) {
+      if (chunk.next()) {
+        if (markers.isEmpty() || !markers.voids(chunk.author, chunk.time, part.run)) {
+          return;
+        }
+      } else if (part.cells.next()) {
+        chunk.open(part.cells.value());
+      } else {
+        parts[index] = parts[--open];
+        parts[open] = part;
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package feedshift.views.feeds;
+
+import feedshift.core.RestaurantTag;
+import feedshift.engine.CellSink;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Bytes;
+
+/** Writes feed rows as {@link Markers} and {@link Chunk}s. One writer serves many rows. */
+public final class RowWriter {
+  private static final int SLOT_BITS = 10;
+
+  private final ByteWriter cell = new ByteWriter();
+  private final long[] authors = new long[Chunk.MOST_ENTRIES];
+
+  /** A hash table of places in {@code authors}. Stale slots do no harm, so it is never cleared. */
+  private final byte[] slots = new byte[1 << SLOT_BITS];
+
+  private CellSink out = (_, _, _, _, _) -> {};
+  private long row;
+  private long column;
+  private int entriesPerChunk;
+  private int entries;
+  private int authorCount;
+  private long firstTime;
+  private long lastTime;
+
+  /** Starts a row, with its markers. */
+  public RowWriter start(long row, Markers markers, CellSink out) {
+    this.row = row;
+    this.out = out;
+    column = 0;
+    entries = 0;
+    entriesPerChunk = Chunk.MOST_ENTRIES;
+    if (!markers.isEmpty()) {
+      markers.write(cell.clear());
+      out.add(row, column++, cell.array(), 0, cell.size());
+    }
+    return this;
+  }
+
+  /** Has the row's further chunks end after so many entries. */
+  public void limitChunks(int mostEntries) {
+    entriesPerChunk = mostEntries;
+  }
+
+  public void add(Chunk entry) {
+    add(entry.time, entry.id, entry.author, entry.tag, entry.isRemoval);
+  }
+
+  /** Adds the row's next entry, which comes later in the feed than the last. */
+  public void add(long time, long id, long author, int tag, boolean isRemoval) {
+    if (entries == 0) {
+      cell.clear().putLong(0);
+      authorCount = 0;
+      firstTime = time;
+      lastTime = time;
+    }
+    cell.putVarLong((lastTime - time) << 1 | (isRemoval ? 1 : 0));
+    cell.putLong(id).putInt(numberOf(author) << RestaurantTag.BITS | tag);
+    lastTime = time;
+    if (++entries == entriesPerChunk) {
+      finish();
+    }
+  }
+
+  /** Two authors with one slot may each be listed more than once, which only costs a few bytes. */
+  private int numberOf(long author) {
+    int slot = (int) ((author * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
+    int number = slots[slot] & 0xff;
+    if (number >= authorCount || authors[number] != author) {
+      number = authorCount++;
+      authors[number] = author;
+      slots[slot] = (byte) number;
+    }
+    return number;
+  }
+
+  /** Ends the chunk, and with it the row unless more entries are added. */
+  public void finish() {
+    if (entries == 0) {
+      return;
+    }
+    for (int i = 0; i < authorCount; i++) {
+      cell.putLong(authors[i]);
+    }
+    long head = firstTime << Chunk.TIME_SHIFT | (long) authorCount << Byte.SIZE | entries;
+    Bytes.setLong(cell.array(), 0, head);
+    out.add(row, column++, cell.array(), 0, cell.size());
+    entries = 0;
+  }
+}

@@ -1,0 +1,2 @@
+/** The posts' bodies. */
+package feedshift.views.posts;

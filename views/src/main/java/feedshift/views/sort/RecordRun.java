@@ -1,0 +1,53 @@
+package feedshift.views.sort;
+
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/** A place in one sorted run of records, which is an array or some blocks of a scratch file. */
+final class RecordRun {
+  final long[] fields;
+
+  /** Where the current record starts. */
+  int at;
+
+  private final @Nullable ScratchFile file;
+  private final byte[] buffer;
+  private final int endBlock;
+  private int nextBlock;
+  private int end;
+
+  RecordRun(long[] fields, int end) {
+    this.fields = fields;
+    this.end = end;
+    file = null;
+    buffer = new byte[0];
+    endBlock = 0;
+  }
+
+  /** The buffer holds one block, and other runs may share it. */
+  RecordRun(ScratchFile file, int firstBlock, int endBlock, byte[] buffer) {
+    this.file = file;
+    this.endBlock = endBlock;
+    this.buffer = buffer;
+    nextBlock = firstBlock;
+    fields = new long[buffer.length / Long.BYTES];
+  }
+
+  /** Moves on by so many fields. False at the run's end. */
+  boolean advance(int by) {
+    at += by;
+    return at < end || load();
+  }
+
+  private boolean load() {
+    if (file == null || nextBlock == endBlock) {
+      return false;
+    }
+    int length = file.length(nextBlock);
+    file.read(nextBlock++, buffer);
+    MemorySegment.copy(MemorySegment.ofArray(buffer), 0, MemorySegment.ofArray(fields), 0, length);
+    at = 0;
+    end = length / Long.BYTES;
+    return true;
+  }
+}

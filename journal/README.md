@@ -54,6 +54,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [discarded-code](discarded-code.md) | the compiler goes on leaving out branches that have not been taken |
 | [heap-pages](heap-pages.md) | a node gives its heap huge pages in the background, as it starts |
 | [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |
+| [tokens](tokens.md) | tokens have names and scopes, and nodes hold only their hashes |
+| [live-page](live-page.md) | gateways keep the history that the dashboard plots, and a button sends what it showed |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
 
 ## Checking and measuring

@@ -29,7 +29,7 @@ function* aboutRequests(dc) {
     }
   }
   if (dc.usualPageP99 > PAGE_LIMIT_MS) {
-    yield finding("bad", "slow", "Pages are slow", `p99 is ${dc.usualPageP99.toFixed(0)} ms, over the limit of ${PAGE_LIMIT_MS}.`);
+    yield finding("bad", "slow", "Pages are slow", `p99 is ${dc.usualPageP99.toFixed(1)} ms, over the limit of ${PAGE_LIMIT_MS}.`);
   }
   if (lag_ms > LAG_LIMIT_MS) {
     yield finding("bad", "lag", "Events show late", `The stores trail by ${duration(lag_ms / 1000)}.`);

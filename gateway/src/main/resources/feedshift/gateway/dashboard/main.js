@@ -27,7 +27,7 @@ function render() {
   byId("scope").hidden = !selection.isEmpty;
   renderFindings();
   panels.forEach((panel) => panel.render());
-  renderPlots(byId("plots"), dcs);
+  renderPlots(byId("plots"), dcs, byId("span").value === "");
   audit.render();
 }
 

@@ -11,41 +11,44 @@ const BOTTOM = HEIGHT - 20 - 2 * (BAND + 2);
 const LEAST_SPAN_MS = 120_000;
 const LETTER_WIDTH = 6;
 
-/** A latency of 0 stands for a step without requests. */
-const latency = (field) => (sample) => sample[field] || null;
+/** A latency of 0 stands for a step without requests. Gateways tell none apart above the ceiling. */
+const latency = (field) => ({ unit: " ms", ceiling: 900, value: (sample) => sample[field] || null });
 const failures = (kind) => (sample) => (sample[kind] ? (100 * sample[`failed_${kind}`]) / sample[kind] : null);
 
 const PLOTS = [
-  { id: "pages", title: "Page p99", unit: " ms", value: latency("page_p99_ms"), leastTop: 40, limit: PAGE_LIMIT_MS },
-  { id: "acks", title: "Write ack p99", unit: " ms", value: latency("ack_p99_ms"), leastTop: 10 },
+  { id: "pages", title: "Page p99", ...latency("page_p99_ms"), leastTop: 40, limit: PAGE_LIMIT_MS },
+  { id: "acks", title: "Write ack p99", ...latency("ack_p99_ms"), leastTop: 10 },
   { id: "lag", title: "Store lag", unit: " ms", value: (sample) => sample.lag_ms, leastTop: 100 },
   { id: "reads", title: "Failed reads", unit: "%", value: failures("reads"), leastTop: 1 },
   { id: "writes", title: "Failed writes", unit: "%", value: failures("writes"), leastTop: 1 },
 ];
 
 /** Draws at the size on the screen, so that the labels keep theirs. */
-export function renderPlots(container, dcs) {
+export function renderPlots(container, dcs, isOfMove) {
   const now = Date.now();
   const from = Math.min(now - LEAST_SPAN_MS, ...dcs.map((dc) => dc.history.samples[0]?.at ?? now));
   PLOTS.forEach((plot, i) => {
     const figure = container.children[i] ?? container.appendChild(element("figure", plot.id));
-    figure.replaceChildren(...draw(plot, dcs, { from, now, width: Math.max(figure.clientWidth, 200) }));
+    figure.replaceChildren(...draw(plot, dcs, { from, now, isOfMove, width: Math.max(figure.clientWidth, 200) }));
   });
 }
 
-function draw({ title, unit, value, leastTop, limit }, dcs, { from, now, width }) {
+function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, now, width, isOfMove }) {
   const series = dcs.map((dc) => dc.history.samples.filter((sample) => value(sample) !== null));
   const top = roundUp(Math.max(leastTop, ...series.flat().map(value)));
   const right = width - 4;
   const x = (at) => right - ((right - LEFT) * (now - Math.min(at, now))) / (now - from);
   const y = (amount) => BOTTOM - ((BOTTOM - TOP) * amount) / top;
   const across = (amount, attributes) => svg("line", { x1: LEFT, x2: right, y1: y(amount), y2: y(amount), ...attributes });
-  const shown = (sample) => `${Number(value(sample).toPrecision(3))}${unit}`;
+  const shown = (sample) =>
+    value(sample) >= ceiling ? `over ${ceiling}${unit}` : `${Number(value(sample).toPrecision(3))}${unit}`;
 
   const parts = dcs.map((dc, i) => {
     const { stepMs } = dc.history;
     const samples = series[i];
-    const worst = samples.reduce((a, b) => (value(b) > value(a) ? b : a), samples[0]);
+    const ofMove = isOfMove ? samples.filter((sample) => sample.phase !== "idle") : [];
+    const candidates = ofMove.length > 0 ? ofMove : samples;
+    const worst = candidates.reduce((a, b) => (value(b) > value(a) ? b : a), candidates[0]);
     const isCurrent = now - samples.at(-1)?.at < 2 * stepMs + 4000;
     const steps = samples.map((sample, n) => {
       const isJoined = n > 0 && sample.at - samples[n - 1].at < stepMs + 2000;

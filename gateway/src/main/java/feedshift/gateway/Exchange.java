@@ -12,6 +12,7 @@ final class Exchange {
   private final Consumer<Response> client;
   private final long startNanos;
   private Session session;
+  private @Nullable Runnable onOver;
   private @Nullable Problem sessionProblem;
   private GatewayMetrics.Kind kind = GatewayMetrics.Kind.OTHER;
 
@@ -51,7 +52,17 @@ final class Exchange {
     this.kind = kind;
   }
 
+  /** Runs the task once the answer is sent, or its stream is closed. */
+  void whenOver(Runnable task) {
+    onOver = task;
+  }
+
   void send(Response response) {
+    if (onOver != null && response.stream() != null) {
+      response = response.onClose(onOver);
+    } else if (onOver != null) {
+      onOver.run();
+    }
     client.accept(response.with(Session.HEADER, session.encode()));
     node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
   }

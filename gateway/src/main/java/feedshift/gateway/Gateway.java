@@ -63,6 +63,9 @@ public final class Gateway {
   private final Access access;
   private final ReadContext reads;
   private final AdminRelay relay;
+  private final CallLimit adminCalls;
+  private final CallLimit exports;
+  private final CallLimit scrapes;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** May be called on any thread. */
@@ -73,6 +76,9 @@ public final class Gateway {
     access = new Access(node);
     reads = new ReadContext(node, loop);
     relay = new AdminRelay(node, loop);
+    adminCalls = new CallLimit(node.metrics(), 64, "admin calls");
+    exports = new CallLimit(node.metrics(), 4, "exports");
+    scrapes = new CallLimit(node.metrics(), 16, "calls for metrics");
     addAppEndpoints();
     addOperatorEndpoints();
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
@@ -301,6 +307,9 @@ public final class Gateway {
         if (isAdminCall && relay.isForOther(parameters.dc())) {
           relay.forward(exchange, method, path, Access.sender(token, request));
         } else {
+          if (endpoint.kind == Kind.ADMIN) {
+            (path.equals(Export.PATH) ? exports : adminCalls).admit(exchange);
+          }
           endpoint.handler.accept(new Call(exchange, ids, parameters, token, isEager));
         }
       } else {
@@ -330,6 +339,7 @@ public final class Gateway {
   }
 
   private void metrics(Exchange exchange) {
+    scrapes.admit(exchange);
     loop.offload(
         host.workers(),
         () -> MetricsText.of(host.metrics()),

@@ -126,6 +126,14 @@ class ReadLimitsTest {
     assertThat(waiting.stream().filter(CompletableFuture::isDone).count()).isGreaterThan(2500);
   }
 
+  @Test
+  void adminCallsPastTheirLimitAreRefusedUntilOthersEnd() {
+    var calls = start(100, "/v1/admin/nodes");
+
+    assertThat(calls.stream().filter(call -> sim.await(call).status() == 503)).hasSize(100 - 64);
+    assertThat(sim.get("/v1/admin/nodes").status()).isEqualTo(200);
+  }
+
   private void writeLargePosts(int count, String character) {
     String fields = "'restaurant':7,'text':'" + character.repeat(Event.MAX_TEXT_BYTES) + "'";
     for (int id = 0; id < count; id++) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,8 +23,10 @@ final class MigrationEndpoint {
 
   private final GatewayNode node;
   private final Loop loop;
+
+  /** Like the parser of events, it keeps no table of the field names that clients send. */
   private final JsonMapper mapper =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder(JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build()).enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
   MigrationEndpoint(GatewayNode node, Loop loop) {
     this.node = node;

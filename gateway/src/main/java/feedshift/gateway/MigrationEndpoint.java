@@ -26,7 +26,12 @@ final class MigrationEndpoint {
 
   /** Like the parser of events, it keeps no table of the field names that clients send. */
   private final JsonMapper mapper =
-      JsonMapper.builder(JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build()).enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   MigrationEndpoint(GatewayNode node, Loop loop) {
     this.node = node;

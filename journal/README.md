@@ -26,7 +26,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 
 | entry | decision |
 | --- | --- |
-| [post-directory](post-directory.md) | a feed entry is four bytes, which index a directory on every store node |
+| [standalone-entries](standalone-entries.md) | a feed entry holds its own time, id and author, and the post directory lives on the log |
+| [references](references.md) | past a budget, a step refers to an author's posts and does not copy them |
+| [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | recent runs over a base that changes in place |
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
@@ -44,7 +46,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
-| [mock-moves](mock-moves.md) | an idle row node moves made-up data, so that the real move meets compiled code |
+| [mock-moves](mock-moves.md) | until 0.2.0: an idle row node moved made-up data, so that the real move met compiled code |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |

@@ -7,13 +7,12 @@
  *       {@link CacheBudget} divides the heap.
  *   <li>Writing: the {@link Advancer} picks copies and a cut from the {@link CutHistory}, and the
  *       {@link StepPlanner} makes their {@link Step}. That fetches changes from the {@link
- *       LogClient} or the {@link Relays} into a {@link Spool}, as many as fit its {@link
- *       SortingRoom}, and appends one run to each copy.
- *   <li>Reading: {@link ReadService} answers from a copy's {@link Version} at the cut. {@link
- *       ReadRehearsal} warms it up.
+ *       LogClient} or the {@link Relays} into a {@link Spool} and a {@link PostCollector}, and
+ *       appends one run to each copy.
+ *   <li>Reading: {@link ReadService} answers from the {@link OpenShards}, each a {@link Version} at
+ *       the cut. {@link ReadRehearsal} warms it up.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
  *       it, and replays too.
- *   <li>Before a move: {@link MoveRehearsal} gets all this compiled, with {@link MadeUpEvents}.
  * </ul>
  */
 package feedshift.store;

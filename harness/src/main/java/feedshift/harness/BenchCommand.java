@@ -74,7 +74,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Write result.json, seconds.csv and latency.svg here.")
+      description =
+          "Write result.json, seconds.csv and latency.svg here, and the logs of a cluster that bench started.")
   private @Nullable Path out;
 
   @Mixin private TeamOptions teamOptions = new TeamOptions();
@@ -118,7 +119,13 @@ public final class BenchCommand implements Callable<Integer> {
               ? memoryGb
               : neededGb > LEAST_DEFAULT_HEAP_GB ? Math.max(neededGb, 16) : 0;
       cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
-      return run(cluster.clusterFile(), plan, progress);
+      try {
+        return run(cluster.clusterFile(), plan, progress);
+      } finally {
+        if (out != null) {
+          cluster.copyLogsTo(out.resolve("logs"));
+        }
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package feedshift.harness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -78,6 +79,17 @@ public final class LocalCluster implements AutoCloseable {
       commands.add(process);
     }
     await(process, command, verb);
+  }
+
+  void copyLogsTo(Path folder) {
+    try (Stream<Path> logs = Files.list(dir.resolve("logs"))) {
+      Files.createDirectories(folder);
+      for (Path log : logs.toList()) {
+        Files.copy(log, folder.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    } catch (IOException e) {
+      throw new RunFailed("cannot copy the nodes' logs to " + folder, e);
+    }
   }
 
   /** Leaves the cluster running after this process ends. */

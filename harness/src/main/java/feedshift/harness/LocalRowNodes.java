@@ -94,8 +94,10 @@ final class LocalRowNodes implements RowNodes {
   @Override
   public synchronized void close() {
     groups.forEach((node, group) -> {
-      try {
-        group.close();
+      try (group) {
+        if (group.sawKill()) {
+          rig.progress().say("The kernel killed " + node + " at its memory limit");
+        }
       } catch (IOException e) {
         rig.progress().say("Could not remove the cgroup of " + node + ": " + e);
       }

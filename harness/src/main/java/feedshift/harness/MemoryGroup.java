@@ -13,6 +13,7 @@ final class MemoryGroup implements AutoCloseable {
 
   private final Path own;
   private final Path folder;
+  private final Path events;
 
   /**
    * Version 1 of cgroups takes the new group inside this process's own. Version 2 allows no limits
@@ -29,6 +30,7 @@ final class MemoryGroup implements AutoCloseable {
             .findFirst()
             .orElseThrow(() -> new IOException("this process is in no memory cgroup"));
     folder = version2 && !own.equals(ROOT) ? own.resolveSibling(name) : own.resolve(name);
+    events = folder.resolve(version2 ? "memory.events" : "memory.oom_control");
     Files.createDirectory(folder);
     try {
       Files.writeString(
@@ -46,6 +48,11 @@ final class MemoryGroup implements AutoCloseable {
         new ArrayList<>(List.of("bash", "-c", "echo $$ >\"$0\" && exec \"$@\"", procs));
     enclosed.addAll(command);
     return enclosed;
+  }
+
+  /** Whether the kernel has killed a process of the group for want of memory. */
+  boolean sawKill() throws IOException {
+    return Files.readAllLines(events).stream().anyMatch(line -> line.matches("oom_kill [1-9]\\d*"));
   }
 
   /** Moves the processes back to this process's own group, and removes this one. */

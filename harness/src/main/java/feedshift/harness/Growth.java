@@ -24,6 +24,7 @@ final class Growth {
   private static final Duration STALL = Duration.ofMinutes(3);
 
   private static final Duration OUTAGE = Duration.ofSeconds(30);
+  private static final long CAUGHT_UP_LAG_MS = 500;
   private static final long MOST_LAG_MS = 10_000;
   private static final Duration RESTART_PATIENCE = Duration.ofMinutes(10);
   private static final String STARTED = "feedshift_node_start_time_seconds";
@@ -91,7 +92,7 @@ final class Growth {
       List<String> down = rowNodesDown(nodes);
       double now = timesMemory(nodes);
       if (down.isEmpty() && now >= times) {
-        senders.demand(false);
+        drain();
         return;
       }
       allUpAt = down.isEmpty() ? System.nanoTime() : allUpAt;
@@ -109,6 +110,16 @@ final class Growth {
       script.watch(
           "%.2f times the memory, %,d events imported; ".formatted(now, senders.savedEvents()));
       Threads.sleep(POLL);
+    }
+  }
+
+  /** Lets the import's last requests through, so that the pause measures only the size. */
+  private void drain() {
+    senders.demand(false);
+    long began = System.nanoTime();
+    while (!(senders.isIdle() && sampleLag() < CAUGHT_UP_LAG_MS) && !isPast(began, OUTAGE)) {
+      script.watch("");
+      Threads.sleep(POLL.dividedBy(4));
     }
   }
 

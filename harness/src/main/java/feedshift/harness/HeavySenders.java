@@ -66,6 +66,11 @@ final class HeavySenders implements AutoCloseable {
     IntStream.range(0, events.size()).forEach(side -> senders.get(side).allow(events.get(side)));
   }
 
+  /** Whether every request that was begun has been saved. */
+  boolean isIdle() {
+    return senders.stream().allMatch(Sender::isIdle);
+  }
+
   long savedEvents() {
     return senders.stream().mapToLong(Sender::savedEvents).sum();
   }
@@ -187,6 +192,10 @@ final class HeavySenders implements AutoCloseable {
 
     synchronized void allow(long events) {
       allowed = events;
+    }
+
+    synchronized boolean isIdle() {
+      return unsaved.stream().allMatch(TreeSet::isEmpty);
     }
 
     synchronized long savedEvents() {

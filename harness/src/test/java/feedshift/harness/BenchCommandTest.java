@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,18 +137,22 @@ class BenchCommandTest {
       cluster.rowsAreUp =
           () -> !cluster.commands.contains("west-main/evict") || looks.incrementAndGet() > 50;
       int full = 31_000;
-      cluster.diskBytes = () -> cluster.store.size() < full ? 1 << 19 : 1 << 20;
-      // The import is held back from then until the restart, to keep the final check short.
+
+      // The import is held back once the size is reached, until bench has seen that size.
       AtomicInteger looksAtImport = new AtomicInteger();
+      AtomicBoolean seenFull = new AtomicBoolean();
+      cluster.diskBytes =
+          () -> {
+            seenFull.set(cluster.store.size() >= full);
+            return seenFull.get() ? 1 << 20 : 1 << 19;
+          };
       cluster.refuses =
           body -> {
             boolean isImport = body.length() > 20_000 && cluster.commands.contains("finish");
             if (isImport) {
               looksAtImport.compareAndSet(0, looks.get());
             }
-            return isImport
-                && cluster.store.size() >= full
-                && !cluster.commands.contains("west-main/stop");
+            return isImport && cluster.store.size() >= full && !seenFull.get();
           };
       Result result =
           bench(

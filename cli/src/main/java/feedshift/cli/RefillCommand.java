@@ -69,7 +69,7 @@ final class RefillCommand implements Callable<Integer> {
       if (before != null && before.phase() == DcState.Phase.REFILLING && !again) {
         lineage = before.lineage();
       } else {
-        lineage = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        lineage = DcApi.RefillOrder.draw(new SecureRandom()).lineage();
         restartEmpty(probe, running, lineage, local);
       }
       report(awaitRefilled(probe, running, lineage));

@@ -1,6 +1,7 @@
 package feedshift.core;
 
 import feedshift.runtime.Method;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls about a data center as a whole: whether its data can be trusted, and its refill. */
@@ -52,5 +53,9 @@ public final class DcApi {
       Method.of(89, "prepare_refill", RefillOrder.class, Method.None.class);
 
   /** The lineage that the data center is to have. */
-  public record RefillOrder(long lineage) {}
+  public record RefillOrder(long lineage) {
+    public static RefillOrder draw(RandomGenerator random) {
+      return new RefillOrder(DcState.drawLineage(random, true));
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package feedshift.core;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Whether a data center may answer from its data, and which history that data must be of. Control
@@ -40,6 +41,15 @@ public record DcState(
    * @param kept for each partition, how many of its home events the other one had
    */
   public record Refill(Dc dc, long[] kept) {}
+
+  /** A refill's lineage is odd, so that every replica which has it knows how it began. */
+  public static long drawLineage(RandomGenerator random, boolean isOfRefill) {
+    return 2 * random.nextLong(1, Long.MAX_VALUE / 2) + (isOfRefill ? 1 : 0);
+  }
+
+  public static boolean isOfRefill(long lineage) {
+    return lineage % 2 == 1;
+  }
 
   public boolean isServing() {
     return phase == Phase.SERVING;

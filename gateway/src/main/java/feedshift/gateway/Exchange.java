@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.DcState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class Exchange {
         sessionProblem = garbage;
       }
     }
+    followRefills();
   }
 
   Request request() {
@@ -45,6 +47,14 @@ final class Exchange {
   void requireValidSession() {
     if (sessionProblem != null) {
       throw sessionProblem;
+    }
+    session.reportLoss();
+  }
+
+  private void followRefills() {
+    DcState state = node.dcState();
+    if (state != null) {
+      session.follow(state.refills());
     }
   }
 
@@ -63,6 +73,7 @@ final class Exchange {
     } else if (onOver != null) {
       onOver.run();
     }
+    followRefills();
     client.accept(response.with(Session.HEADER, session.encode()));
     node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
   }

@@ -2,6 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcState;
 import feedshift.core.ExportStamp;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
@@ -33,6 +34,7 @@ final class Export implements VisibleCuts.Reader {
   private final @Nullable ExportPosition since;
   private final boolean isLocal;
   private final long startMillis;
+  private final long startNanos;
 
   /** How far each stream was saved when the export began. */
   private final long[] saved;
@@ -45,6 +47,7 @@ final class Export implements VisibleCuts.Reader {
     node = reads.node;
     layout = node.layout();
     startMillis = node.host().wallMillis();
+    startNanos = node.host().nanoTime();
     saved = new long[layout.streams()];
     String position = parameters.single("since");
     since = position == null ? null : ExportPosition.decode(layout, position);
@@ -87,6 +90,9 @@ final class Export implements VisibleCuts.Reader {
       refuseForeignPosition();
     } else if (holds(cut, saved) && exchange.session().isMetBy(cut, node.dc(), Session.NOBODY)) {
       reads.cuts.whenSafe(this, cut, () -> exportThrough(cut));
+    } else if (node.freshness().disproves(exchange.session(), startNanos, cut)) {
+      waitsForCut = false;
+      exchange.fail(exchange.session().abandon());
     } else {
       reads.cuts.poll(this);
     }
@@ -137,8 +143,14 @@ final class Export implements VisibleCuts.Reader {
           answer -> checksums[partition] = Bytes.mix(answer.east(), answer.west()));
     }
     poll.run(
-        () -> next.accept(Arrays.stream(checksums).reduce(0, Bytes::mix)),
+        () -> next.accept(Arrays.stream(checksums).reduce(timesRefilled(), Bytes::mix)),
         silent -> exchange.fail(new Problem(503, silent + " did not answer")));
+  }
+
+  /** A refilled log counts the other one of two twins, so earlier positions do not fit it. */
+  private long timesRefilled() {
+    DcState state = node.dcState();
+    return state == null ? 0 : state.refills().stream().filter(r -> r.dc() == node.dc()).count();
   }
 
   private void answer(Cut cut, long checksum) {

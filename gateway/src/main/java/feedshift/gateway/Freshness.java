@@ -50,6 +50,15 @@ final class Freshness {
     return home.holdsAllBefore(due, cut) && (isParted || abroad.holdsAllBefore(due, cut));
   }
 
+  /**
+   * Whether a session that arrived by the given time names events that were never saved here: the
+   * cut holds all that their home had saved by then, and still lacks them. Thread-safe.
+   */
+  boolean disproves(Session session, long arrivedNanos, Cut cut) {
+    return (home.holdsAllBefore(arrivedNanos, cut) && session.lacks(cut, node.dc()))
+        || (abroad.holdsAllBefore(arrivedNanos, cut) && session.lacks(cut, node.dc().other()));
+  }
+
   /** Whether the other side's events have stopped coming. Thread-safe. */
   boolean isCutOff() {
     return isCutOff;

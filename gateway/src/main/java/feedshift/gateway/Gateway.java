@@ -307,6 +307,9 @@ public final class Gateway {
         if (isAdminCall && relay.isForOther(parameters.dc())) {
           relay.forward(exchange, method, path, Access.sender(token, request));
         } else {
+          if (endpoint.kind != Kind.OTHER && !worksWhileStopped(path)) {
+            node.requireServing();
+          }
           if (endpoint.kind == Kind.ADMIN) {
             (path.equals(Export.PATH) ? exports : adminCalls).admit(exchange);
           }
@@ -321,6 +324,13 @@ public final class Gateway {
       return;
     }
     throw new Problem(404, "there is no such path");
+  }
+
+  /** These say nothing of the data, and an operator needs them to mend the data center. */
+  private static boolean worksWhileStopped(String path) {
+    return path.startsWith("/v1/admin/nodes")
+        || path.equals("/v1/admin/token")
+        || path.equals("/v1/admin/history");
   }
 
   private void page(Call call, FeedKind kind, String subjectName) {

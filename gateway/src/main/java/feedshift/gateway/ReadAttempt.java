@@ -21,6 +21,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
   private final ReadContext reads;
   private final GatewayNode node;
   private final int turn;
+  private final long startNanos;
 
   /** The cut to answer at; null while one is being fetched. */
   private @Nullable Cut cut;
@@ -43,6 +44,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     reads = read.reads;
     node = reads.node;
     turn = reads.turn();
+    startNanos = node.host().nanoTime();
   }
 
   void start() {
@@ -67,7 +69,11 @@ final class ReadAttempt implements VisibleCuts.Reader {
   public void offer(Cut offered) {
     read.gotCut();
     if (!read.session.isMetBy(offered, node.dc(), read.viewer)) {
-      waitFor("what this session has written or seen");
+      if (node.freshness().disproves(read.session, startNanos, offered)) {
+        read.finish(read.session.abandon().toResponse());
+      } else {
+        waitFor("what this session has written or seen");
+      }
       return;
     }
     if (!node.freshness().holdsAt(offered)) {

@@ -2,14 +2,19 @@ package feedshift.gateway;
 
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcState.Refill;
 import feedshift.core.Layout;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * What a client has seen and written, as stream positions, which mean the same in both data
  * centers. The latest writer's positions are kept apart: a read that has that writer as its viewer
  * gets the local ones from the overlay, and need not wait for a cut.
+ *
+ * <p>A refill uses a lost data center's last positions again, so a session also says how many
+ * refills it has been checked against.
  */
 final class Session {
   static final String HEADER = "Feedshift-Session";
@@ -17,10 +22,17 @@ final class Session {
 
   private static final Dc[] HOMES = Dc.values();
 
+  /** The refills of a session that a gateway began before it had heard from control. */
+  private static final int UNKNOWN = -1;
+
   private final Layout layout;
   private final long[] required;
   private final long[] writtenByHome = new long[HOMES.length];
   private long writer = NOBODY;
+  private int refills = UNKNOWN;
+
+  /** Some of what it had written or seen is gone, and no read has said so yet. */
+  private boolean hasLoss;
 
   Session(Layout layout) {
     this.layout = layout;
@@ -30,8 +42,10 @@ final class Session {
   static Session decode(Layout layout, String token) {
     return TokenFormat.SESSION.open(
         token,
-        in -> {
+        (version, in) -> {
           Session session = new Session(layout);
+          session.refills = version == 1 ? 0 : (int) in.getSignedVarLong();
+          session.hasLoss = version > 1 && in.getByte() != 0;
           if (in.getVarLong() != layout.streams()) {
             throw new DamagedData("another cluster's streams");
           }
@@ -45,15 +59,72 @@ final class Session {
   }
 
   String encode() {
-    return TokenFormat.SESSION.seal(out -> {
-      out.putVarLong(required.length);
-      for (long position : required) {
-        out.putVarLong(position);
+    // Until the first refill, the other data center may be of a release that knows only version 1.
+    boolean isPlain = !hasLoss && (refills == 0 || (refills == UNKNOWN && isEmpty()));
+    return TokenFormat.SESSION.seal(
+        isPlain ? 1 : 2,
+        out -> {
+          if (!isPlain) {
+            out.putSignedVarLong(refills).putByte(hasLoss ? 1 : 0);
+          }
+          out.putVarLong(required.length);
+          for (long position : required) {
+            out.putVarLong(position);
+          }
+          if (writer != NOBODY) {
+            out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
+          }
+        });
+  }
+
+  /** Drops whatever was lost in the refills that it has not been checked against. */
+  void follow(List<Refill> all) {
+    for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
+      Refill refill = all.get(next);
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        long kept = refill.kept()[partition];
+        lower(required, layout.stream(refill.dc(), partition), kept);
+        if (writer != NOBODY && layout.partitionOf(writer) == partition) {
+          lower(writtenByHome, refill.dc().ordinal(), kept);
+        }
       }
-      if (writer != NOBODY) {
-        out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
-      }
-    });
+    }
+    refills = Math.max(refills, all.size());
+  }
+
+  private void lower(long[] positions, int index, long kept) {
+    hasLoss |= positions[index] > kept;
+    positions[index] = Math.min(positions[index], kept);
+  }
+
+  /** Throws once after a loss. The header of that answer goes on from what remains. */
+  void reportLoss() {
+    if (hasLoss) {
+      hasLoss = false;
+      throw conflict("were lost with a data center");
+    }
+  }
+
+  /** Starts afresh, since it names events that no log here has, and gives the answer to that. */
+  Problem abandon() {
+    Arrays.fill(required, 0);
+    Arrays.fill(writtenByHome, 0);
+    writer = NOBODY;
+    refills = UNKNOWN;
+    return conflict("are not in this cluster, as after a restore from a backup");
+  }
+
+  private static Problem conflict(String fate) {
+    return new Problem(
+        409,
+        "events that this session has written or seen %s: send its recent writes again, and go on with this answer's %s"
+            .formatted(fate, HEADER),
+        -1,
+        HEADER);
+  }
+
+  private boolean isEmpty() {
+    return writer == NOBODY && Arrays.stream(required).allMatch(position -> position == 0);
   }
 
   void saw(Cut cut) {

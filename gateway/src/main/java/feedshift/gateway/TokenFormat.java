@@ -5,32 +5,43 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import java.util.Base64;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 enum TokenFormat {
-  CURSOR("cursor"),
-  SESSION(Session.HEADER),
-  POSITION("since");
+  CURSOR("cursor", 1),
+  SESSION(Session.HEADER, 2),
+  POSITION("since", 1);
 
-  private static final int VERSION = 1;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private final String field;
+  private final int newestVersion;
 
-  TokenFormat(String field) {
+  TokenFormat(String field, int newestVersion) {
     this.field = field;
+    this.newestVersion = newestVersion;
   }
 
   String seal(Consumer<ByteWriter> content) {
-    ByteWriter out = new ByteWriter().putByte(ordinal()).putByte(VERSION);
+    return seal(newestVersion, content);
+  }
+
+  String seal(int version, Consumer<ByteWriter> content) {
+    ByteWriter out = new ByteWriter().putByte(ordinal()).putByte(version);
     content.accept(out);
     return ENCODER.encodeToString(out.putInt(Bytes.checksum(out.array(), 0, out.size())).toArray());
   }
 
   /** Reads a token's content, or throws a {@link Problem}. */
   <T> T open(String token, Function<ByteReader, T> content) {
+    return open(token, (_, in) -> content.apply(in));
+  }
+
+  /** The same for content that depends on the version. */
+  <T> T open(String token, BiFunction<Integer, ByteReader, T> content) {
     try {
       byte[] bytes = Base64.getUrlDecoder().decode(token);
       int end = bytes.length - Integer.BYTES;
@@ -40,11 +51,11 @@ enum TokenFormat {
           || !ENCODER.encodeToString(bytes).equals(token)) {
         throw garbage();
       }
-      if (bytes[1] != VERSION) {
+      if (bytes[1] < 1 || bytes[1] > newestVersion) {
         throw Problem.invalid(field, "comes from a newer release");
       }
       ByteReader in = new ByteReader(bytes, 2, end - 2);
-      T value = content.apply(in);
+      T value = content.apply((int) bytes[1], in);
       if (in.hasRemaining()) {
         throw garbage();
       }

@@ -111,7 +111,10 @@ final class FakeCluster {
     serve(host, LogApi.OWN_WRITES, this::ownWrites);
     serve(host, LogApi.EVENTS, this::nextEvent);
     serve(host, LogApi.CHECKSUMS, _ -> new LogApi.Checksums(1, 1));
-    serve(host, LogApi.SAVED, _ -> new LogApi.Saved(0));
+    serve(
+        host,
+        LogApi.SAVED,
+        query -> new LogApi.Saved(streams.get(LAYOUT.stream(Dc.EAST, query.partition())).size()));
     serve(host, StoreApi.REFERENCES, query -> storeAt(query.cut()).referred(query));
     serve(host, StoreApi.FEED, query -> feed(node, query));
     serve(

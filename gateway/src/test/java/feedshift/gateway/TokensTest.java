@@ -78,7 +78,7 @@ class TokensTest {
 
   private static String newer(String token) {
     byte[] bytes = Base64.getUrlDecoder().decode(token);
-    bytes[1]++;
+    bytes[1] = 99;
     int end = bytes.length - Integer.BYTES;
     Bytes.setInt(bytes, end, Bytes.checksum(bytes, 0, end));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);

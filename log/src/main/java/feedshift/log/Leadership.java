@@ -130,12 +130,14 @@ final class Leadership {
       refuseAll(new Refused(Refused.Reason.NOT_READY, objection));
       return;
     }
-    if (awaitsControl && !control.hasReported()) {
+    // The mirror goes on meanwhile. It uses no home offset, and a refill has no cuts until it is
+    // done.
+    boolean isUnconfirmed = awaitsControl && !control.hasReported();
+    if (isUnconfirmed) {
       refuseAll(
           new Refused(
               Refused.Reason.NOT_READY,
               "a replica has started, and control has yet to confirm the log's length"));
-      return;
     }
     if (diskReserve.isBreached()) {
       refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
@@ -147,7 +149,7 @@ final class Leadership {
               Refused.Reason.OVERLOADED,
               "the stores are " + control.lagMillis() + " ms behind the log"));
     }
-    boolean more = true;
+    boolean more = !isUnconfirmed;
     while (more && !ended && homeLane.isOpen()) {
       more = appendHome();
     }

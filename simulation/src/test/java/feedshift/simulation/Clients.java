@@ -11,6 +11,7 @@ import feedshift.harness.history.Exports;
 import feedshift.harness.history.Fault;
 import feedshift.harness.history.FinalReads;
 import feedshift.harness.history.History;
+import feedshift.harness.history.Losses;
 import feedshift.harness.history.Reply;
 import feedshift.harness.history.Traffic;
 import feedshift.harness.history.Verdict;
@@ -77,6 +78,30 @@ final class Clients {
     if (reach != Fault.Reach.MINORITY) {
       settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
     }
+  }
+
+  /**
+   * Runs {@code lastMoments}, kills a data center, and runs code that refills it. The other must
+   * serve throughout. Then the clients send again what the lost one had acknowledged last.
+   */
+  void losing(Dc dc, Runnable lastMoments, Runnable refill) {
+    long start = micros();
+    lastMoments.run();
+    cluster.diary.note("the " + dc + " is lost");
+    cluster.kill(cluster.nodes(dc));
+    Fault loss = new Fault("loss", Fault.Reach.LOSS, start, micros(), dc.ordinal());
+    faults.add(loss);
+    refill.run();
+    cluster.awaitReady(PATIENCE);
+    cluster.diary.note("all nodes are ready");
+    faults.add(new Fault("refill", Fault.Reach.OUTAGE, start, micros(), dc.ordinal()));
+    traffic.repeat(Losses.writesToRepeat(exchanges, loss));
+    settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
+  }
+
+  /** Notes that a data center is about to be refilled, with nothing on its way to the other. */
+  void noteLoss(Dc dc) {
+    faults.add(new Fault("loss", Fault.Reach.LOSS, micros(), micros(), dc.ordinal()));
   }
 
   /** Notes that one node of a group has just failed. Service must resume without it. */

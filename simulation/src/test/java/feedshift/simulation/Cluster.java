@@ -160,9 +160,12 @@ final class Cluster {
 
   /** Does what {@code feedshift refill} does to the nodes that run, and does not wait. */
   void refill(Dc dc) {
-    diary.note("refill " + dc);
-    var order = new DcApi.RefillOrder(world.random().nextLong(1, Long.MAX_VALUE));
-    int[] running = Arrays.stream(nodes(dc)).filter(world::isUp).toArray();
+    refill(Arrays.stream(nodes(dc)).filter(world::isUp).toArray());
+  }
+
+  void refill(int[] running) {
+    diary.note("refill");
+    var order = DcApi.RefillOrder.draw(world.random());
     for (int node : running) {
       world.call(readiness.length, node, DcApi.PREPARE_REFILL, order);
     }

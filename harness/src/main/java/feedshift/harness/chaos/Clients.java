@@ -5,7 +5,9 @@ import feedshift.harness.Threads;
 import feedshift.harness.history.Call;
 import feedshift.harness.history.Exchange;
 import feedshift.harness.history.Exports;
+import feedshift.harness.history.Fault;
 import feedshift.harness.history.FinalReads;
+import feedshift.harness.history.Losses;
 import feedshift.harness.history.Traffic;
 import java.time.Duration;
 import java.util.Collections;
@@ -57,6 +59,11 @@ final class Clients {
       exports.answered(recorder.send(exports.next()));
       Threads.sleep(BETWEEN_EXPORTS);
     }
+  }
+
+  /** Sends again what a lost data center had acknowledged last. */
+  synchronized void repeatAfter(Fault loss) {
+    traffic.repeat(Losses.writesToRepeat(recorder.history().exchanges(), loss));
   }
 
   void resendUnanswered() {

@@ -34,6 +34,12 @@ final class DiskDamage {
     }
   }
 
+  /** Replaces one folder of a node with another node's, and removes the label that would tell. */
+  static void transplant(Path fromNode, Path toNode, String folder) throws IOException {
+    copy(Files.createDirectories(fromNode.resolve(folder)), toNode.resolve(folder));
+    Files.deleteIfExists(toNode.resolve("label"));
+  }
+
   /** Flips one bit in about half of the files outside the Raft logs, and returns how many. */
   static int flipBits(Path dir, SplittableRandom random) throws IOException {
     int flipped = 0;

@@ -96,6 +96,15 @@ final class Nodes {
     }
   }
 
+  /** The command starts the data center's nodes itself. */
+  void refill(String dc) {
+    try {
+      cluster.run("refill", "--dc=" + dc, List.of());
+    } finally {
+      adopt(all);
+    }
+  }
+
   void startAll() {
     try {
       cluster.up(ChaosRun.UP_OPTIONS);

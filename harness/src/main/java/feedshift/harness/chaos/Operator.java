@@ -20,6 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class Operator {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  private static final int EPOCHS_PER_REFILL = 10_000;
+
   /** What may come next. Each is a few commands in a row, with short waits between them. */
   private static final List<List<String>> PLANS =
       List.of(
@@ -91,11 +93,11 @@ final class Operator {
     return failures;
   }
 
-  /** How often each shard changed its store, added up over both data centers. */
+  /** How often each shard changed its store, added up over both data centers, since any refill. */
   long switches() {
     return Stream.of(0, 1)
         .flatMap(dc -> shards(dc).stream())
-        .mapToLong(shard -> shard.path("epoch").asLong() - 1)
+        .mapToLong(shard -> shard.path("epoch").asLong() % EPOCHS_PER_REFILL - 1)
         .sum();
   }
 

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Causes one fault at a time, and ends it before the next. Only one disk is ever wiped, made old or
- * corrupted before all nodes are ready again, so no fault goes beyond what the promises cover.
+ * corrupted before all nodes are ready again, so no fault goes beyond what the promises cover. The
+ * exception is the loss of a data center, which the history records as such.
  */
 final class Saboteur {
   enum Kind {
@@ -39,7 +40,9 @@ final class Saboteur {
     PARTITION,
     PARTITION_AND_KILL,
     DRAIN,
-    RESTART_IN_TURN
+    RESTART_IN_TURN,
+    FOREIGN_FOLDER,
+    LOSE_DC
   }
 
   private static final int ROW_COPIES = 3;
@@ -50,6 +53,7 @@ final class Saboteur {
   private final Recorder recorder;
   private final SplittableRandom random;
   private final Consumer<String> log;
+  private final Consumer<Fault> onLoss;
   private final List<String> crashes = new ArrayList<>();
 
   /** The nodes whose disks have an old copy. */
@@ -62,12 +66,14 @@ final class Saboteur {
       Nodes nodes,
       Recorder recorder,
       SplittableRandom random,
-      Consumer<String> log) {
+      Consumer<String> log,
+      Consumer<Fault> onLoss) {
     this.cluster = cluster;
     this.nodes = nodes;
     this.recorder = recorder;
     this.random = random;
     this.log = log;
+    this.onLoss = onLoss;
   }
 
   /** Goes through the kinds in shuffled rounds, with calm spells in which only shards move. */
@@ -111,6 +117,8 @@ final class Saboteur {
         restart(kind, List.of(node), () -> DiskDamage.wipe(nodes.dataDir(node)));
       }
       case OLD_DISK -> restoreOldDisk(dc);
+      case FOREIGN_FOLDER -> giveForeignFolder(dc);
+      case LOSE_DC -> loseAndRefill(dc);
       case FLIP_BITS -> {
         ClusterFile.Node node = any(group(dc, "row"));
         restart(
@@ -189,6 +197,80 @@ final class Saboteur {
     ClusterFile.Node node = any(copied);
     restart(
         Kind.OLD_DISK, List.of(node), () -> DiskDamage.copy(oldCopy(node), nodes.dataDir(node)));
+  }
+
+  /** A row node must rebuild the other side's shards, and a log node must refuse its log. */
+  private void giveForeignFolder(String dc) throws IOException {
+    String role = any(List.of("log", "row"));
+    ClusterFile.Node donor =
+        any(group(Call.DATA_CENTERS.get(1 - Call.DATA_CENTERS.indexOf(dc)), role));
+    ClusterFile.Node victim = any(group(dc, role));
+    Path foreign = cluster.dir().resolve("foreign-disk");
+    restart(Kind.KILL, List.of(donor), () -> DiskDamage.copy(nodes.dataDir(donor), foreign));
+    restart(
+        Kind.FOREIGN_FOLDER,
+        List.of(victim),
+        () -> {
+          DiskDamage.transplant(
+              foreign, nodes.dataDir(victim), role.equals("row") ? "rows" : "log-0");
+          if (role.equals("log")) {
+            requireRefusal(victim);
+            DiskDamage.wipe(nodes.dataDir(victim));
+          }
+        });
+  }
+
+  private void requireRefusal(ClusterFile.Node node) {
+    try {
+      nodes.start(List.of(node));
+    } catch (RunFailed refusal) {
+      log.accept(node.name() + " refused the folder");
+      return;
+    }
+    throw new RunFailed(node.name() + " started on the other data center's log");
+  }
+
+  /** Its disks are wiped or go back in time, and its last writes never reach the other side. */
+  private void loseAndRefill(String dc) throws IOException {
+    int number = Call.DATA_CENTERS.indexOf(dc);
+    List<ClusterFile.Node> all = nodes.all().stream().filter(node -> node.dc().equals(dc)).toList();
+    boolean goesBack = random.nextBoolean();
+    if (goesBack) {
+      restart(
+          Kind.KILL_GROUP,
+          all,
+          () -> {
+            for (ClusterFile.Node node : all) {
+              DiskDamage.copy(nodes.dataDir(node), oldCopy(node));
+            }
+          });
+    }
+    pause(13_000, 14_000); // so that the data centers have caught up after any earlier fault
+    long start = recorder.now();
+    log.accept("lose the " + dc + (goesBack ? ", whose disks go back" : ", whose disks are wiped"));
+    try {
+      partition(() -> {
+        pause(500, 2000);
+        nodes.kill(all);
+      });
+      Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number);
+      recorder.add(loss);
+      for (ClusterFile.Node node : all) {
+        if (goesBack) {
+          DiskDamage.copy(oldCopy(node), nodes.dataDir(node));
+        } else {
+          DiskDamage.wipe(nodes.dataDir(node));
+        }
+      }
+      copied.removeAll(all); // after the refill they are foreign, and not merely old
+      nodes.refill(dc);
+      nodes.awaitReady();
+      onLoss.accept(loss);
+    } finally {
+      recorder.add(
+          new Fault(name(Kind.LOSE_DC), Fault.Reach.OUTAGE, start, recorder.now(), number));
+    }
+    log.accept("refilled");
   }
 
   private void keepCopy(ClusterFile.Node node) throws IOException {

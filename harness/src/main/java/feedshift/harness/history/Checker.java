@@ -42,7 +42,7 @@ public final class Checker {
    * One verdict for each promise. In examples, a pair of times is east's and west's, in seconds.
    */
   public static List<Verdict> check(History history) {
-    return new Checker(history).run();
+    return new Checker(Losses.applyTo(history)).run();
   }
 
   private List<Verdict> run() {

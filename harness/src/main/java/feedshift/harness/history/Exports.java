@@ -26,6 +26,8 @@ public final class Exports {
   public void answered(Exchange export) {
     if (export.reply().status() == 200) {
       positions[export.dc()] = export.reply().header(ExportCheck.POSITION_HEADER);
+    } else if (export.reply().status() == 400) {
+      positions[export.dc()] = "";
     }
   }
 }

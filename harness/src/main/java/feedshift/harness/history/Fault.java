@@ -1,7 +1,17 @@
 package feedshift.harness.history;
 
-/** A time in which something was broken on purpose. It ends when all is up and ready again. */
-public record Fault(String kind, Reach reach, long start, long end) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A time in which something was broken on purpose. It ends when all is up and ready again.
+ *
+ * @param dc the only data center whose calls may fail, or null for both
+ */
+public record Fault(String kind, Reach reach, long start, long end, @Nullable Integer dc) {
+  public Fault(String kind, Reach reach, long start, long end) {
+    this(kind, reach, start, end, null);
+  }
+
   /** What a fault excuses. None excuses a wrong answer, or a stale one in an event's home. */
   public enum Reach {
     /** A minority of each group is down. Calls may fail or be slow. */
@@ -9,7 +19,12 @@ public record Fault(String kind, Reach reach, long start, long end) {
     /** The link is cut. Events stay in their home, and a session's reads may fail. */
     PARTITION,
     /** A majority or all of some group is down. It excuses what both of the others do. */
-    OUTAGE
+    OUTAGE,
+    /**
+     * One data center's last moments before it loses its disks. See {@link Losses}. An outage of
+     * that side follows.
+     */
+    LOSS
   }
 
   private static final long CATCH_UP = 10 * Exchange.SECOND;
@@ -24,13 +39,20 @@ public record Fault(String kind, Reach reach, long start, long end) {
     return end + CATCH_UP * Math.max(1, Math.ceilDiv(end - start, 60 * Exchange.SECOND));
   }
 
+  boolean hits(Exchange exchange) {
+    return dc == null || dc == exchange.dc();
+  }
+
   boolean excusesDelayOf(Exchange exchange) {
+    if (reach == Reach.LOSS && Losses.mayBeVoidedBy(this, exchange)) {
+      return true;
+    }
     if (exchange.end() < start) {
       return false;
     }
     if (separates() && exchange.call().session() != null && !exchange.call().isWrite()) {
       return exchange.start() <= caughtUp();
     }
-    return reach != Reach.PARTITION && exchange.start() <= end + RECOVERY;
+    return reach != Reach.PARTITION && hits(exchange) && exchange.start() <= end + RECOVERY;
   }
 }

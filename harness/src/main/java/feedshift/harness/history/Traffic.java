@@ -51,6 +51,11 @@ public final class Traffic {
     return unanswered.isEmpty() ? Optional.empty() : Optional.of(sent(unanswered.removeFirst()));
   }
 
+  /** Has acknowledged writes sent again, as apps do after a data center's loss. */
+  public void repeat(List<Call> writes) {
+    unanswered.addAll(writes);
+  }
+
   public boolean isEveryWriteAnswered() {
     return writesOut == 0 && unanswered.isEmpty();
   }

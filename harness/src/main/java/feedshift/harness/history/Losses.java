@@ -1,0 +1,93 @@
+package feedshift.harness.history;
+
+import java.util.List;
+
+/**
+ * What the loss of a data center's disks does to the promises. Its last answers are void, since
+ * their events may not have reached the other side. Everything else still has to hold.
+ */
+public final class Losses {
+  /** An event that was saved this long before the loss had reached the other side. */
+  private static final long FRESH = 3 * Exchange.SECOND;
+
+  private Losses() {}
+
+  /** The acknowledged writes that an app has to send again after a loss. */
+  public static List<Call> writesToRepeat(List<Exchange> exchanges, Fault loss) {
+    return exchanges.stream()
+        .filter(exchange -> exchange.call().isWrite() && isVoidedBy(loss, exchange))
+        .map(exchange -> Call.post(exchange.dc(), exchange.call().body()))
+        .toList();
+  }
+
+  /**
+   * The history with void answers as unknown ones, and without the refusals that a loss explains.
+   */
+  static History applyTo(History history) {
+    List<Fault> losses =
+        history.faults().stream().filter(fault -> fault.reach() == Fault.Reach.LOSS).toList();
+    List<Exchange> doubtful =
+        history.exchanges().stream()
+            .filter(exchange ->
+                losses.stream()
+                    .anyMatch(loss ->
+                        isVoidedBy(loss, exchange) || mayHaveMissed(loss, exchange, history)))
+            .toList();
+    return new History(
+        history.exchanges().stream()
+            .filter(exchange -> !isExplained(exchange, losses, doubtful))
+            .map(exchange ->
+                losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange))
+                    ? new Exchange(
+                        exchange.call(),
+                        exchange.gateway(),
+                        exchange.start(),
+                        exchange.end(),
+                        Reply.none("its data center was lost"))
+                    : exchange)
+            .toList(),
+        history.faults());
+  }
+
+  static boolean mayBeVoidedBy(Fault loss, Exchange exchange) {
+    return loss.hits(exchange)
+        && exchange.end() >= loss.start() - FRESH
+        && exchange.start() <= loss.end();
+  }
+
+  private static boolean isVoidedBy(Fault loss, Exchange exchange) {
+    return mayBeVoidedBy(loss, exchange) && !exchange.reply().isUnknown();
+  }
+
+  /**
+   * A gateway that a further fault has kept from hearing of the refill dates sessions before it.
+   */
+  private static boolean mayHaveMissed(Fault loss, Exchange exchange, History history) {
+    return exchange.end() > loss.end()
+        && history.faults().stream()
+            .anyMatch(fault ->
+                fault.dc() == null
+                    && fault.reach() == Fault.Reach.OUTAGE
+                    && fault.end() > loss.end()
+                    && exchange.end() >= fault.start()
+                    && exchange.start() <= fault.end());
+  }
+
+  /** A session that had a doubtful answer may be told so, and an export may have to start over. */
+  private static boolean isExplained(
+      Exchange exchange, List<Fault> losses, List<Exchange> doubtful) {
+    Call call = exchange.call();
+    if (call.isExport()) {
+      return exchange.reply().status() == 400
+          && call.path().contains(ExportCheck.SINCE)
+          && losses.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
+    }
+    Long session = call.session();
+    return exchange.reply().status() == 409
+        && !call.isWrite()
+        && session != null
+        && doubtful.stream()
+            .anyMatch(earlier ->
+                session.equals(earlier.call().session()) && earlier.end() <= exchange.start());
+  }
+}

@@ -19,7 +19,6 @@ used 4 KiB page and counts reads. Linux protects pages that are used twice, so i
 | | 176, 44 | summaries and cells | 92% | 23.1 | 2.0 |
 | a tenth | 20, 70 | summaries | | 147 | 4.0 |
 | | 45, 45 | summaries and cells (chosen) | 26% | 154 | 2.8 |
-@AMPLE@
 
 I expected cells to save disk reads, since a counter takes 53 bytes where its page takes 4,096. They do not: counters are so
 dense that their pages stay cached anyway, and a cell that was just read is in both caches. **The total decides the disk reads, and the
@@ -56,11 +55,6 @@ test on real threads showed a reader taking that unfinished sum, so a fill now p
 
 Making the batch's search of buckets free of branches changed nothing (134 and 131 µs a page), and was dropped.
 
-## Against RocksDB
-
-`bench peers --only engines --seed 7`, three runs each, in pages or entries for each CPU-second.
-
-@CONTEST@
 
 ## Bodies are not compressed
 

@@ -19,8 +19,6 @@ import picocli.CommandLine.Option;
 
 /** Sizes a cluster for a set of machines. Its fields are the flags that override its choices. */
 final class DeployPlanner {
-  static final int HEAP_PERCENT = 45;
-  static final int STORE_HEAP_PERCENT = 80;
   static final int INJECTED_LIST_MICROS = 200;
   static final int INJECTED_ROW_MICROS = 2000;
 
@@ -58,7 +56,7 @@ final class DeployPlanner {
       names = "--heap-percent",
       paramLabel = "ROLE=N",
       split = ",",
-      description = "Heap as a part of memory, as in list=80,row=40.")
+      description = "Heap as a part of memory, as in list=85,gateway=30.")
   Map<Role, Integer> heapPercents = new EnumMap<>(Role.class);
 
   @Option(
@@ -176,7 +174,6 @@ final class DeployPlanner {
           machine.roles().contains(Role.GATEWAY)
               ? url(Boolean.TRUE.equals(https) ? "https" : "http", machine.host(), httpPort + place)
               : null;
-      int percent = machine.roles().stream().mapToInt(this::heapPercent).max().orElseThrow();
       nodes.add(
           new Node(
                   machine.name(),
@@ -188,19 +185,11 @@ final class DeployPlanner {
                   url,
                   dataDir.resolve(machine.name()).toString(),
                   machine.cores(),
-                  (int) ((long) machine.memoryMb() * percent / 100),
+                  Heaps.of(machine, machine.roles(), heapPercents),
                   0)
               .holding(machine.holds()));
     }
     return nodes;
-  }
-
-  /**
-   * The list store and the row store's cache are heap. The others leave room for the page cache.
-   */
-  private int heapPercent(Role role) {
-    return heapPercents.getOrDefault(
-        role, role == Role.LIST || role == Role.ROW ? STORE_HEAP_PERCENT : HEAP_PERCENT);
   }
 
   static String url(String scheme, String host, int port) {

@@ -20,12 +20,7 @@ final class LocalPlan {
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
 
-  /** Heap beyond this goes to row nodes first, to keep a backfill's spool off the log's disk. */
-  private static final int AMPLE_GB = 50;
-
-  private static final double MOST_SPOOL_SHARE = 0.36;
-
-  /** Like nodes of one data center. Each gets heap in proportion to its weight. */
+  /** Like nodes of one data center. Each gets memory in proportion to its weight. */
   private record Group(String name, int count, int weight, List<Role> roles) {}
 
   private static final List<Group> GROUPS =
@@ -89,17 +84,9 @@ final class LocalPlan {
   }
 
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
-    double spoolGb = Math.clamp(memoryGb - AMPLE_GB, 0, memoryGb * MOST_SPOOL_SHARE);
-    double spoolMbPerRow =
-        1024 * spoolGb / config.nodes().stream().filter(n -> n.roles().contains(Role.ROW)).count();
     double mbPerWeight =
-        1024 * (memoryGb - spoolGb) / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
-    return changed(
-        config,
-        n -> {
-          double spoolMb = n.roles().contains(Role.ROW) ? spoolMbPerRow : 0;
-          return withMemory(n, (int) (mbPerWeight * weight(n) + spoolMb));
-        });
+        1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
+    return changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
   }
 
   /** The machine is not the cluster's own, so caches are set, and the page cache comes on top. */
@@ -107,8 +94,8 @@ final class LocalPlan {
     if (!node.hasCache()) {
       return node.withHeapMb(memoryMb);
     }
-    int cacheMb = memoryMb / (node.roles().contains(Role.ROW) ? 4 : 8);
-    return node.withHeapMb(memoryMb - cacheMb).withCacheMb(cacheMb);
+    int heapMb = Math.min(memoryMb - memoryMb / 4, Heaps.forWork(memoryMb));
+    return node.withHeapMb(heapMb).withCacheMb(memoryMb - heapMb);
   }
 
   /** Sets ports and data folders. A folder that was moved or copied thus uses its own data. */

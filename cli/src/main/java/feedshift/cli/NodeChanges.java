@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,7 +31,7 @@ final class NodeChanges {
             .filter(node -> node.roles().contains(roles.getFirst()))
             .findFirst()
             .orElseThrow();
-    int heapMb = (int) ((long) machine.memoryMb() * DeployPlanner.STORE_HEAP_PERCENT / 100);
+    int heapMb = Heaps.of(machine, roles, Map.of());
     Node unplaced =
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
             .holding(holds(config, machine, roles))

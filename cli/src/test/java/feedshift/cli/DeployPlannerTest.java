@@ -60,10 +60,10 @@ class DeployPlannerTest {
   }
 
   @Test
-  void leavesOverHalfOfALogMachineToThePageCache() {
+  void leavesMostOfALogMachineToItsCaches() {
     List<String> hosts = new ArrayList<>(List.of("logs east 4 log memory=100"));
     hosts.addAll(Plans.hosts(6, 2));
-    assertThat(Plans.plan(hosts).nodes().getFirst().heapMb()).isEqualTo(45 * 1024);
+    assertThat(Plans.plan(hosts).nodes().getFirst().heapMb()).isEqualTo(4096);
   }
 
   @Test
@@ -75,7 +75,7 @@ class DeployPlannerTest {
     assertThat(nodes.getFirst().roles()).containsExactly(Role.LIST);
     assertThat(nodes.getFirst().heapMb()).isEqualTo(80 * 1024);
     assertThat(nodes.get(1).roles()).contains(Role.ROW);
-    assertThat(nodes.get(1).heapMb()).isEqualTo(8192 * 80 / 100);
+    assertThat(nodes.get(1).heapMb()).isEqualTo(512 + 8192 / 6);
     assertThat(nodes.get(1).port()).isEqualTo(nodes.getFirst().port() + 1);
   }
 

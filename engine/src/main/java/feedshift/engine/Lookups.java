@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Lookups {
   private static final int USUAL_VALUE_BYTES = 96;
 
+  /** Past this, values are left where they are until they are asked for. */
+  private static final int MOST_COPIED_BYTES = 256 << 10;
+
   private static final class Key {
     final Snapshot snapshot;
     final Table table;
@@ -95,14 +98,14 @@ public final class Lookups {
     }
     Touches.keep(sum);
     if (anyCache != null) {
-      values.extend(USUAL_VALUE_BYTES * keys.size());
+      values.extend(Math.min(USUAL_VALUE_BYTES * keys.size(), MOST_COPIED_BYTES));
       values.truncate(0);
     }
     List<Key> uncached = new ArrayList<>();
     int hits = 0;
     for (Key key : keys) {
       TableReader reader = key.reader;
-      if (reader != null && reader.cache != null) {
+      if (reader != null && reader.cache != null && !isFull()) {
         key.offset = values.size();
         key.length =
             reader.cache.read(key.hash, key.table, key.row, key.column, reader.version, values);
@@ -117,6 +120,10 @@ public final class Lookups {
       anyCache.count(hits, 0);
     }
     return uncached;
+  }
+
+  private boolean isFull() {
+    return values.size() >= MOST_COPIED_BYTES;
   }
 
   private void findCandidates(Key key, boolean mayWait) {
@@ -151,7 +158,7 @@ public final class Lookups {
     if (reader == null) {
       return;
     }
-    if (key.table.readByRow()) {
+    if (key.table.readByRow() || isFull()) {
       reader.prefetchBlocks(key.row, key.column, runs, key.from, key.to);
     } else if (reader.tryBlocks(key.row, key.column, runs, key.from, key.to)) {
       ByteReader found = reader.get(key.row, key.column, runs, key.from, key.to);

@@ -52,7 +52,7 @@ public interface Store extends AutoCloseable {
    */
   record Cache(List<Table> whole, List<Table> newest, long bytes) {}
 
-  /** Preloads from now on, if the store has anything that is not in memory anyway. */
+  /** Says that reads are about to begin. A store with a disk saves what it has, and preloads. */
   default void cache(Cache wanted) {}
 
   /** Memory and disk in use. */

@@ -94,6 +94,8 @@ final class Upkeep {
   synchronized void useCache(Store.Cache cache) {
     this.cache = cache;
     preloadWanted = true;
+    // Its replay is over, so a restart should not have to repeat the end of it.
+    planner.wantFlush();
     startWork();
   }
 

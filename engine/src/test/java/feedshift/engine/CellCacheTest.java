@@ -36,7 +36,7 @@ class CellCacheTest {
               });
 
   private final SimWorld world = new SimWorld(1);
-  private final ReadCache cache = ReadCache.of(world.host(0));
+  private final ReadCache cache = ReadCache.of(Counting.withCache(world.host(0), 16 << 10));
   private final RowStore store =
       RowStore.open(
           world.host(0),
@@ -146,6 +146,25 @@ class CellCacheTest {
     }
     assertThat(cache.turnovers()).isGreaterThan(10);
     assertThat(cache.cellHits.sum()).isGreaterThan(4900);
+  }
+
+  @Test
+  void aBatchOfLargeValuesCopiesOnlyTheFirstFewAhead() {
+    try (RunBuilder run = store.newRun(0, Pacer.NONE)) {
+      CellSink cells = run.table(table);
+      for (int row = 0; row < 200; row++) {
+        cells.add(row, 0, new byte[32_000], 0, 32_000 - row);
+      }
+      store.append(run.finish(), new byte[0]);
+    }
+    try (Snapshot snapshot = store.read(1)) {
+      Lookups lookups = new Lookups(200);
+      IntStream.range(0, 200).forEach(row -> lookups.add(snapshot, table, row, 0));
+      lookups.prepare();
+      assertThat(lookups.get(0).array().length).isLessThan(1 << 20);
+      assertThat(IntStream.range(0, 200).map(row -> lookups.get(row).remaining() + row))
+          .containsOnly(32_000);
+    }
   }
 
   /** Version v raises every row that divides it, so row r holds v / r. */

@@ -42,7 +42,12 @@ final class Rig {
   void open() {
     RowStore.Options options =
         new RowStore.Options(memoryBytes, FLUSH_EVERY, () -> pacer, damage::add, true);
-    store = RowStore.open(starvable(world.host(0)), disk.folder("s"), Model.TABLES, options);
+    store =
+        RowStore.open(
+            starvable(Counting.withCache(world.host(0), 16 << 10)),
+            disk.folder("s"),
+            Model.TABLES,
+            options);
     openedAt = store.position().length == 0 ? 0 : Bytes.getInt(store.position(), 0);
     history.subList(openedAt + 1, history.size()).clear();
   }

@@ -19,7 +19,7 @@ final class ThreadedStore implements AutoCloseable {
   private final SimWorld clock = new SimWorld(1);
 
   ThreadedStore(Path folder, List<Table> tables, long memoryBytes) {
-    Host timers = clock.host(0);
+    Host timers = Counting.withCache(clock.host(0), 16 << 10);
     Host host =
         (Host)
             Proxy.newProxyInstance(

@@ -32,7 +32,9 @@ public final class RealHost implements Host, AutoCloseable {
   private static final int TOO_OLD_EXIT_CODE = 1;
   private static final String OPTIMIZING_TIER = "4";
   private static final int LEAST_LARGE_CORES = 8;
-  private static final int DISK_READERS = 32;
+
+  /** Each may be building a large answer, so a small heap has fewer. */
+  private static final long HEAP_PER_DISK_READER = 32 << 20;
 
   /** Nine tenths of a core that one other thread wants. */
   private static final int URGENCY = 10;
@@ -74,7 +76,9 @@ public final class RealHost implements Host, AutoCloseable {
       throw e;
     }
     workers = threads.pool("worker", cores, () -> {});
-    diskReaders = threads.lazyPool("disk-reader", DISK_READERS, () -> {});
+    diskReaders =
+        threads.lazyPool(
+            "disk-reader", Math.clamp(heapBytes() / HEAP_PER_DISK_READER, 4, 32), () -> {});
     backgroundPriority = new BackgroundPriority(threads, metrics);
     background =
         threads.pool(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One incarnation of a node. Once it dies, none of its tasks runs. */
 final class SimHost implements Host {
   /** So small that every run evicts. */
-  private static final int CACHE_BYTES = 16 << 10;
+  private static final int CACHE_BYTES = 2048;
 
   private static final long DISK_READ_NANOS = 2_000_000;
 

@@ -2,6 +2,9 @@ package feedshift.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.Role;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -20,8 +23,21 @@ class SeedsTest {
   @MethodSource("fixedSeeds")
   @CsvFileSource(resources = "/failed-once.csv")
   void everyPromiseHolds(long seed) {
-    assertThat(Trial.random(seed).cluster.diary.counts().get("checked: same in the end"))
-        .isPositive();
+    Cluster cluster = Trial.random(seed).cluster;
+    assertThat(cluster.diary.counts().get("checked: same in the end")).isPositive();
+    assertThat(mostOnARowNode(cluster, "cold_reads")).as("cold reads").isPositive();
+    assertThat(mostOnARowNode(cluster, "turnovers")).as("fillings of a cache").isGreaterThan(1);
+  }
+
+  private static double mostOnARowNode(Cluster cluster, String counter) {
+    return Arrays.stream(cluster.all())
+        .filter(node -> cluster.has(node, Role.ROW))
+        .boxed()
+        .flatMap(node -> cluster.world.host(node).metrics().scrape().stream())
+        .filter(metric -> metric.getMetadata().getName().startsWith("feedshift_cache_" + counter))
+        .mapToDouble(metric -> ((CounterSnapshot) metric).getDataPoints().getFirst().getValue())
+        .max()
+        .orElse(0);
   }
 
   @Test

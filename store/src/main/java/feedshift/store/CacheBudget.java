@@ -26,8 +26,8 @@ final class CacheBudget {
     return host.heapBytes() / (isReplay && role == Role.ROW ? 3 : 8);
   }
 
-  /** Has a live copy preload its share of the node's cache. */
+  /** Has a live copy preload its share of half the node's cache. The rest is for cells. */
   static void grantTo(Copy copy, int copiesOnNode, Host host) {
-    copy.store.cache(Tables.cache(host.heapBytes() / copiesOnNode));
+    copy.store.cache(Tables.cache(host.cacheBytes() / 2 / copiesOnNode));
   }
 }

@@ -23,6 +23,7 @@ public final class Partition {
   private static final int BUCKET_BYTES = 64;
   private static final int INDEX_SHARE = 10;
   private static final int HISTORY_SHARE = 32;
+  private static final int LEAST_HISTORY_BYTES = 256;
 
   /** A slot is a tag from the key's hash, above the entry's position in units of eight bytes. */
   private static final int POSITION_BITS = 52;
@@ -54,7 +55,8 @@ public final class Partition {
   Partition(ByteBuffer memory) {
     buckets = Math.max(1, memory.capacity() / INDEX_SHARE / BUCKET_BYTES);
     int indexBytes = buckets * BUCKET_BYTES;
-    int historyBytes = (memory.capacity() / HISTORY_SHARE) & -BUCKET_BYTES;
+    int historyBytes =
+        Math.max(LEAST_HISTORY_BYTES, memory.capacity() / HISTORY_SHARE) & -BUCKET_BYTES;
     int rest = (memory.capacity() - indexBytes - historyBytes) & -BUCKET_BYTES;
     index = part(memory, 0, indexBytes);
     history = new Ring(part(memory, indexBytes, historyBytes));

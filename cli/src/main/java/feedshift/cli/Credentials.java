@@ -66,7 +66,7 @@ record Credentials(
           "this command needs "
               + file
               + ", which deploy wrote, since the cluster file has only the"
-              + " hashes of its tokens. If it is lost, tokens rotate makes a new one");
+              + " hashes of its tokens. Run it where that file is kept. If the file is lost, tokens rotate makes a new one");
     } catch (JacksonException e) {
       throw Failure.usage(file + " is not a file of tokens"); // Jackson's message may quote one
     } catch (IOException e) {

@@ -5,7 +5,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,10 +95,19 @@ final class OutgoingConnection extends Connection {
 
   @Override
   void onBroken(Throwable cause) {
-    boolean hasEnded =
-        Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
-            .anyMatch(CertificateExpiredException.class::isInstance);
-    peer.lost(this, hasEnded ? ToolClient.CERTIFICATE_ENDED : String.valueOf(cause.getMessage()));
+    peer.lost(this, explain(cause));
+  }
+
+  /** The TLS library's own message is the same for every bad certificate. */
+  private static String explain(Throwable failure) {
+    List<Throwable> causes =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+    if (causes.stream().anyMatch(CertificateExpiredException.class::isInstance)) {
+      return ToolClient.CERTIFICATE_ENDED;
+    }
+    return causes.stream().anyMatch(CertificateException.class::isInstance)
+        ? "its certificate is not one that this cluster's authority vouches for"
+        : String.valueOf(failure.getMessage());
   }
 
   @Override

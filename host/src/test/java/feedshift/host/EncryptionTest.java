@@ -85,7 +85,7 @@ class EncryptionTest {
     cluster.tls = foreignMember();
     cluster.start(ROW);
     cluster.tls = own;
-    assertUnreachable();
+    assertThat(assertUnreachable()).hasMessageContaining("this cluster's authority");
   }
 
   @Test

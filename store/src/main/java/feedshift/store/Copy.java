@@ -39,6 +39,9 @@ final class Copy {
   /** What its marks say of whose it is. See {@link Mark#ownerOf}. */
   volatile long owner;
 
+  /** How long a live step has lately taken to build and append its run. */
+  volatile long buildNanos;
+
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
 

@@ -268,6 +268,7 @@ final class Step {
         manner.threads(),
         () -> {
           Pacer pacer = pacer(() -> isCancelled || copy.isClosed());
+          long began = host.nanoTime();
           copy.store.forgetBefore(copy.oldestStoreVersion());
           ShardAdvance.Result result;
           try (ShardAdvance advance =
@@ -285,6 +286,8 @@ final class Step {
           if (manner.isReplay()) {
             // Left to the first live step, a list store's folding would hold up cuts for seconds.
             copy.store.forgetBefore(copy.oldestStoreVersion());
+          } else {
+            copy.buildNanos = (3 * copy.buildNanos + host.nanoTime() - began) / 4;
           }
           copy.measure(host.nanoTime());
           return result;

@@ -9,6 +9,7 @@ import feedshift.views.sort.Workspace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link Step} runs: its source, its threads, its pace and its memory. */
@@ -57,9 +58,10 @@ final class StepPlanner {
     Copy first = group.getFirst();
     if (first.isLive) {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
-      return manner(false, log, host.workers(), liveBuilders(behind, group.size()), null);
+      return manner(false, log, host.workers(), liveBuilders(behind, group), null);
     }
-    int builders = Math.min(threads(), group.size());
+    boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
+    int builders = Math.min(isRead ? threads() : allThreads(), group.size());
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
       return manner(true, log, host.workers(), builders, null);
@@ -92,19 +94,26 @@ final class StepPlanner {
     return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.machineOnly() : null;
   }
 
+  private int allThreads() {
+    return Math.min(host.cores(), MOST_BUILDERS);
+  }
+
   private int threads() {
     return Math.clamp(host.cores() - 1L, 1, MOST_BUILDERS);
   }
 
-  private int liveBuilders(long events, int copies) {
+  private int liveBuilders(long events, List<Copy> group) {
     if (host.cores() == 1) {
       // A lone worker takes the copies in turn anyway, and need not wait for the loop between them.
-      return copies;
+      return group.size();
     }
+    // Events differ widely in what they cost, so the last steps' work counts too.
+    long work = group.stream().mapToLong(copy -> copy.buildNanos).sum();
+    long halfACut = TimeUnit.MILLISECONDS.toNanos(node.layout().config().cutIntervalMs()) / 2;
     return Math.clamp(
-        Math.ceilDiv(events, EVENTS_PER_BUILDER),
+        Math.max(Math.ceilDiv(events, EVENTS_PER_BUILDER), Math.ceilDiv(work, halfACut)),
         1,
-        events > ALL_CORES_EVENTS ? Math.min(host.cores(), MOST_BUILDERS) : threads());
+        events > ALL_CORES_EVENTS ? allThreads() : threads());
   }
 
   /** Whether the other row nodes are likely to be replaying the same range, and serving nobody. */

@@ -14,6 +14,9 @@ public final class Chunk {
   public static final int MOST_ENTRIES = 255;
 
   static final int TIME_SHIFT = 16;
+  static final int WIDTH_BITS = 3;
+  static final int FIXED_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int WIDTH_MASK = (1 << WIDTH_BITS) - 1;
   private static final int TAG_MASK = (1 << RestaurantTag.BITS) - 1;
 
   public long time;
@@ -26,7 +29,8 @@ public final class Chunk {
   /** Whether this takes the same entry out of an older run. The two vanish when they meet. */
   public boolean isRemoval;
 
-  private final ByteReader in = new ByteReader();
+  private byte[] bytes = {};
+  private int at;
   private int authorsAt;
   private int left;
 
@@ -37,9 +41,11 @@ public final class Chunk {
 
   /** Stands before the cell's first entry. The cell's bytes must stay as they are. */
   public Chunk open(ByteReader cell) {
-    long head = in.wrap(cell.array(), cell.position(), cell.remaining()).getLong();
+    bytes = cell.array();
+    long head = Bytes.getLong(bytes, cell.position());
+    at = cell.position() + Long.BYTES;
     left = (int) head & 0xff;
-    authorsAt = in.position() + in.remaining() - Long.BYTES * ((int) head >>> Byte.SIZE & 0xff);
+    authorsAt = cell.position() + cell.remaining() - Long.BYTES * ((int) head >>> Byte.SIZE & 0xff);
     time = head >>> TIME_SHIFT;
     return this;
   }
@@ -50,13 +56,15 @@ public final class Chunk {
       return false;
     }
     left--;
-    long step = in.getVarLong();
+    // The step says its own width, so reading it takes no branch that could be guessed wrong.
+    long word = Bytes.getLong(bytes, at);
+    int width = (int) word & WIDTH_MASK;
+    long step = (word & ((1L << (Byte.SIZE * width)) - 1)) >>> WIDTH_BITS;
     time -= step >>> 1;
     isRemoval = (step & 1) != 0;
-    byte[] bytes = in.array();
-    int at = in.skip(Long.BYTES + Integer.BYTES);
-    id = Bytes.getLong(bytes, at);
-    int authorAndTag = Bytes.getInt(bytes, at + Long.BYTES);
+    id = Bytes.getLong(bytes, at + width);
+    int authorAndTag = Bytes.getInt(bytes, at + width + Long.BYTES);
+    at += width + FIXED_ENTRY_BYTES;
     tag = authorAndTag & TAG_MASK;
     author = Bytes.getLong(bytes, authorsAt + Long.BYTES * (authorAndTag >>> RestaurantTag.BITS));
     return true;

@@ -9,7 +9,11 @@ import feedshift.runtime.Bytes;
 public final class RowWriter {
   private static final int SLOT_BITS = 10;
 
-  private final ByteWriter cell = new ByteWriter();
+  /** With the widest step, and an author of its own. */
+  private static final int MOST_ENTRY_BYTES = 2 * Long.BYTES + Chunk.FIXED_ENTRY_BYTES;
+
+  private final ByteWriter markerCell = new ByteWriter();
+  private final byte[] chunk = new byte[Long.BYTES + Chunk.MOST_ENTRIES * MOST_ENTRY_BYTES];
   private final long[] authors = new long[Chunk.MOST_ENTRIES];
 
   /** A hash table of places in {@code authors}. Stale slots do no harm, so it is never cleared. */
@@ -20,6 +24,7 @@ public final class RowWriter {
   private long column;
   private int entriesPerChunk;
   private int entries;
+  private int size;
   private int authorCount;
   private long firstTime;
   private long lastTime;
@@ -32,8 +37,8 @@ public final class RowWriter {
     entries = 0;
     entriesPerChunk = Chunk.MOST_ENTRIES;
     if (!markers.isEmpty()) {
-      markers.write(cell.clear());
-      out.add(row, column++, cell.array(), 0, cell.size());
+      markers.write(markerCell.clear());
+      out.add(row, column++, markerCell.array(), 0, markerCell.size());
     }
     return this;
   }
@@ -50,13 +55,17 @@ public final class RowWriter {
   /** Adds the row's next entry, which comes later in the feed than the last. */
   public void add(long time, long id, long author, int tag, boolean isRemoval) {
     if (entries == 0) {
-      cell.clear().putLong(0);
+      size = Long.BYTES;
       authorCount = 0;
       firstTime = time;
       lastTime = time;
     }
-    cell.putVarLong((lastTime - time) << 1 | (isRemoval ? 1 : 0));
-    cell.putLong(id).putInt(numberOf(author) << RestaurantTag.BITS | tag);
+    long step = ((lastTime - time) << 1 | (isRemoval ? 1 : 0)) << Chunk.WIDTH_BITS;
+    int width = Long.BYTES - Long.numberOfLeadingZeros(step | 1) / Byte.SIZE;
+    Bytes.setLong(chunk, size, step | width);
+    Bytes.setLong(chunk, size + width, id);
+    Bytes.setInt(chunk, size + width + Long.BYTES, numberOf(author) << RestaurantTag.BITS | tag);
+    size += width + Chunk.FIXED_ENTRY_BYTES;
     lastTime = time;
     if (++entries == entriesPerChunk) {
       finish();
@@ -81,11 +90,12 @@ public final class RowWriter {
       return;
     }
     for (int i = 0; i < authorCount; i++) {
-      cell.putLong(authors[i]);
+      Bytes.setLong(chunk, size, authors[i]);
+      size += Long.BYTES;
     }
     long head = firstTime << Chunk.TIME_SHIFT | (long) authorCount << Byte.SIZE | entries;
-    Bytes.setLong(cell.array(), 0, head);
-    out.add(row, column++, cell.array(), 0, cell.size());
+    Bytes.setLong(chunk, 0, head);
+    out.add(row, column++, chunk, 0, size);
     entries = 0;
   }
 }

@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * The segments of one table in a row file. This is all that stays in memory of an open file: 40
- * bytes outside the heap for each segment, which is about a ten-thousandth of the data.
+ * The segments of one table in a row file. This is all that stays in memory of an open file: under
+ * 50 bytes outside the heap for each segment, which is about a ten-thousandth of the data.
  */
 final class Directory {
   static final int STORED_BYTES = 32;
@@ -26,13 +26,35 @@ final class Directory {
   private final ByteBuffer entries;
   private final int size;
 
+  /** By a row's leading bits, the segment in which such rows begin. It follows the entries. */
+  private final int guesses;
+
+  private final long firstRow;
+  private final int shift;
+
   /** Reads the stored entries of at least one segment. */
   Directory(ByteReader in, int size) {
     this.size = size;
-    entries = ByteBuffer.allocateDirect(size * WIDTH).order(ByteOrder.LITTLE_ENDIAN);
+    guesses = 2 * Integer.highestOneBit(size);
+    entries =
+        ByteBuffer.allocateDirect(size * WIDTH + guesses * Integer.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
     for (int segment = 0; segment < size; segment++) {
       entries.put(segment * WIDTH, in.array(), in.skip(STORED_BYTES), STORED_BYTES);
     }
+    firstRow = rowOf(0);
+    int spanBits = Long.SIZE - Long.numberOfLeadingZeros(rowOf(size - 1) - firstRow);
+    shift = Math.max(0, spanBits - Integer.numberOfTrailingZeros(guesses));
+    for (int guess = 0, segment = 0; guess < guesses; guess++) {
+      while (segment + 1 < size && (rowOf(segment + 1) - firstRow) >>> shift < guess) {
+        segment++;
+      }
+      entries.putInt(size * WIDTH + guess * Integer.BYTES, segment);
+    }
+  }
+
+  private long rowOf(int segment) {
+    return entries.getLong(segment * WIDTH + StoredKeys.ROW);
   }
 
   static void writeEntry(SegmentDraft segment, long position, ByteWriter out) {
@@ -46,7 +68,9 @@ final class Directory {
 
   /** The only segment that can hold the key. */
   int segmentOf(long row, long column) {
-    return size == 1 ? 0 : StoredKeys.floor(entries, 0, WIDTH, size, row, column);
+    int leading = Math.clamp((row - firstRow) >> shift, 0, guesses - 1);
+    int guess = entries.getInt(size * WIDTH + leading * Integer.BYTES);
+    return StoredKeys.floorNear(guess, entries, 0, WIDTH, size, row, column);
   }
 
   /** Where the segment's blocks start in the file. Its summary follows them. */

@@ -35,14 +35,6 @@ final class FileCursor extends BlockCursor {
     return load(false);
   }
 
-  /** Starts the read of the key's block. */
-  void prefetchBlockOf(long row, long column) {
-    find(row, column);
-    if (table.preloadedBytes == 0) {
-      table.file.prefetch(wanted.position, wanted.length);
-    }
-  }
-
   private void find(long row, long column) {
     hasSought = true;
     table.find(row, column, wanted);

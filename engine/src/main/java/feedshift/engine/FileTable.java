@@ -32,7 +32,10 @@ final class FileTable {
 
   /** As {@link Filter#probe}, or COLD. A row that spans segments is in the filter of each. */
   int probe(long row, long column, long hash, boolean mayWait) {
-    int segment = directory.segmentOf(row, column);
+    return probeSegment(directory.segmentOf(row, column), hash, mayWait);
+  }
+
+  int probeSegment(int segment, long hash, boolean mayWait) {
     int lines = directory.filterLines(segment);
     Ring ring = ringOf(segment);
     long position = directory.cachedAt(segment);
@@ -44,6 +47,15 @@ final class FileTable {
     }
     ByteBuffer summary = SCRATCH.get();
     return fetch(segment, summary, mayWait) ? Filter.probe(summary, 0, lines, hash) : COLD;
+  }
+
+  /** Starts the read of the key's block. */
+  void prefetchBlockOf(long row, long column) {
+    if (preloadedBytes == 0) {
+      Summary.Block block = new Summary.Block();
+      find(row, column, block);
+      file.prefetch(block.position, block.length);
+    }
   }
 
   /** Finds the only block that can hold the key. */
@@ -147,7 +159,8 @@ final class FileTable {
     return Summary.bytes(directory.filterLines(segment), directory.blocks(segment));
   }
 
-  private Ring ringOf(int segment) {
+  /** The part of the cache that has the segment's summary, if any has. */
+  Ring ringOf(int segment) {
     return file.cache().partitionOf(file.owner() + segment).ring();
   }
 }

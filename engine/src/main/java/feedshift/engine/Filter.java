@@ -62,11 +62,23 @@ final class Filter {
     return (int) found;
   }
 
+  /**
+   * Whether the first half of a stored line shows that the key is absent, as it nearly always does.
+   */
+  static boolean halfRulesOut(ByteBuffer bytes, int line, long hash) {
+    long bits = hash * SPREAD;
+    long found = 1;
+    for (int i = 0; i < LINE_WORDS / 2; i++) {
+      found &= bytes.getLong(line + i * Long.BYTES) >>> (bits >>> (16 + 6 * i));
+    }
+    return found == 0;
+  }
+
   private static int lineStart(long[] words, long hash) {
     return lineOf(words.length / LINE_WORDS, hash) * LINE_WORDS;
   }
 
-  private static int lineOf(int lines, long hash) {
+  static int lineOf(int lines, long hash) {
     return (int) (((hash >>> 32) * lines) >>> 32);
   }
 }

@@ -3,6 +3,7 @@ package feedshift.engine;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,12 @@ public final class RunsSnapshot implements Snapshot {
       lookups.add(this, table, rows[i], 0);
     }
     lookups.prepare();
+  }
+
+  @Override
+  public void screen(Table table, long[] rows, long[] columns, int count, BitSet found) {
+    Screening screening = new Screening(table, rows, columns, count);
+    runs.forEach(run -> screening.ask(run, found));
   }
 
   TableReader reader(Table table) {

@@ -2,6 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,14 @@ public interface Snapshot extends AutoCloseable {
    * reads together.
    */
   default void expect(Table table, long[] rows, int count) {}
+
+  /**
+   * Marks those of the first {@code count} keys that may exist, and starts their disk reads. The
+   * others certainly do not. For keys that are mostly absent this is far cheaper than reading each.
+   */
+  default void screen(Table table, long[] rows, long[] columns, int count, BitSet found) {
+    found.set(0, count);
+  }
 
   @Override
   void close();

@@ -17,6 +17,12 @@ final class StoredKeys {
     long first = bytes.getLong(start);
     double span = (double) bytes.getLong(start + (count - 1) * width) - first + 1;
     int guess = Math.clamp((int) ((row - first) / span * (count - 1)), 0, count - 1);
+    return floorNear(guess, bytes, start, width, count, row, column);
+  }
+
+  /** The same, from the caller's guess. */
+  static int floorNear(
+      int guess, ByteBuffer bytes, int start, int width, int count, long row, long column) {
     int low = guess;
     int high = guess + 1;
     if (isAtOrBefore(bytes, start + guess * width, row, column)) {

@@ -141,8 +141,9 @@ final class TableReader {
 
   void prefetchBlocks(long row, long column, int[] listed, int from, int to) {
     for (int i = from; i < to; i++) {
-      if (inFiles[listed[i]] != null) {
-        ((FileCursor) cursor(listed[i])).prefetchBlockOf(row, column);
+      FileTable file = inFiles[listed[i]];
+      if (file != null) {
+        file.prefetchBlockOf(row, column);
       }
     }
   }

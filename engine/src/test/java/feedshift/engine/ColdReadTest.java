@@ -9,6 +9,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -115,6 +116,21 @@ class ColdReadTest {
       LongStream.range(KEYS, KEYS + 1000).forEach(key -> snapshot.row(ROWS, row(key)));
     }
     assertThat(disk.waits).isLessThan(30);
+  }
+
+  @Test
+  void screeningKeepsEveryStoredKeyAndFewOthers() {
+    long[] rows = LongStream.range(KEYS - 1000, KEYS + 9000).map(this::row).toArray();
+    BitSet found = new BitSet();
+    try (Snapshot snapshot = store.read(0)) {
+      snapshot.screen(CELLS, rows, new long[rows.length], rows.length, found);
+      assertThat(found.nextClearBit(0)).as("while the filters are cold").isGreaterThan(999);
+      sumOf(snapshot, 2000);
+      found.clear();
+      snapshot.screen(CELLS, rows, new long[rows.length], rows.length, found);
+    }
+    assertThat(found.nextClearBit(0)).isGreaterThan(999);
+    assertThat(found.cardinality()).isLessThan(1100);
   }
 
   @Test

@@ -8,6 +8,7 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.Pacer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -148,6 +149,11 @@ final class Model {
         Key key = new Key(randomKey(random, 40), randomKey(random, 40));
         if (random.nextBoolean()) {
           key = Objects.requireNonNullElse(cells(table).ceilingKey(key), key);
+        }
+        if (cells(table).containsKey(key)) {
+          BitSet found = new BitSet();
+          snapshot.screen(table, new long[] {0, key.row()}, new long[] {0, key.column()}, 2, found);
+          assertThat(found.get(1)).isTrue();
         }
         if (!table.equals(CHUNKED)) {
           assertThat(text(snapshot.get(table, key.row(), key.column())))

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -298,8 +299,32 @@ final class IdentityIndex {
           && oldContents.mayHoldAny(events.bytes(), checksPosts);
     }
 
+    /** The events, by their places, whose identities the stores may hold. Nearly all are new. */
+    BitSet screen(SizedEvents events) {
+      long[] actors = new long[events.count()];
+      long[] ids = new long[actors.length];
+      EventView event = new EventView();
+      ByteReader in = new ByteReader(events.bytes());
+      for (int i = 0; i < actors.length; i++) {
+        actors[i] = event.wrapNext(in).actor();
+        ids[i] = event.id();
+      }
+      BitSet found = new BitSet();
+      try {
+        snapshots.forEach(each -> each.screen(Tables.IDENTITIES, actors, ids, ids.length, found));
+      } catch (DamagedData damage) {
+        throw report(damage);
+      }
+      return found;
+    }
+
     /** Throws {@link Refused} if the index turns out to be damaged. */
     void find(long actor, long id, @Nullable Found old, Sightings into) {
+      find(actor, id, true, old, into);
+    }
+
+    /** The same, without asking the stores if {@link #screen} has ruled them out. */
+    void find(long actor, long id, boolean mayBeStored, @Nullable Found old, Sightings into) {
       if (old != null) {
         old.sightings().find(actor, id, into);
       }
@@ -308,7 +333,7 @@ final class IdentityIndex {
         batches.get(i).identities().find(actor, id, into);
       }
       try {
-        for (int i = 0; i < snapshots.size(); i++) {
+        for (int i = 0; mayBeStored && i < snapshots.size(); i++) {
           ByteReader cell = snapshots.get(i).get(Tables.IDENTITIES, actor, id);
           if (cell != null) {
             IdentityTable.readCell(cell, into);

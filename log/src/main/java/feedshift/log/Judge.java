@@ -6,6 +6,7 @@ import feedshift.log.IdentityIndex.Found;
 import feedshift.log.identity.IdentityTable;
 import feedshift.log.identity.Sightings;
 import feedshift.runtime.ByteReader;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,9 @@ final class Judge {
   byte[] home(SizedEvents events, @Nullable Found old, boolean isRestore, long visibleMirrored) {
     byte[] outcomes = new byte[events.count()];
     ByteReader in = new ByteReader(events.bytes());
+    BitSet mayBeStored = committed.screen(events);
     for (int i = 0; i < outcomes.length; i++) {
-      lookUpNext(in, old);
+      lookUpNext(in, mayBeStored.get(i), old);
       outcomes[i] = (byte) judgeHome(isRestore, visibleMirrored).ordinal();
     }
     return outcomes;
@@ -77,8 +79,10 @@ final class Judge {
 
   /** Judges mirrored events. Each takes an offset, whatever its verdict. */
   void mirrored(SizedEvents events, @Nullable Found old) {
-    for (ByteReader in = new ByteReader(events.bytes()); in.hasRemaining(); ) {
-      lookUpNext(in, old);
+    BitSet mayBeStored = committed.screen(events);
+    ByteReader in = new ByteReader(events.bytes());
+    for (int i = 0; in.hasRemaining(); i++) {
+      lookUpNext(in, mayBeStored.get(i), old);
       if (sightings.isAtHome() || sightings.isMirrored()) {
         entry.add(event, LogEntry.REPEAT);
         continue;
@@ -90,14 +94,14 @@ final class Judge {
     }
   }
 
-  private void lookUpNext(ByteReader in, @Nullable Found old) {
+  private void lookUpNext(ByteReader in, boolean mayBeStored, @Nullable Found old) {
     event.wrapNext(in);
     sightings.reset(event);
     added.find(event.actor(), event.id(), sightings);
     for (int i = 0; i < inFlight.size(); i++) {
       inFlight.get(i).find(event.actor(), event.id(), sightings);
     }
-    committed.find(event.actor(), event.id(), old, sightings);
+    committed.find(event.actor(), event.id(), mayBeStored, old, sightings);
   }
 
   private void add(long verdict, long where) {

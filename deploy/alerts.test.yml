@@ -178,6 +178,25 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftDiskFilling", severity="page", node="a"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftHeapFilling", severity="page", node="a"}'}
 
+  - name: an archive fails, and one disk has a day left
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x260}
+      - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x260}
+      - {series: 'feedshift_log_disk_left_seconds{node="a"}', values: 86400x260}
+      - {series: 'feedshift_log_disk_left_seconds{node="b"}', values: 864000x260}
+      - {series: 'feedshift_archive_down{node="a"}', values: 1x260}
+      - {series: 'feedshift_archive_down{node="b"}', values: 0x260}
+      - {series: 'feedshift_archive_damage_total{node="a"}', values: 0x240 1x20}
+      - {series: 'feedshift_archive_damage_total{node="b"}', values: 3x260}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 125m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftLogRunningOutOfDisk", severity="ticket", node="a"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDown", severity="ticket", node="a"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftArchiveDamaged", severity="ticket", node="a"}'}
+
   - name: the throttle stays at its floor
     interval: 30s
     input_series:

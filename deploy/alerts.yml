@@ -160,6 +160,26 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is nearly full, or will be in four hours."
           runbook: docs/runbook.md#a-disk-is-full
+      - alert: FeedshiftLogRunningOutOfDisk
+        expr: feedshift_log_disk_left_seconds < 7 * 86400
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log on {{ $labels.node }} fills its disk in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-disk-is-full
+      - alert: FeedshiftArchiveDown
+        expr: feedshift_archive_down == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot use its archive, so its disk is filling."
+          runbook: docs/runbook.md#the-archive-fails
+      - alert: FeedshiftArchiveDamaged
+        expr: increase(feedshift_archive_damage_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found an object of its archive missing or damaged."
+          runbook: docs/runbook.md#the-archive-fails
       - alert: FeedshiftHeapFilling
         expr: feedshift_node_heap_live_bytes / feedshift_node_heap_limit_bytes > 0.85
         for: 10m

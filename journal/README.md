@@ -12,6 +12,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
 | [whole-backups](whole-backups.md) | exports ask both logs, and carry their proof of being whole in white space |
+| [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |
+| [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 
 ## Control

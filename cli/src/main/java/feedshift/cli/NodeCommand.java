@@ -6,6 +6,7 @@ import feedshift.core.ClusterFile;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.GatewayRole;
+import feedshift.host.ObjectStores;
 import feedshift.host.RealHost;
 import feedshift.host.Release;
 import java.util.concurrent.Callable;
@@ -84,7 +85,7 @@ final class NodeCommand implements Callable<Integer> {
     if (flags.newCluster) {
       Roles.markNewCluster(node, host.disk());
     }
-    Roles roles = Roles.start(host, layout);
+    Roles roles = Roles.start(host, layout, archive -> ObjectStores.open(archive, host::crash));
     BooleanSupplier gatewayIsReady =
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.consensus.RaftGroups;
 import feedshift.control.ControlRole;
+import feedshift.core.ArchiveConfig;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Layout;
 import feedshift.core.Role;
@@ -9,10 +10,12 @@ import feedshift.gateway.HubRole;
 import feedshift.log.LogRole;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
+import feedshift.runtime.archive.ObjectStore;
 import feedshift.store.StoreRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A node's log, control and store roles, on a real host or a simulated one. */
 public final class Roles {
@@ -25,7 +28,7 @@ public final class Roles {
   /**
    * Starts the roles that the layout gives this node, except a gateway, which needs real sockets.
    */
-  public static Roles start(Host host, Layout layout) {
+  public static Roles start(Host host, Layout layout, Function<ArchiveConfig, ObjectStore> stores) {
     FolderLabel.claim(host.disk(), layout, host.node());
     RefillOrders.carryOut(host.disk());
     RefillOrders.serve(host);
@@ -34,7 +37,9 @@ public final class Roles {
     if (usesRaft(node)) {
       RaftGroups groups = new RaftGroups(host, layout.config().id());
       if (node.roles().contains(Role.LOG)) {
-        readiness.add(LogRole.start(host, layout, groups)::isReady);
+        ArchiveConfig archive = layout.config().archiveOf(node.dc());
+        ObjectStore store = archive == null ? null : stores.apply(archive);
+        readiness.add(LogRole.start(host, layout, groups, store)::isReady);
       }
       if (node.roles().contains(Role.CONTROL)) {
         readiness.add(ControlRole.start(host, layout, groups)::isReady);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the tokens before the last rotation, which work until they are retired
  * @param tls secures traffic between nodes; without it that traffic is plain
  * @param gatewayTls what gateways with an https url present
+ * @param archive where log nodes put what does not fit their disks
  * @param recentIdentities how many of a data center's last identities are known whatever time a
  *     later event gives
  */
@@ -44,7 +45,8 @@ public record ClusterConfig(
     @Nullable Tokens previous,
     @Nullable Tls tls,
     @Nullable Tls gatewayTls,
-    @Nullable Long recentIdentities) {
+    @Nullable Long recentIdentities,
+    ArchiveConfig.@Nullable PerDc archive) {
   public static final int FORMAT = 1;
   private static final long RECENT_IDENTITIES = 1_000_000_000;
 
@@ -112,6 +114,7 @@ public record ClusterConfig(
         rowLatencyMicros,
         nodes,
         List.of(),
+        null,
         null,
         null,
         null,
@@ -286,7 +289,8 @@ public record ClusterConfig(
         previous,
         tls,
         gatewayTls,
-        recentIdentities);
+        recentIdentities,
+        archive);
   }
 
   public ClusterConfig withNodes(List<Node> nodes) {
@@ -329,10 +333,12 @@ public record ClusterConfig(
         previous,
         tls,
         gatewayTls,
-        recentIdentities);
+        recentIdentities,
+        archive);
   }
 
-  public ClusterConfig withLog(@Nullable Long recentIdentities) {
+  public ClusterConfig withLog(
+      @Nullable Long recentIdentities, ArchiveConfig.@Nullable PerDc archive) {
     return new ClusterConfig(
         format,
         id,
@@ -352,7 +358,12 @@ public record ClusterConfig(
         previous,
         tls,
         gatewayTls,
-        recentIdentities);
+        recentIdentities,
+        archive);
+  }
+
+  public @Nullable ArchiveConfig archiveOf(Dc dc) {
+    return archive == null ? null : archive.of(dc);
   }
 
   public long recentIdentitiesOrDefault() {

@@ -38,6 +38,9 @@ final class ClusterRules {
     inRange("list_latency_micros", config.listLatencyMicros(), 0, 1_000_000);
     inRange("row_latency_micros", config.rowLatencyMicros(), 0, 1_000_000);
     inRange("recent_identities", config.recentIdentitiesOrDefault(), 100_000, 100_000_000_000L);
+    if (config.archive() != null) {
+      config.archive().check();
+    }
     require(config.nodes() != null, "nodes is missing");
     config.nodes().forEach(new ClusterRules()::checkNode);
     require(

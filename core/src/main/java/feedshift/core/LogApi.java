@@ -25,8 +25,13 @@ public final class LogApi {
    * Events of one partition, as {@link Event#writeSized} wrote them: at most 9 MiB.
    *
    * @param isBulk whether they come from an import, which gives way to freshness
+   * @param mayWait whether it may wait for the archive, since no other write waits behind it
    */
-  public record Append(int partition, byte[] events, boolean isBulk) {
+  public record Append(int partition, byte[] events, boolean isBulk, boolean mayWait) {
+    public Append(int partition, byte[] events, boolean isBulk) {
+      this(partition, events, isBulk, false);
+    }
+
     public Append(int partition, byte[] events) {
       this(partition, events, false);
     }

@@ -114,6 +114,11 @@ public final class RowStore implements Store {
     return manifest.saved().position().clone();
   }
 
+  /** Starts saving what has been appended, without waiting for the flush period. */
+  public void saveSoon() {
+    upkeep.flushNow();
+  }
+
   @Override
   public RunBuilder newRun(long expectedBytes, Pacer pacer) {
     return expectedBytes > memoryBytes

@@ -128,7 +128,7 @@ final class Upkeep {
             });
   }
 
-  private synchronized void flushNow() {
+  synchronized void flushNow() {
     planner.wantFlush();
     saveWanted = true;
     flushesSinceSurvey++;

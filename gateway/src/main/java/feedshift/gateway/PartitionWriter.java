@@ -250,6 +250,34 @@ final class PartitionWriter {
             .formatted(partition, why));
   }
 
+  private void settle(Write write, LogApi.Appended appended, int first) {
+    int duplicates = write.receipt.add(write.part, appended, first);
+    if (duplicates > 0 && write.attempts > 1) {
+      // They may be this request's own events, from an attempt whose answer was lost.
+      write.receipt.fail(unknown(503, "its leader changed"));
+    }
+    write.settled.run();
+  }
+
+  /**
+   * Sends a write whose append held an event that is as old as the archived identities. It takes no
+   * place among the flights, so only that event's own request waits for the archive.
+   */
+  private void sendAlone(Write write, int node) {
+    write.attempts++;
+    loop.call(
+        node,
+        write.isRestore ? LogApi.RESTORE : LogApi.APPEND,
+        new LogApi.Append(partition, write.part.events().toArray(), write.isBulk, true),
+        PATIENCE,
+        appended -> settle(write, appended, 0),
+        refusal ->
+            write.fail(
+                unknown(
+                    refusal.reason() == Refused.Reason.OVERLOADED ? 429 : 503,
+                    refusal.reason().name().toLowerCase(Locale.ROOT))));
+  }
+
   private final class Flight implements Loop.Reply<LogApi.Appended> {
     final List<Write> writes = new ArrayList<>();
     final int node = finder.leader();
@@ -273,13 +301,8 @@ final class PartitionWriter {
       metrics.appends.labelValues("answered").inc();
       int first = 0;
       for (Write write : writes) {
-        int duplicates = write.receipt.add(write.part, appended, first);
-        if (duplicates > 0 && write.attempts > 1) {
-          // They may be this request's own events, from an attempt whose answer was lost.
-          write.receipt.fail(unknown(503, "its leader changed"));
-        }
+        settle(write, appended, first);
         first += write.part.positions().size();
-        write.settled.run();
       }
       flush();
     }
@@ -297,6 +320,11 @@ final class PartitionWriter {
       switch (refusal.reason()) {
         case OVERLOADED -> giveUp(unknown(429, lastRefusal));
         case DISK_FULL -> giveUp(unknown(503, lastRefusal));
+        case NEEDS_ARCHIVE -> {
+          flights.remove(this);
+          writes.forEach(write -> sendAlone(write, node));
+          flush();
+        }
         default -> {
           finder.refusedBy(node, refusal);
           // The other flights stay, since a node that is just taking the lead may accept them.

@@ -3,6 +3,9 @@ package feedshift.log;
 import feedshift.log.IdentityIndex.Found;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Archived;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks events up among the old identities, away from the leader's loop. Only the appends that need
- * it wait for the disk, and others go past them.
+ * it wait for the disk, and others go past them. Only one that has come alone waits for the
+ * archive.
  */
 final class ColdLookups {
+  /** A gateway waits longer. A lookup goes on, and leaves its pages cached for the next attempt. */
+  private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(4);
+
+  private static final Duration MIRROR_RETRY = Duration.ofMillis(200);
+
   /** An append, and what the old identities hold of it, once that has been read. */
   record Pending(Inbox.Request request, @Nullable Found found) {}
 
@@ -25,6 +34,10 @@ final class ColdLookups {
   private final List<Inbox.Request> underWay = new ArrayList<>();
   private final ArrayDeque<Pending> done = new ArrayDeque<>();
   private long heldBytes;
+
+  /** These have their own limit, so that a slow archive leaves room for the others. */
+  private long bytesAtArchive;
+
   private @Nullable SizedEvents mirroredSlice;
   private @Nullable Found mirroredFound;
 
@@ -63,9 +76,58 @@ final class ColdLookups {
         failure -> {
           if (underWay.remove(request)) {
             heldBytes -= request.weight();
-            request.answer().completeExceptionally(failure);
+            failed(request, failure);
           }
         });
+  }
+
+  private void failed(Inbox.Request request, RuntimeException failure) {
+    Archive archive = partition.archive();
+    if (archive == null || !(failure instanceof Archived)) {
+      request.answer().completeExceptionally(failure);
+    } else if (!request.mayWait() || bytesAtArchive > maxBytes) {
+      refuse(request);
+    } else {
+      askArchive(request, archive);
+    }
+  }
+
+  private void askArchive(Inbox.Request request, Archive archive) {
+    bytesAtArchive += request.weight();
+    underWay.add(request);
+    Runnable giveUp =
+        () -> {
+          if (underWay.remove(request)) {
+            refuse(request);
+          }
+        };
+    Loop.Timer timer = loop.schedule(ARCHIVE_PATIENCE, giveUp);
+    IdentityIndex index = indexKeeper.index();
+    loop.offload(
+        archive.threads(),
+        () -> index.lookUpOld(request.events(), true),
+        found -> {
+          timer.cancel();
+          bytesAtArchive -= request.weight();
+          if (underWay.remove(request)) {
+            heldBytes += request.weight();
+            done.add(new Pending(request, found));
+            onFound.run();
+          }
+        },
+        _ -> {
+          timer.cancel();
+          bytesAtArchive -= request.weight();
+          giveUp.run();
+        });
+  }
+
+  private static void refuse(Inbox.Request request) {
+    request
+        .answer()
+        .completeExceptionally(
+            new Refused(
+                Refused.Reason.NEEDS_ARCHIVE, "an event is as old as the archived identities"));
   }
 
   /** Takes the oldest append that has been looked up, if any, and those after it that fit. */
@@ -101,16 +163,21 @@ final class ColdLookups {
     mirroredSlice = slice;
     mirroredFound = null;
     IdentityIndex index = indexKeeper.index();
-    loop.offload(
-        partition.host().workers(),
-        // The other data center has judged its posts, so only a repeat matters here.
-        () -> index.lookUpOld(slice, false),
-        found -> {
-          mirroredFound = found;
-          onFound.run();
-        },
-        // The leader's next tick tries again.
-        _ -> mirroredSlice = null);
+    // The other data center has judged its posts, so only a repeat matters here.
+    var _ =
+        partition
+            .read(partition.host().workers(), () -> index.lookUpOld(slice, false))
+            .whenComplete((found, _) -> loop.execute(() -> mirroredDone(found)));
+  }
+
+  private void mirroredDone(@Nullable Found found) {
+    if (found == null) {
+      // The leader's next tick after that tries again.
+      loop.schedule(MIRROR_RETRY, () -> mirroredSlice = null);
+    } else {
+      mirroredFound = found;
+      onFound.run();
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // two slices may hold equal events

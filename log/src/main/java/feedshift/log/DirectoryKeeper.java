@@ -11,11 +11,13 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archived;
 import feedshift.views.directory.DirectoryTables;
 import feedshift.views.directory.DirectoryUpdate;
 import feedshift.views.directory.PostDirectory;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -78,14 +80,33 @@ final class DirectoryKeeper {
             folder.folder(FOLDER),
             DirectoryTables.ALL,
             new RowStore.Options(memory, FLUSH_EVERY, () -> Pacer.NONE, found::set));
-    ByteReader position = new ByteReader(opened.position());
-    if (position.hasRemaining()) {
-      NewerFormat.check("the post directory", position.getByte(), VERSION);
-    }
-    applied = position.hasRemaining() ? POSITION.read(position) : LogPoint.START;
+    applied = pointOf(opened.position());
     isProven = applied.index() == 0;
     damage = found;
     return opened;
+  }
+
+  private static LogPoint pointOf(byte[] position) {
+    if (position.length == 0) {
+      return LogPoint.START;
+    }
+    ByteReader in = new ByteReader(position);
+    NewerFormat.check("the post directory", in.getByte(), VERSION);
+    return POSITION.read(in);
+  }
+
+  /** The last entry that a restart would find in the directory. */
+  long savedIndex() {
+    return pointOf(store.savedPosition()).index();
+  }
+
+  void saveSoon() {
+    store.saveSoon();
+  }
+
+  /** About what it takes of the local disk. */
+  long localBytes() {
+    return store.bytes();
   }
 
   private RowStore openEmpty(DamagedData cause) {
@@ -109,6 +130,8 @@ final class DirectoryKeeper {
   <T> T read(Place place, Function<PostDirectory, T> reading) {
     try (Snapshot snapshot = covering(place)) {
       return reading.apply(new PostDirectory(snapshot));
+    } catch (Archived wrongThread) {
+      throw wrongThread;
     } catch (DamagedData e) {
       damage.compareAndSet(null, e);
       throw notReady();
@@ -124,7 +147,7 @@ final class DirectoryKeeper {
     }
     synchronized (this) {
       while (!applied.place().holds(place)) {
-        if (!isReady() || !addSlice()) {
+        if (!isReady() || !add(readSlice())) {
           throw notReady();
         }
       }
@@ -145,35 +168,51 @@ final class DirectoryKeeper {
     boolean hasWork =
         damage.get() != null || !isProven || recent.committed().index() > applied.index();
     if (hasWork && isCatchingUp.compareAndSet(false, true)) {
-      partition.host().workers().execute(() -> catchUp(isLogCurrent));
+      var _ =
+          partition
+              .read(partition.host().workers(), () -> catchUp(isLogCurrent))
+              .whenComplete((goesOn, failure) -> caughtUp(goesOn, failure, isLogCurrent));
     }
   }
 
-  private void catchUp(boolean isLogCurrent) {
-    boolean goesOn = false;
-    try {
-      goesOn =
-          repairOrAddSlice(isLogCurrent)
-              && recent.committed().eventBytes() - applied.eventBytes() > sliceBytes;
-    } catch (DamagedData e) {
-      damage.compareAndSet(null, e);
-    } catch (Refused | UncheckedIOException e) {
-      LOG.debug("The post directory of partition {} has to wait", partition.number(), e);
-    } finally {
-      isCatchingUp.set(false);
-    }
-    if (goesOn) {
+  private void caughtUp(
+      @Nullable Boolean goesOn, @Nullable Throwable failure, boolean isLogCurrent) {
+    isCatchingUp.set(false);
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof Refused || cause instanceof UncheckedIOException) {
+      LOG.debug("The post directory of partition {} has to wait", partition.number(), cause);
+    } else if (cause != null) {
+      partition.host().crash(cause);
+    } else if (Boolean.TRUE.equals(goesOn)) {
       keepUp(isLogCurrent);
     }
   }
 
-  private synchronized boolean repairOrAddSlice(boolean isLogCurrent) {
+  /** True if there is more to do. It reads the log without the lock, since that may be archived. */
+  private boolean catchUp(boolean isLogCurrent) {
+    try {
+      replaceIfDamaged();
+      return prove(isLogCurrent)
+          && add(readSlice())
+          && recent.committed().eventBytes() - applied.eventBytes() > sliceBytes;
+    } catch (Archived wrongThread) {
+      throw wrongThread;
+    } catch (DamagedData e) {
+      damage.compareAndSet(null, e);
+      return false;
+    }
+  }
+
+  private synchronized void replaceIfDamaged() {
     DamagedData found = damage.get();
     if (found != null) {
       isProven = false;
       store.close();
       store = openEmpty(found);
     }
+  }
+
+  private boolean prove(boolean isLogCurrent) {
     if (!isProven) {
       boolean isReached = recent.committed().index() >= applied.index();
       isProven = isReached && reader.pointAt(applied.index()).equals(applied);
@@ -181,25 +220,36 @@ final class DirectoryKeeper {
         throw new DamagedData("it was not derived from this log");
       }
     }
-    return isProven && addSlice();
+    return isProven;
   }
 
-  /** Adds the next stretch of the log. False if there is none, or the store cannot take it now. */
-  private boolean addSlice() {
-    LogPoint end = reader.pointAfter(applied, sliceBytes);
-    if (end.index() <= applied.index() || store.isBehind() || damage.get() != null) {
-      return false;
+  private record Slice(LogPoint start, LogPoint end, DirectoryUpdate update) {}
+
+  /** The next stretch of the log. Null if there is none, or the store cannot take it now. */
+  private @Nullable Slice readSlice() {
+    LogPoint start = applied;
+    LogPoint end = reader.pointAfter(start, sliceBytes);
+    if (end.index() <= start.index() || store.isBehind() || damage.get() != null) {
+      return null;
     }
     DirectoryUpdate update = new DirectoryUpdate();
     reader.forEach(
-        applied.place(),
+        start.place(),
         end.place(),
         (event, stream, offset, _) -> update.add(event, stream, offset));
+    return new Slice(start, end, update);
+  }
+
+  /** False if there is no slice, or a reader has added that stretch meanwhile. */
+  private synchronized boolean add(@Nullable Slice slice) {
+    if (slice == null || !slice.start().equals(applied)) {
+      return false;
+    }
     ByteWriter position = new ByteWriter().putByte(VERSION);
-    POSITION.write(end, position);
-    store.append(update.build(store), position.toArray());
+    POSITION.write(slice.end(), position);
+    store.append(slice.update().build(store), position.toArray());
     store.forgetBefore(store.version());
-    applied = end;
+    applied = slice.end();
     return true;
   }
 

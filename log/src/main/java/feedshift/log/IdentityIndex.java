@@ -18,9 +18,12 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Archived;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -61,9 +64,15 @@ final class IdentityIndex {
   /** This keeps a generation's file under 5 GB. */
   private static final long MAX_GENERATION_EVENTS = 128_000_000;
 
+  private static final Duration DAMAGE_MEMORY = Duration.ofSeconds(2);
+
   /** What was committed up to a point, and is not yet in its generation's store. */
   private record Batch(
-      IdentityTable identities, TreeMap<Long, Long> twins, long generation, Span span) {}
+      IdentityTable identities,
+      TreeMap<Long, Long> twins,
+      long generation,
+      Span span,
+      boolean isUrgent) {}
 
   /** Between them, these hold everything that has left the batches. */
   private record Stores(OldIdentities.Contents old, List<Generation> recent) {}
@@ -94,6 +103,7 @@ final class IdentityIndex {
   private LogPoint batchStart;
   private volatile LogPoint applied;
   private volatile boolean closed;
+  private volatile long damagedCopyUntil;
   private boolean retiring;
 
   /**
@@ -151,6 +161,7 @@ final class IdentityIndex {
     this.partition = partition;
     this.onDamage = onDamage;
     folder = parent.folder(FOLDER);
+    damagedCopyUntil = partition.host().nanoTime();
     batchEvents = Math.clamp(partition.host().heapBytes() / 1024, 1, BATCH_EVENTS);
     // The partition holds its share of what each of the data centers has accepted.
     recentEvents =
@@ -158,8 +169,14 @@ final class IdentityIndex {
             partition.layout().config().recentIdentitiesOrDefault() * Dc.values().length,
             partition.layout().partitions());
     generationEvents = Math.clamp(recentEvents / 2, 1, MAX_GENERATION_EVENTS);
+    Archive archive = partition.archive();
+    OldIdentities.Remote remote =
+        archive == null
+            ? null
+            : new OldIdentities.Remote(archive, partition.folderName() + "/" + FOLDER);
     old =
-        new OldIdentities(partition.host(), folder.folder(OLD_FOLDER), memory(partition), onDamage);
+        new OldIdentities(
+            partition.host(), folder.folder(OLD_FOLDER), remote, memory(partition), onDamage);
     Span retired = Span.decode(old.contents().catalog().end());
     generation = old.contents().catalog().generations();
     generationStart = retired == null ? LogPoint.START : retired.end();
@@ -206,6 +223,47 @@ final class IdentityIndex {
     return applied;
   }
 
+  /** The last entry that a restart would find in the index. */
+  long savedIndex() {
+    Stores now = stores;
+    Span retired = Span.decode(now.old().catalog().end());
+    long index = retired == null ? 0 : retired.end().index();
+    for (Generation each : now.recent()) {
+      Span saved = Span.decode(each.store().savedPosition());
+      if (saved == null || saved.start().index() > index) {
+        break;
+      }
+      index = saved.end().index();
+    }
+    return index;
+  }
+
+  /** About what it takes of the local disk. Safe on any thread. */
+  long localBytes() {
+    return old.localBytes()
+        + stores.recent().stream().mapToLong(each -> each.store().bytes()).sum();
+  }
+
+  boolean hasOldFilesOver(long bytes) {
+    return old.contents().localBytes() > bytes;
+  }
+
+  /** See {@link OldIdentities#archiveOldestFile}. */
+  boolean archiveOldestFile() {
+    try {
+      return old.archiveOldestFile();
+    } catch (Archived busy) {
+      return false;
+    } catch (DamagedData damage) {
+      throw report(damage);
+    }
+  }
+
+  /** Whether a lookup has lately met a damaged file in the archive, where a peer has its own. */
+  boolean hasDamagedCopy() {
+    return damagedCopyUntil - partition.host().nanoTime() > 0;
+  }
+
   /** Whether sorting or compaction has fallen behind, so that ingest should slow down. */
   boolean isBehind() {
     List<Generation> recent = stores.recent();
@@ -222,7 +280,21 @@ final class IdentityIndex {
         && eventsSince(generationStart) < generationEvents) {
       return;
     }
-    unsaved.add(new Batch(identities, twins, generation, new Span(generationStart, applied)));
+    // Nothing more will fill a generation that has ended, so it is saved at once.
+    endBatch(eventsSince(generationStart) >= generationEvents);
+  }
+
+  /** Starts saving all that has been added, so that a restart need not read it from the log. */
+  void saveSoon() {
+    // At a generation's start, the one before it is being saved already.
+    if (!applied.equals(generationStart) && unsaved.size() < BATCHES_WHEN_BEHIND) {
+      endBatch(true);
+    }
+  }
+
+  private void endBatch(boolean isUrgent) {
+    unsaved.add(
+        new Batch(identities, twins, generation, new Span(generationStart, applied), isUrgent));
     identities = new IdentityTable(identities.size() < batchEvents ? 0 : batchEvents);
     twins = new TreeMap<>();
     startBatch();
@@ -350,12 +422,24 @@ final class IdentityIndex {
     }
   }
 
-  /** Reads the disk, so call it away from the loop. Throws {@link Refused} if it cannot. */
+  /** Reads the disk, so call it away from the loop. Throws {@link Archived} or {@link Refused}. */
   Found lookUpOld(SizedEvents events, boolean checksPosts) {
     partition.metrics().coldLookups.inc();
     OldIdentities.Contents contents = stores.old();
     try {
       return new Found(contents, old.lookUp(contents, events.bytes(), checksPosts));
+    } catch (Archived wrongThread) {
+      throw wrongThread;
+    } catch (OldIdentities.DamagedCopy damage) {
+      // A rebuild would read the whole log from the same archive, with no writes meanwhile.
+      if (!hasDamagedCopy()) {
+        LOG.warn(
+            "Old identities of partition {} are damaged in the archive: {}",
+            partition.number(),
+            damage.getMessage());
+      }
+      damagedCopyUntil = partition.host().nanoTime() + DAMAGE_MEMORY.toNanos();
+      throw new Refused(Refused.Reason.NEEDS_ARCHIVE, "old identities are damaged in the archive");
     } catch (DamagedData damage) {
       throw report(damage);
     } catch (CancellationException | UncheckedIOException e) {
@@ -440,6 +524,9 @@ final class IdentityIndex {
       store.append(run.finish(), batch.span().encode());
     }
     store.forgetBefore(store.version());
+    if (batch.isUrgent()) {
+      store.saveSoon();
+    }
     batch.twins().keySet().forEach(unsavedTwins::remove);
     unsaved.remove();
     retireIfDue();

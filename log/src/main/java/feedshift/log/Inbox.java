@@ -15,7 +15,11 @@ final class Inbox {
 
   /** One append. */
   record Request(
-      SizedEvents events, boolean isBulk, boolean isRestore, CompletableFuture<Appended> answer) {
+      SizedEvents events,
+      boolean isBulk,
+      boolean isRestore,
+      boolean mayWait,
+      CompletableFuture<Appended> answer) {
     int weight() {
       return events.bytes().length + REQUEST_OVERHEAD;
     }

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps a replica's identity index level with its log, and rebuilds it after damage. */
 final class IndexKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(IndexKeeper.class);
-  private static final long SLICE_BYTES = 2 << 20;
   private static final Duration RETRY = Duration.ofMillis(200);
 
   private final Partition partition;
@@ -72,23 +71,30 @@ final class IndexKeeper {
       return;
     }
     LogPoint start = index.applied();
-    try {
-      log.get()
-          .read(
-              start.index() + 1,
-              (at, bytes, offset, length) -> {
-                // The log may hold entries that are yet to be delivered.
-                if (at > committedIndex) {
-                  return false;
-                }
+    log.get()
+        .readSlice(
+            start.index() + 1,
+            (at, bytes, offset, length) -> {
+              // The log may hold entries that are yet to be delivered.
+              boolean isWanted = ofGeneration == generation && at <= committedIndex;
+              if (isWanted) {
                 index.add(new LogEntry(at, bytes, offset, length));
-                return index.applied().eventBytes() - start.eventBytes() < SLICE_BYTES;
-              });
-    } catch (DamagedData damage) {
-      LOG.warn(
-          "The index of partition {} waits for its log's repair: {}",
-          partition.number(),
-          damage.getMessage());
+              }
+              return isWanted;
+            },
+            () -> goOn(ofGeneration, start),
+            failure -> {
+              LOG.warn(
+                  "The index of partition {} waits for its log: {}",
+                  partition.number(),
+                  failure.getMessage());
+              goOn(ofGeneration, start);
+            });
+  }
+
+  private void goOn(int ofGeneration, LogPoint start) {
+    if (ofGeneration != generation) {
+      return;
     }
     complete = index.applied().index() >= committedIndex;
     if (!complete) {

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 
 /** The log role's metrics. */
 final class LogMetrics {
@@ -59,6 +60,14 @@ final class LogMetrics {
     }
   }
 
+  void watchDisk(DoubleSupplier secondsLeft) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + "disk_left_seconds")
+        .help("How long until this node refuses writes, if its log grows as in the last hour")
+        .callback(out -> out.call(secondsLeft.getAsDouble()))
+        .register(registry);
+  }
+
   /** Publishes the state of the node's replicas, by partition. */
   void watch(Map<Integer, Replica> replicas) {
     GaugeWithCallback.builder()
@@ -74,6 +83,14 @@ final class LogMetrics {
                     home.toString());
               }
             }))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name(PREFIX + "local_bytes")
+        .help("What a replica keeps on this node's disk")
+        .labelNames("partition")
+        .callback(out ->
+            replicas.forEach((partition, replica) ->
+                out.call((double) replica.localBytes(), partition.toString())))
         .register(registry);
     GaugeWithCallback.builder()
         .name(PREFIX + "leading")

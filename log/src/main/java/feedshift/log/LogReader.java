@@ -5,13 +5,18 @@ import feedshift.core.Dc;
 import feedshift.core.LogApi.Place;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archived;
 import feedshift.views.sort.Search;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Finds and reads ranges of committed events, from memory or from disk. Safe on any thread. */
+/**
+ * Finds and reads ranges of committed events, from memory, disk or the archive. Safe on any thread,
+ * but it throws {@link Archived} unless it is called through {@link Partition#read}.
+ */
 final class LogReader {
   private static final int MAX_LANDMARKS = 8192;
 
@@ -86,7 +91,8 @@ final class LogReader {
 
   /** The {@link StreamChecksum} of a stream up to a committed position. */
   long checksumAt(Dc stream, long position) {
-    LogPoint after = find(point -> point.place().position(stream) >= position);
+    // The entry that reached the position may be very old, so this works back from the next one.
+    LogPoint after = find(point -> point.place().position(stream) > position);
     StreamChecksum checksum = new StreamChecksum(after.checksum(stream));
     forEach(
         Places.with(after.place(), stream, position),
@@ -125,6 +131,17 @@ final class LogReader {
       low = at == 0 ? 1 : landmarks.get(at - 1).index() + 1;
       if (at < landmarks.size() && landmarks.get(at).index() < passing.index()) {
         found = landmarks.get(at);
+      }
+    }
+    // A search for a local entry must not touch the archive.
+    long firstLocal = log.get().firstLocalIndex();
+    if (low < firstLocal && firstLocal < found.index()) {
+      LogPoint probe = readFromDisk(firstLocal, entry -> false);
+      remember(probe);
+      if (test.test(probe)) {
+        found = probe;
+      } else {
+        low = probe.index() + 1;
       }
     }
     // Raft's own records leave gaps, so a probe may land after the index that it asked for.
@@ -168,6 +185,10 @@ final class LogReader {
                 }
                 return stop.isEmpty();
               });
+    } catch (Archived wrongThread) {
+      throw wrongThread;
+    } catch (UncheckedIOException e) {
+      throw new Refused(Refused.Reason.NOT_READY, "cannot read the log: " + e.getMessage());
     } catch (DamagedData damage) {
       throw new Refused(
           Refused.Reason.NOT_READY, "the log is being repaired: " + damage.getMessage());

@@ -4,15 +4,23 @@ import feedshift.consensus.RaftGroups;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
+import feedshift.log.archive.ArchiveProbe;
+import feedshift.log.archive.DiskForecast;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.ObjectStore;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a node's replicas of the log's partitions, and serves {@link LogApi}. */
 public final class LogRole {
+  private static final Duration FORECAST_PERIOD = Duration.ofSeconds(10);
+
   private final Map<Integer, Replica> replicas = new TreeMap<>();
 
   private LogRole() {}
@@ -20,11 +28,16 @@ public final class LogRole {
   /**
    * Opens the replicas that the layout gives this node. Throws {@link NewerFormat} on a later
    * release's files.
+   *
+   * @param store the one that the cluster file names as this data center's archive
    */
-  public static LogRole start(Host host, Layout layout, RaftGroups groups) {
+  public static LogRole start(
+      Host host, Layout layout, RaftGroups groups, @Nullable ObjectStore store) {
     LogRole role = new LogRole();
     Dc home = layout.node(host.node()).dc();
     LogMetrics metrics = new LogMetrics(host.metrics());
+    Archive archive = store == null ? null : openArchive(host, layout, store);
+    ArchiveProbe.start(host, archive);
     Loop upkeep = host.newLoop("log-upkeep");
     RangeService.Caches caches =
         new RangeService.Caches(
@@ -34,14 +47,32 @@ public final class LogRole {
       int[] members = layout.logReplicas(home, partition);
       if (Arrays.stream(members).anyMatch(member -> member == host.node())) {
         Replica replica =
-            new Replica(new Partition(host, layout, partition, home, metrics, upkeep), caches);
+            new Replica(
+                new Partition(host, layout, partition, home, metrics, upkeep, archive), caches);
         replica.join(groups, members);
         role.replicas.put(partition, replica);
       }
     }
     metrics.watch(role.replicas);
+    role.forecastDisk(host, upkeep, metrics);
     role.serve(host);
     return role;
+  }
+
+  private static Archive openArchive(Host host, Layout layout, ObjectStore store) {
+    // The id is free text, and must not be able to name another folder.
+    String cluster = "cluster-" + layout.config().id().replaceAll("[^A-Za-z0-9_-]", "_");
+    return new Archive(host, store, cluster + "/" + layout.node(host.node()).name());
+  }
+
+  private void forecastDisk(Host host, Loop upkeep, LogMetrics metrics) {
+    DiskForecast forecast = new DiskForecast();
+    Runnable sample =
+        () ->
+            forecast.note(
+                host.nanoTime(), replicas.values().stream().mapToLong(Replica::localBytes).sum());
+    upkeep.execute(() -> upkeep.every(FORECAST_PERIOD, sample));
+    metrics.watchDisk(() -> forecast.secondsLeft(host.disk().freeBytes() - DiskReserve.BYTES));
   }
 
   /** Whether every replica here is current and knows its leader. Safe on any thread. */

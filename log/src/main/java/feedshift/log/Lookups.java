@@ -31,9 +31,9 @@ record Lookups(
     if (!recent.committed().place().holds(place)) {
       throw new Refused(Refused.Reason.NOT_READY, "the replica has not committed " + place);
     }
-    return CompletableFuture.supplyAsync(
-        () -> new LogApi.Checksums(checksum(Dc.EAST, place), checksum(Dc.WEST, place)),
-        partition.host().workers());
+    return partition.read(
+        partition.host().workers(),
+        () -> new LogApi.Checksums(checksum(Dc.EAST, place), checksum(Dc.WEST, place)));
   }
 
   private CompletableFuture<LogApi.Known> lookUp(SizedEvents events, @Nullable Found old) {
@@ -47,8 +47,8 @@ record Lookups(
     try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
       if (index.needsOld(events, false, old)) {
         IdentityIndex current = indexKeeper.index();
-        return CompletableFuture.supplyAsync(
-                () -> current.lookUpOld(events, false), partition.host().workers())
+        return partition
+            .read(partition.host().workers(), () -> current.lookUpOld(events, false))
             .thenComposeAsync(found -> lookUp(events, found), loop);
       }
       for (int i = 0; i < saved.length; i++) {

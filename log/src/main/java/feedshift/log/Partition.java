@@ -6,13 +6,33 @@ import feedshift.core.LogApi.Place;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Archived;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition, as this node sees it.
  *
  * @param upkeep the node's thread for jobs that take minutes, so that no shared thread is held up
  */
-record Partition(Host host, Layout layout, int number, Dc home, LogMetrics metrics, Loop upkeep) {
+record Partition(
+    Host host,
+    Layout layout,
+    int number,
+    Dc home,
+    LogMetrics metrics,
+    Loop upkeep,
+    @Nullable Archive archive) {
+  /** Its folder on the node's disk, and in the archive. */
+  String folderName() {
+    return "log-" + number;
+  }
+
   Dc remote() {
     return home.other();
   }
@@ -27,9 +47,33 @@ record Partition(Host host, Layout layout, int number, Dc home, LogMetrics metri
 
   /** This replica's part of one {@code divisor}th of the heap, which the node's replicas share. */
   long heapShare(int divisor) {
+    return share(host.heapBytes() / divisor);
+  }
+
+  /** This replica's part of something that the node's replicas share. */
+  long share(long whole) {
     int replicas =
         Math.ceilDiv(
             layout.partitions() * Layout.RAFT_REPLICAS, layout.nodes(home, Role.LOG).length);
-    return host.heapBytes() / divisor / replicas;
+    return whole / replicas;
+  }
+
+  /** Reads the log or the old identities on these threads, or on the archive's if it needs them. */
+  <T> CompletableFuture<T> read(Executor usual, Supplier<T> read) {
+    return readOn(usual, threads -> CompletableFuture.supplyAsync(read, threads));
+  }
+
+  /** The same for a read that starts itself on the threads that it is given. */
+  <T> CompletableFuture<T> readOn(Executor usual, Function<Executor, CompletableFuture<T>> read) {
+    if (archive == null) {
+      return read.apply(usual);
+    }
+    return archive
+        .retrying(usual, read)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                Archived.isCauseOf(failure)
+                    ? new Refused(Refused.Reason.NOT_READY, "too many reads wait for the archive")
+                    : failure));
   }
 }

@@ -111,9 +111,9 @@ final class RangeService {
             limited(
                 yields ? backgroundRequests : urgentRequests,
                 () ->
-                    CompletableFuture.supplyAsync(
-                        () -> directory.read(place, reading),
-                        yields ? partition.host().background() : partition.host().workers())));
+                    partition.read(
+                        yields ? partition.host().background() : partition.host().workers(),
+                        () -> directory.read(place, reading))));
   }
 
   CompletableFuture<Events> events(EventsQuery query) {
@@ -124,9 +124,9 @@ final class RangeService {
             limited(
                 backgroundRequests,
                 () ->
-                    CompletableFuture.supplyAsync(
-                        () -> readEvents(query.from(), query.to()),
-                        partition.host().background())));
+                    partition.read(
+                        partition.host().background(),
+                        () -> readEvents(query.from(), query.to()))));
   }
 
   CompletableFuture<MirrorApi.Pulled> pull(MirrorApi.Pull pull) {
@@ -143,9 +143,7 @@ final class RangeService {
             news
                 ? limited(
                     urgentRequests,
-                    () ->
-                        CompletableFuture.supplyAsync(
-                            () -> readHomeEvents(pull), partition.host().workers()))
+                    () -> partition.read(partition.host().workers(), () -> readHomeEvents(pull)))
                 : CompletableFuture.completedFuture(new MirrorApi.Pulled(List.of())));
   }
 
@@ -156,9 +154,9 @@ final class RangeService {
     return limited(
         backgroundRequests,
         () ->
-            CompletableFuture.supplyAsync(
-                () -> slice(partition.remote(), pull.position(), pull.maxBytes()),
-                partition.host().background()));
+            partition.read(
+                partition.host().background(),
+                () -> slice(partition.remote(), pull.position(), pull.maxBytes())));
   }
 
   private CompletableFuture<Changes> live(ChangesQuery query) {
@@ -166,12 +164,16 @@ final class RangeService {
     return limited(
             urgentRequests,
             () ->
-                caches
-                    .live()
-                    .get(
-                        new ChangeCache.Range(partition.number(), from, query.to()),
-                        partition.host().workers(),
-                        () -> derive(from, reader.stopAfter(from, query.to(), chunkBytes))))
+                partition.readOn(
+                    partition.host().workers(),
+                    threads ->
+                        caches
+                            .live()
+                            .get(
+                                new ChangeCache.Range(partition.number(), from, query.to()),
+                                threads,
+                                () ->
+                                    derive(from, reader.stopAfter(from, query.to(), chunkBytes)))))
         .thenApply(derived -> answer(query, derived, List.of()));
   }
 
@@ -180,15 +182,20 @@ final class RangeService {
     return limited(
         backgroundRequests,
         () ->
-            CompletableFuture.supplyAsync(
-                    () -> stops(from, query.to()), partition.host().background())
+            partition
+                .read(partition.host().background(), () -> stops(from, query.to()))
                 .thenCompose(stops ->
-                    caches
-                        .replay()
-                        .get(
-                            new ChangeCache.Range(partition.number(), from, stops.getFirst()),
+                    partition
+                        .readOn(
                             partition.host().background(),
-                            () -> derive(from, stops.getFirst()))
+                            threads ->
+                                caches
+                                    .replay()
+                                    .get(
+                                        new ChangeCache.Range(
+                                            partition.number(), from, stops.getFirst()),
+                                        threads,
+                                        () -> derive(from, stops.getFirst())))
                         .thenApply(
                             derived -> answer(query, derived, stops.subList(1, stops.size())))));
   }

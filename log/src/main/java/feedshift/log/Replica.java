@@ -34,6 +34,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Lookups lookups;
   private final Inbox inbox;
   private final DiskReserve diskReserve;
+  private final DiskBudget diskBudget;
   private final Witnesses witnesses;
   private final IndexCheck indexCheck;
   private final Provenance provenance;
@@ -64,7 +65,7 @@ final class Replica implements ReplicatedLog.Listener {
     this.partition = partition;
     Host host = partition.host();
     loop = host.newLoop("log-" + partition.number());
-    folder = host.disk().folder("log-" + partition.number());
+    folder = host.disk().folder(partition.folderName());
     IndexCheck.removeIfForeign(partition, folder);
     indexKeeper = new IndexKeeper(partition, loop, folder, this::log);
     recent =
@@ -85,6 +86,7 @@ final class Replica implements ReplicatedLog.Listener {
             partition, recent, reader, indexKeeper, directory, waiters, witnesses, caches);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
+    diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses);
   }
@@ -96,6 +98,7 @@ final class Replica implements ReplicatedLog.Listener {
             members,
             loop,
             folder.folder("raft"),
+            diskBudget.start(),
             recent.committed().index(),
             this));
     loop.execute(() -> loop.every(TICK, this::tick));
@@ -142,6 +145,11 @@ final class Replica implements ReplicatedLog.Listener {
     return recent.committed();
   }
 
+  /** What it has on the local disk. Safe on any thread. */
+  long localBytes() {
+    return diskBudget.usedBytes(log());
+  }
+
   boolean isLeading() {
     return leadership != null;
   }
@@ -166,6 +174,7 @@ final class Replica implements ReplicatedLog.Listener {
             SizedEvents.checked(append.events(), partition),
             append.isBulk(),
             isRestore,
+            append.mayWait(),
             new CompletableFuture<>());
     if (inbox.add(request)) {
       loop.execute(this::appendWaiting);
@@ -314,6 +323,8 @@ final class Replica implements ReplicatedLog.Listener {
       flaw = objection;
     } else if (!indexKeeper.isComplete()) {
       flaw = "its identity index is being rebuilt";
+    } else if (indexKeeper.index().hasDamagedCopy()) {
+      flaw = "its old identities are damaged in the archive";
     } else if (diskReserve.isBreached()) {
       flaw = "its disk is nearly full";
     } else if (control.silentNanos() > patienceNanos) {

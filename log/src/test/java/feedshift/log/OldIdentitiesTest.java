@@ -46,7 +46,7 @@ class OldIdentitiesTest {
   private static TestCluster cluster(long seed) {
     SimWorld world = new SimWorld(seed);
     world.setMachine(2, 256 << 10);
-    return new TestCluster(world, config -> config.withLog(RECENT));
+    return new TestCluster(world, config -> config.withLog(RECENT, null));
   }
 
   private static Event like(long id, long time, long post) {

@@ -24,6 +24,7 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimWorld;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class TestCluster {
 
   final SimWorld world;
   final Layout layout;
+  final SimObjectStore archive = new SimObjectStore();
 
   /** By data center: what control last heard, and what it answers. */
   final Place[] reported = {Places.START, Places.START};
@@ -146,7 +148,16 @@ final class TestCluster {
   }
 
   void boot(int node) {
-    world.boot(node, host -> roles.put(node, LogRole.start(host, layout, new RaftGroups(host))));
+    world.boot(
+        node,
+        host ->
+            roles.put(
+                node,
+                LogRole.start(
+                    host,
+                    layout,
+                    new RaftGroups(host),
+                    layout.config().archive() == null ? null : archive.connect(host))));
   }
 
   void awaitReady() {

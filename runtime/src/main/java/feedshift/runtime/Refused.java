@@ -24,7 +24,9 @@ public final class Refused extends RuntimeException {
     DISK_FULL,
     FAILED,
     /** The callee stopped leading with the request in its log, where it may yet commit. */
-    IN_DOUBT;
+    IN_DOUBT,
+    /** The answer needs the archive, and the request may not wait for it or has waited in vain. */
+    NEEDS_ARCHIVE;
 
     /** Whether the request may have had its effect, or may still have it. */
     public boolean leavesDoubt() {

@@ -15,6 +15,7 @@ import feedshift.runtime.ForeignData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
@@ -37,6 +38,9 @@ final class Cluster {
   final Shape shape;
   final Layout layout;
   final Diary diary;
+
+  /** Used only if the cluster file names an archive. */
+  final SimObjectStore archive = new SimObjectStore();
 
   /** The clients' machine, which no fault touches. */
   final Loop clients;
@@ -265,7 +269,7 @@ final class Cluster {
         });
     Roles roles;
     try {
-      roles = Roles.start(host, clusterFile);
+      roles = Roles.start(host, clusterFile, _ -> archive.connect(host));
     } catch (ForeignData refusal) {
       diary.note(name(node) + " refuses to start: " + refusal.getMessage());
       readiness[node] = () -> false;

@@ -1,7 +1,10 @@
 package feedshift.simulation;
 
 import feedshift.core.Dc;
+import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimObjectStore;
+import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +78,9 @@ final class Nemesis {
             oldDisks.put(backedUp, world.disk(backedUp).snapshot());
           }
           inject(faults.get(random.nextInt(faults.size())), pick(cluster.nodes(dc)));
+          if (cluster.layout.config().archive() != null) {
+            troubleArchive(pick(cluster.nodes(dc, Role.LOG)));
+          }
           start();
         });
   }
@@ -91,6 +97,7 @@ final class Nemesis {
     cluster.diary.note("the faults stop");
     world.heal();
     cluster.resetDelays();
+    mendArchive();
     for (int node : cluster.all()) {
       world.disk(node).setCapacity(UNLIMITED);
       world.disk(node).cutPowerAfter(Long.MAX_VALUE);
@@ -245,6 +252,32 @@ final class Nemesis {
       takeDown(world::kill, node);
     }
     return names(node) + " " + file + " at " + position + " for " + length + " ";
+  }
+
+  private void troubleArchive(int node) {
+    SimObjectStore archive = cluster.archive;
+    List<String> keys =
+        archive.keys().stream()
+            .filter(key -> key.contains("/" + cluster.name(node) + "/") && key.contains("/raft/"))
+            .toList();
+    if (random.nextBoolean()) {
+      State state = State.values()[random.nextInt(State.values().length)];
+      archive.setState(state);
+      archive.setDelay(Duration.ofMillis(1L << random.nextInt(12)));
+      cluster.diary.note("the archive is slow and " + state);
+      cluster.diary.count("fault: archive " + state, 1);
+      undoLater(this::mendArchive);
+    } else if (!keys.isEmpty() && faults.contains(Fault.DAMAGE) && dataLoss.allowsDamage(node)) {
+      String key = keys.get(random.nextInt(keys.size()));
+      archive.damage(key, random.nextInt(archive.size(key)));
+      cluster.diary.note("damage " + key);
+      cluster.diary.count("damaged: an archived file", 1);
+    }
+  }
+
+  private void mendArchive() {
+    cluster.archive.setState(State.UP);
+    cluster.archive.setDelay(Duration.ofMillis(2));
   }
 
   /** Most faults are short, and a few outlast every timeout. */

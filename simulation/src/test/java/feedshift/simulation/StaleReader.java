@@ -47,7 +47,7 @@ final class StaleReader {
 
   private void ask(Dc dc, Cut cut) {
     long user = loop.random().nextInt(1000);
-    int shard = cluster.layout.shardOf(user);
+    int shard = cluster.layout.sharding().feedsOf(user);
     int inForce = cut.epochs()[shard];
     if (inForce == 1) {
       return;

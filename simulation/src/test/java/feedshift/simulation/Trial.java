@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.core.ArchiveConfig;
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.harness.history.Fault.Reach;
@@ -16,6 +18,7 @@ import java.util.random.RandomGenerator;
 /** One run: a cluster with clients and an operator, and the record of what became of them. */
 final class Trial {
   private static final int NONE = -1;
+  private static final long RECENT_IDENTITIES = 100;
   private static final List<Fault> OF_ONE_NODE =
       List.of(
           Fault.KILL,
@@ -33,10 +36,18 @@ final class Trial {
 
   private Trial(SimWorld world, Shape shape, Diary diary) {
     this.world = world;
-    cluster = new Cluster(world, shape, diary);
+    cluster = new Cluster(world, shape, settingsFor(world.seed(), shape), diary);
     clients = new Clients(cluster);
     operator = new Operator(cluster);
     new StaleReader(cluster).start();
+  }
+
+  /** A negative seed's cluster archives all that it can, and its identities soon grow old. */
+  private static ClusterConfig settingsFor(long seed, Shape shape) {
+    ArchiveConfig archive = ArchiveConfig.inFolder(0, "/archive");
+    return seed < 0
+        ? shape.config().withLog(RECENT_IDENTITIES, new ArchiveConfig.PerDc(archive, archive))
+        : shape.config();
   }
 
   /** A failed run. Its message says what went wrong, and its diary what led to that. */

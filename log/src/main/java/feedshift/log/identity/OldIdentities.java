@@ -11,17 +11,22 @@ import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.ForeignData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.SmallFile;
+import feedshift.runtime.archive.Archive;
+import feedshift.runtime.archive.Archived;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identities of retired generations. An exact repeat has its original's time, so they are filed
@@ -46,10 +51,21 @@ public final class OldIdentities {
   public static final class Contents {
     private final Catalog catalog;
     private final Coverage coverage;
+    private final long localBytes;
 
     private Contents(Catalog catalog) {
       this.catalog = catalog;
       coverage = new Coverage(catalog.files());
+      localBytes =
+          catalog.files().stream()
+              .filter(file -> !file.isArchived())
+              .mapToLong(TimeFile::bytes)
+              .sum();
+    }
+
+    /** The size of the time files that are on the local disk. */
+    public long localBytes() {
+      return localBytes;
     }
 
     public Catalog catalog() {
@@ -72,19 +88,37 @@ public final class OldIdentities {
     }
   }
 
+  /** The archive, and this index's folder in it. */
+  public record Remote(Archive archive, String folder) {}
+
+  /** A time file's copy in the archive is damaged. The local files are sound. */
+  public static final class DamagedCopy extends RuntimeException {
+    DamagedCopy(DamagedData cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   private record Wanted(long time, long key, long actor, long id) {}
 
   private final Host host;
   private final Disk folder;
+  private final @Nullable Remote remote;
   private final long memory;
   private final Consumer<DamagedData> onDamage;
   private final SmallFile<Catalog> catalogFile;
   private final RowStore lasting;
+  private final Object deleting = new Object();
   private volatile Contents contents;
   private volatile boolean closed;
 
   /** Throws {@link DamagedData} if the folder has to be rebuilt. */
-  public OldIdentities(Host host, Disk folder, long memory, Consumer<DamagedData> onDamage) {
+  public OldIdentities(
+      Host host,
+      Disk folder,
+      @Nullable Remote remote,
+      long memory,
+      Consumer<DamagedData> onDamage) {
+    this.remote = remote;
     this.host = host;
     this.folder = folder;
     this.memory = memory;
@@ -93,6 +127,16 @@ public final class OldIdentities {
     Catalog catalog =
         Objects.requireNonNullElse(catalogFile.read(), new Catalog(0, new byte[0], List.of()));
     contents = new Contents(catalog);
+    Set<String> names = Set.copyOf(folder.list());
+    for (TimeFile file : catalog.files()) {
+      if (file.isArchived() && remote == null) {
+        throw new ForeignData(
+            "a part of this node's identity index is in an archive, but the cluster file names none: put the setting back");
+      }
+      if (file.isArchived() && names.contains(file.name())) {
+        folder.delete(file.name());
+      }
+    }
     lasting = Tables.open(host, folder.folder(LASTING), memory, onDamage);
     if (generationsIn(lasting.position()) < catalog.generations()) {
       lasting.close();
@@ -108,6 +152,10 @@ public final class OldIdentities {
     return contents;
   }
 
+  public long localBytes() {
+    return contents.localBytes + lasting.bytes();
+  }
+
   /** The posts and twins of every retired generation. */
   public Snapshot lasting() {
     Snapshot snapshot = Tables.newest(lasting);
@@ -119,7 +167,8 @@ public final class OldIdentities {
 
   /**
    * Reads the sightings that share both identity and time with one of the events. If it checks
-   * posts, it adds the old posts that share a post's identity.
+   * posts, it adds the old posts that share a post's identity. It throws {@link Archived} if it
+   * needs the archive's threads.
    */
   public IdentityTable lookUp(Contents in, byte[] events, boolean checksPosts) {
     IdentityTable found = new IdentityTable(0);
@@ -140,15 +189,84 @@ public final class OldIdentities {
       }
     }
     wanted.sort(Comparator.comparingLong(Wanted::time).thenComparingLong(Wanted::key));
-    for (TimeFile file : wanted.isEmpty() ? List.<TimeFile>of() : in.catalog.files()) {
+    for (TimeFile file : wanted.isEmpty() ? List.<TimeFile>of() : contents.catalog.files()) {
       List<Wanted> covered = wanted.stream().filter(each -> file.covers(each.time())).toList();
-      if (!covered.isEmpty()) {
-        try (DiskFile open = open(file.name())) {
+      if (covered.isEmpty()) {
+        continue;
+      }
+      if (file.isArchived()) {
+        lookUpArchived(file, covered, found);
+      } else {
+        try (DiskFile open = openLocal(file)) {
           lookUp(file.new Reader(open::read), covered, found);
         }
       }
     }
     return found;
+  }
+
+  private void lookUpArchived(TimeFile file, List<Wanted> wanted, IdentityTable found) {
+    Remote at = Objects.requireNonNull(remote);
+    at.archive().requireOwnThread(file.name());
+    Archive.Copy copy =
+        new Archive.Copy(at.folder() + "/" + file.name(), file.bytes(), file.hash());
+    try {
+      lookUp(file.new Reader(at.archive().forLookups(copy)), wanted, found);
+    } catch (DamagedData e) {
+      at.archive().reportDamage();
+      throw new DamagedCopy(e);
+    }
+  }
+
+  /** Opening a file that has just been archived would create it anew, and empty. */
+  private DiskFile openLocal(TimeFile file) {
+    synchronized (deleting) {
+      if (!contents.catalog.files().contains(file)) {
+        throw new Archived(file.name());
+      }
+      return open(file.name());
+    }
+  }
+
+  /**
+   * Moves the oldest local time file to the archive, on its threads. A file with events that are
+   * dated ahead stays until they are past, since fresh events may need it. False if none can go.
+   */
+  public boolean archiveOldestFile() {
+    Remote at = Objects.requireNonNull(remote);
+    long now = host.wallMillis();
+    TimeFile file =
+        contents.catalog.files().stream()
+            .filter(each -> !each.isArchived() && each.lastTime() < now)
+            .findFirst()
+            .orElse(null);
+    if (file == null) {
+      return false;
+    }
+    at.archive().requireOwnThread(file.name());
+    try (DiskFile open = openLocal(file)) {
+      file.check(open::read);
+      Archive.Copy copy =
+          at.archive().put(at.folder() + "/" + file.name(), open::read, file.bytes());
+      replace(file, file.archivedAs(copy.hash()));
+    }
+    return true;
+  }
+
+  private synchronized void replace(TimeFile local, TimeFile archived) {
+    checkOpen();
+    Catalog before = contents.catalog;
+    List<TimeFile> files =
+        before.files().stream().map(each -> each.equals(local) ? archived : each).toList();
+    adopt(new Catalog(before.generations(), before.end(), files));
+    synchronized (deleting) {
+      folder.delete(local.name());
+    }
+  }
+
+  private void adopt(Catalog next) {
+    catalogFile.replaceDurably(next);
+    contents = new Contents(next);
   }
 
   private static void lookUp(TimeFile.Reader file, List<Wanted> wanted, IdentityTable found) {
@@ -166,12 +284,12 @@ public final class OldIdentities {
   }
 
   /**
-   * Copies the next generation, and returns the catalog that includes it. Nothing counts until
+   * Copies the next generation, and returns a catalog with just its files. Nothing counts until
    * {@link #commit} has passed, so after a crash or a failure it is simply done again.
    */
   public Catalog prepare(Snapshot generation, byte[] end, Pacer pacer) {
     Catalog before = contents.catalog();
-    List<TimeFile> files = new ArrayList<>(before.files());
+    List<TimeFile> files;
     try (TimeSort byTime = new TimeSort(host, emptyScratch(), memory, pacer, onDamage);
         RunBuilder run = lasting.newRun(Long.MAX_VALUE, pacer)) {
       CellSink posts = run.table(Tables.IDENTITIES);
@@ -185,9 +303,10 @@ public final class OldIdentities {
           },
           pacer);
       generation.scan(Tables.TWINS, run.table(Tables.TWINS), pacer);
-      files.addAll(write(before.generations(), byTime));
+      files = write(before.generations(), byTime);
       lasting.append(run.finish(), mark(before.generations() + 1, end));
       lasting.forgetBefore(lasting.version());
+      lasting.saveSoon();
     } finally {
       deleteScratch();
     }
@@ -236,14 +355,15 @@ public final class OldIdentities {
     return file == null ? List.of() : List.of(file);
   }
 
-  /** Durably adopts a prepared catalog. False if its posts and twins are not yet durable. */
+  /** Durably adds a prepared generation. False if its posts and twins are not yet durable. */
   public synchronized boolean commit(Catalog prepared) {
     checkOpen();
     if (!Arrays.equals(lasting.savedPosition(), mark(prepared.generations(), prepared.end()))) {
       return false;
     }
-    catalogFile.replaceDurably(prepared);
-    contents = new Contents(prepared);
+    List<TimeFile> files = new ArrayList<>(contents.catalog.files());
+    files.addAll(prepared.files());
+    adopt(new Catalog(prepared.generations(), prepared.end(), files));
     return true;
   }
 

@@ -7,6 +7,7 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
+import feedshift.runtime.archive.ObjectStore.Source;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rootAt where the root page starts; it ends the file
  * @param levels the pages that a lookup reads
+ * @param hash that of its copy in the archive, or 0 while it is local
  * @param spans the first and last time of each stretch that has cells, in order
  */
-public record TimeFile(String name, long bytes, long rootAt, int levels, long[] spans) {
+public record TimeFile(String name, long bytes, long rootAt, int levels, long[] spans, long hash) {
   private static final int VERSION = 1;
   private static final int PAGE_BYTES = 4096;
   private static final int WRITE_BYTES = 256 << 10;
@@ -31,9 +33,31 @@ public record TimeFile(String name, long bytes, long rootAt, int levels, long[] 
   /** With several spans, a few very old events do not make a file cover all the time since. */
   private static final int MOST_GAPS = 15;
 
-  /** Reads a part of the file. */
-  interface Source {
-    void read(long position, byte[] into, int offset, int length);
+  boolean isArchived() {
+    return hash != 0;
+  }
+
+  TimeFile archivedAs(long copysHash) {
+    return new TimeFile(name, bytes, rootAt, levels, spans, copysHash);
+  }
+
+  /** Reads every page, and throws {@link DamagedData} at a bad one. */
+  void check(Source source) {
+    check(source, rootAt, (int) (bytes - rootAt), levels - 1);
+  }
+
+  private void check(Source source, long position, int length, int level) {
+    Page page = read(source, position, length);
+    for (int cell = 0; level > 0 && cell < page.times.size(); cell++) {
+      ByteReader child = page.value(cell);
+      check(source, child.getVarLong(), (int) child.getVarLong(), level - 1);
+    }
+  }
+
+  private Page read(Source source, long position, int length) {
+    byte[] content = new byte[length];
+    source.read(position, content, 0, length);
+    return new Page(name, position, content);
   }
 
   boolean covers(long time) {
@@ -59,9 +83,7 @@ public record TimeFile(String name, long bytes, long rootAt, int levels, long[] 
       for (int level = levels - 1; ; level--) {
         Page page = pages[level];
         if (page == null || page.position != position) {
-          byte[] content = new byte[length];
-          source.read(position, content, 0, length);
-          page = new Page(name, position, content);
+          page = read(source, position, length);
           pages[level] = page;
         }
         ByteReader value = page.find(time, key, level == 0);
@@ -111,7 +133,11 @@ public record TimeFile(String name, long bytes, long rootAt, int levels, long[] 
       if (low == 0 || (exact && compare(low - 1, time, key) != 0)) {
         return null;
       }
-      int at = keysAt.getInt(low - 1) + Long.BYTES;
+      return value(low - 1);
+    }
+
+    ByteReader value(int cell) {
+      int at = keysAt.getInt(cell) + Long.BYTES;
       return new ByteReader(new ByteReader(content, at, content.length - at).getSized());
     }
 
@@ -225,7 +251,7 @@ public record TimeFile(String name, long bytes, long rootAt, int levels, long[] 
       LongArrayList spans = LongArrayList.of(firstTime, lastTime);
       widestGaps.forEach(gap -> spans.addAll(LongArrayList.of(gap.after(), gap.before())));
       spans.unstableSort(null);
-      return new TimeFile(name, written, rootAt, levels.size(), spans.toLongArray());
+      return new TimeFile(name, written, rootAt, levels.size(), spans.toLongArray(), 0);
     }
   }
 }

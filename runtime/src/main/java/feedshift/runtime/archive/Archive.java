@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -40,7 +41,7 @@ public final class Archive {
   private final int blockBytes;
   private final AtomicInteger tasks = new AtomicInteger();
   private final Counter bytes;
-  private final Counter failures;
+  private final AtomicLong damageCount = new AtomicLong();
 
   /** The prefix starts every key. No other node may use it. */
   public Archive(Host host, ObjectStore store, String prefix) {
@@ -49,19 +50,18 @@ public final class Archive {
     this.prefix = prefix;
     cache = new ReadCache(Math.min(host.heapBytes() / 16, 64 << 20));
     blockBytes = Math.clamp(host.heapBytes() / 256, 512, MOST_BLOCK_BYTES);
-    bytes = counter("bytes", "Bytes that went to and from the archive", "direction");
-    failures = counter("failures", "Calls that found the archive out of reach or damaged", "cause");
-    failures.initLabelValues("unreachable");
-    failures.initLabelValues("damaged");
+    bytes =
+        Counter.builder()
+            .name("feedshift_archive_bytes_total")
+            .help("Bytes that went to and from the archive")
+            .labelNames("direction")
+            .withoutExemplars()
+            .register(host.metrics());
   }
 
-  private Counter counter(String name, String help, String label) {
-    return Counter.builder()
-        .name("feedshift_archive_" + name + "_total")
-        .help(help)
-        .labelNames(label)
-        .withoutExemplars()
-        .register(host.metrics());
+  /** How often a read has found an object missing or damaged. */
+  public long damageCount() {
+    return damageCount.get();
   }
 
   /** Runs tasks that may use the archive. If too many wait, a task runs without that right. */
@@ -100,7 +100,7 @@ public final class Archive {
   public Copy put(String name, Source content, long size) {
     requireOwnThread(name);
     Copy copy = new Copy(name, size, hashOf(content, size));
-    counting(() -> store.put(keyOf(copy), content, size));
+    store.put(keyOf(copy), content, size);
     bytes.labelValues("up").inc(size);
     if (!isIntact(copy)) {
       throw new UncheckedIOException(
@@ -111,22 +111,22 @@ public final class Archive {
 
   /** Reads the whole copy from the store, and compares its hash. */
   public boolean isIntact(Copy copy) {
+    requireOwnThread(copy.name());
+    boolean isIntact;
     try {
-      if (hashOf(uncached(copy), copy.size()) == copy.hash()) {
-        return true;
-      }
-      reportDamage();
-    } catch (Archived wrongThread) {
-      throw wrongThread;
+      isIntact = hashOf(uncached(copy), copy.size()) == copy.hash();
     } catch (DamagedData missing) {
-      cache.clear();
+      isIntact = false;
     }
-    return false;
+    if (!isIntact) {
+      reportDamage();
+    }
+    return isIntact;
   }
 
   /** A reader has found bytes that fail their checksum. They must not stay in the cache. */
   public void reportDamage() {
-    failures.labelValues("damaged").inc();
+    damageCount.incrementAndGet();
     cache.clear();
   }
 
@@ -134,7 +134,7 @@ public final class Archive {
   public Source uncached(Copy copy) {
     return (position, into, offset, length) -> {
       requireOwnThread(copy.name());
-      counting(() -> store.read(keyOf(copy), position, into, offset, length));
+      store.read(keyOf(copy), position, into, offset, length);
       bytes.labelValues("down").inc(length);
     };
   }
@@ -179,15 +179,6 @@ public final class Archive {
   public void requireOwnThread(String name) {
     if (!mayWait.get()) {
       throw new Archived(name);
-    }
-  }
-
-  private void counting(Runnable call) {
-    try {
-      call.run();
-    } catch (UncheckedIOException | DamagedData e) {
-      failures.labelValues(e instanceof DamagedData ? "damaged" : "unreachable").inc();
-      throw e;
     }
   }
 

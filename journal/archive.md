@@ -1,0 +1,32 @@
+# The archive
+
+## The problem
+
+The log grew on local disks for ever, and so did control's. An archive is slower and less reliable than a disk, and the log's readers ran on
+the threads that acknowledge writes and serve live changes.
+
+## Choices
+
+None of the alternatives below was built, so they have no figures.
+
+| question | chosen | why not the other |
+| --- | --- | --- |
+| one copy for a partition, or one for each replica | one for each | With one, a single damaged object loses events, and replicas must agree on who uploads. With three, the existing repair from a peer mends the archive too. It costs three times the storage |
+| keys by position, or by content | by content | A refilled data center reuses Raft indexes, and an old disk still names old objects. A hash in the key means that nothing is ever overwritten by other bytes |
+| upload when a segment is full, or when it must leave | when it must leave | The check comes just before the delete, and there is no state between the two. A probe finds wrong settings early |
+| download whole segments, or read ranges | ranges, through a small cache | A search for a position probes many segments, and downloads would need room on the disk that the limit is to save |
+| predict which reads need the archive, or find out | find out | A read throws on any thread but the archive's own, and is repeated there. So a reader that nobody thought of fails, and cannot block a loop |
+| rebuild the index after damage to an archived file of identities | hand over the lead | A wrong bucket would make all three replicas delete their indexes, and stop every write |
+
+Control uses the same machinery without an archive: it deletes segments behind its checkpoint. A replica that is too far behind takes a peer's state and its last two entries,
+so Raft restarts from entries that it holds, as it always did.
+
+## What went wrong on the way
+
+- A gateway merges many requests into one append, and has two in flight. So one old event would have held fresh ones behind the archive. The leader now refuses such an append at once, and the
+  gateway sends its requests singly.
+- The mirror's checksum was worked out from the entry that had reached the asked position. For a data center that had long written nothing, that entry was archived, and its next fresh event
+  waited for the archive. It is now worked back from the next entry.
+- A segment stays until the derived stores have saved it, or a restart would need the archive. The post directory saved only every 30 seconds, which broke a small limit. Both now save once for each segment.
+- Recalling a damaged object as an empty file would have hidden good copies on all three replicas, had the bucket only seemed empty for a while. A recalled segment now keeps what can be read, and goes back if its copy proves whole.
+- A copy arrives in batches, so a refilled replica's segments would have ended elsewhere, and left its old objects behind. Segments now end at the same entry however they arrive.

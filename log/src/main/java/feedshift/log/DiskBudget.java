@@ -1,0 +1,104 @@
+package feedshift.log;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.consensus.Retention;
+import feedshift.core.ArchiveConfig;
+import feedshift.runtime.Loop;
+import feedshift.runtime.archive.Archive;
+import java.time.Duration;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Divides a replica's share of the node's local limit. The post directory and the identity index
+ * come first, since live traffic needs them, but old identities get a quarter at most. The log gets
+ * the rest.
+ */
+final class DiskBudget {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration SAVE_PERIOD = Duration.ofMillis(250);
+
+  /** The rest is for merges, and for what is written while a segment is on its way out. */
+  private static final double FILLED = 0.8;
+
+  private static final int LEAST_SEGMENTS = 16;
+  private static final long LEAST_SEGMENT_BYTES = 4 << 10;
+  private static final long MOST_SEGMENT_BYTES = 64 << 20;
+
+  private final Partition partition;
+  private final Loop loop;
+  private final IndexKeeper indexKeeper;
+  private final DirectoryKeeper directory;
+  private long savedAtBytes;
+
+  DiskBudget(Partition partition, Loop loop, IndexKeeper indexKeeper, DirectoryKeeper directory) {
+    this.directory = directory;
+    this.partition = partition;
+    this.loop = loop;
+    this.indexKeeper = indexKeeper;
+  }
+
+  /** Starts archiving old identities, and says what is to become of the log's old segments. */
+  Retention start() {
+    Archive archive = partition.archive();
+    if (archive == null) {
+      return new Retention.Local();
+    }
+    ArchiveConfig config =
+        Objects.requireNonNull(partition.layout().config().archiveOf(partition.home()));
+    long share = partition.share(config.localMb() << 20);
+    long segmentBytes = Math.clamp(share / LEAST_SEGMENTS, LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
+    loop.execute(() -> {
+      archiveIdentities(archive, share / 4);
+      loop.every(SAVE_PERIOD, () -> saveIfPast(segmentBytes));
+    });
+    return new Retention.Archiving(
+        archive,
+        partition.folderName() + "/raft",
+        segmentBytes,
+        () -> (long) (FILLED * share) - derivedBytes(),
+        () -> Math.min(indexKeeper.index().savedIndex(), directory.savedIndex()));
+  }
+
+  /** What the replica has on the local disk. Safe on any thread. */
+  long usedBytes(ReplicatedLog log) {
+    return log.localBytes() + derivedBytes();
+  }
+
+  /**
+   * A segment stays until the derived stores have saved it, so they must save as often as one
+   * fills.
+   */
+  private void saveIfPast(long bytes) {
+    long end = indexKeeper.index().applied().eventBytes();
+    if (Math.abs(end - savedAtBytes) >= bytes) {
+      savedAtBytes = end;
+      indexKeeper.index().saveSoon();
+      directory.saveSoon();
+    }
+  }
+
+  private long derivedBytes() {
+    return indexKeeper.index().localBytes() + directory.localBytes();
+  }
+
+  private void archiveIdentities(Archive archive, long limit) {
+    IdentityIndex index = indexKeeper.index();
+    Runnable again = () -> archiveIdentities(archive, limit);
+    if (!index.hasOldFilesOver(limit)) {
+      loop.schedule(PERIOD, again);
+      return;
+    }
+    loop.offload(
+        archive.threads(),
+        index::archiveOldestFile,
+        moved -> loop.schedule(moved ? Duration.ZERO : PERIOD, again),
+        failure -> {
+          // The archive's probe tells the operator.
+          LOG.debug("The old identities of partition {} stay local", partition.number(), failure);
+          loop.schedule(PERIOD, again);
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.CROWD;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimObjectStore.State;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clusters whose logs are nearly all in the archive. A negative seed gives such a cluster. */
+class ArchiveScenariosTest {
+  private static final int LIKES = 4000;
+
+  private final List<String> likes = new ArrayList<>();
+
+  private void play(long seed, Consumer<Scenario> script) {
+    Scenario.play(
+        seed,
+        64 << 10,
+        s -> {
+          s.app.save(EAST, s.app.review(AUTHOR, 1, "the first"));
+          while (likes.size() < LIKES) {
+            List<String> batch =
+                App.each(CROWD + likes.size(), 50, user -> s.app.like(user, 1, AUTHOR, 1));
+            s.app.save(likes.size() % 100 == 0 ? EAST : WEST, batch);
+            likes.addAll(batch);
+            s.runMillis(100);
+          }
+          s.runMillis(2000);
+          for (int node : s.east(Role.LOG)) {
+            assertThat(archivedBytes(s, node)).isGreaterThan(5 * localLogBytes(s.world.disk(node)));
+          }
+          script.accept(s);
+          s.inBothOnceFresh(dc ->
+              assertThat(s.app.counter(dc, OF_AUTHOR + "/posts/1", "likes")).isEqualTo(LIKES));
+        });
+  }
+
+  private static long archivedBytes(Scenario s, int node) {
+    return s.cluster.archive.keys().stream()
+        .filter(key -> key.contains("/" + s.cluster.name(node) + "/") && key.contains(".log."))
+        .mapToLong(s.cluster.archive::size)
+        .sum();
+  }
+
+  private static long localLogBytes(SimDisk disk) {
+    return disk.files().stream()
+        .filter(file -> file.startsWith("log-") && file.endsWith(".log"))
+        .mapToLong(disk::size)
+        .sum();
+  }
+
+  @Test
+  void aMoveARollbackAnExportAndAnEmptyReplicaReadTheArchive() {
+    play(
+        -1,
+        s -> {
+          s.clients.excusing(() -> {
+            int node = s.east(Role.LOG)[0];
+            s.world.kill(node);
+            s.world.disk(node).wipe();
+            s.cluster.start(node);
+            s.cluster.awaitReady(Duration.ofSeconds(20));
+          });
+          s.operator.reach("start", "moved");
+          s.operator.reach("finish", "finished");
+          s.operator.reach("rollback", "idle");
+          Http.Call export = new Http.Call("GET", "/v1/admin/export", "admin", null, new byte[0]);
+          assertThat(
+                  s.app
+                      .answer(WEST, export)
+                      .text()
+                      .lines()
+                      .filter(line -> line.contains("\"author\":\"" + AUTHOR)))
+              .hasSize(LIKES);
+          assertThat(s.app.answer(WEST, App.write(likes)).text())
+              .contains("\"duplicates\":" + LIKES);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anArchiveThatIsDownOrSlowFailsOnlyTheRequestsWithOldEvents(boolean isDown) {
+    play(
+        -2,
+        s -> {
+          // The random clients send old events again, which here are in the archive too.
+          s.clients.stop();
+          s.runMillis(1000);
+          s.cluster.archive.setState(isDown ? State.DOWN : State.UP);
+          s.cluster.archive.setDelay(Duration.ofSeconds(isDown ? 0 : 10));
+          for (int round = 0; round < 10; round++) {
+            List<Integer> statuses = new ArrayList<>();
+            int gateway = s.app.gateway(EAST);
+            long start = s.world.nanoTime();
+            long id = 100_000L + round;
+            s.cluster.send(
+                gateway, App.write(likes.subList(0, 800)), reply -> statuses.add(reply.status()));
+            Http.Call fresh =
+                App.write(App.each(CROWD, 20, user -> s.app.checkin(user, id, 7777777)));
+            assertThat(s.cluster.call(gateway, fresh).status()).isEqualTo(200);
+            assertThat(s.world.nanoTime() - start).isLessThan(Duration.ofMillis(50).toNanos());
+            s.runMillis(500);
+            assertThat(s.app.counter(WEST, "/v1/restaurants/7777777", "checkins"))
+                .isEqualTo(20L * (round + 1));
+            s.world.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(5));
+            assertThat(statuses).containsExactly(503);
+          }
+          s.cluster.archive.setState(State.UP);
+          s.cluster.archive.setDelay(Duration.ofMillis(2));
+          assertThat(s.app.answer(EAST, App.write(likes.subList(0, 800))).text())
+              .contains("\"duplicates\":800");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, -2, -3, -4})
+  void everyPromiseHoldsUnderRandomFaults(long seed) {
+    assertThat(Trial.random(seed).cluster.diary.counts().get("checked: same in the end"))
+        .isPositive();
+  }
+}

@@ -1,0 +1,139 @@
+package feedshift.system;
+
+import static feedshift.system.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The east archives its log in a bucket of a real S3 server, and the west in a folder. */
+@Order(SharedCluster.LAST)
+class LogArchiveIT {
+  private static final int LOCAL_MB = 16;
+
+  @TempDir Path temp;
+
+  private final List<ObjectNode> edits = new ArrayList<>();
+
+  @Test
+  void aClusterWorksWithMostOfItsLogInAnArchiveThatFails() throws IOException {
+    SharedCluster.makeRoom();
+    Path mount = Files.createDirectory(temp.resolve("mount"));
+    try (S3Server s3 = new S3Server(temp.resolve("s3"));
+        Cluster cluster = new Cluster(Shell.LAUNCHER, temp.resolve("cluster")).up()) {
+      Town town = new Town();
+      town.writeAndCheck(cluster.east());
+      cluster.down();
+      ObjectNode file = (ObjectNode) cluster.file();
+      ObjectNode archive = file.putObject("archive");
+      archive.putObject("west").put("local_mb", LOCAL_MB).put("folder", mount.toString());
+      archive
+          .putObject("east")
+          .put("local_mb", LOCAL_MB)
+          .put("endpoint", s3.endpoint())
+          .put("region", S3Server.REGION)
+          .put("bucket", S3Server.BUCKET)
+          .put("access_key", S3Server.ACCESS_KEY)
+          .put("secret_key", S3Server.SECRET_KEY);
+      Files.writeString(cluster.dir().resolve("cluster.json"), file.toString());
+      cluster.up();
+      write(cluster, 24);
+      awaitSmallDisks(cluster);
+
+      s3.setFrozen(true);
+      Files.move(mount, temp.resolve("unmounted"));
+      write(cluster, 24);
+      town.writeAndCheck(cluster.west());
+      town.awaitIn(cluster);
+      assertThat(logNodes(cluster)).allMatch(node -> logBytes(node) > LOCAL_MB << 20);
+      assertThat(mount).doesNotExist();
+      s3.setFrozen(false);
+      Files.move(temp.resolve("unmounted"), mount);
+      awaitSmallDisks(cluster);
+
+      JsonNode emptied = logNodes(cluster).getFirst();
+      String name = emptied.path("name").asString();
+      cluster.kill(name);
+      Shell.run("rm", "-r", emptied.path("data_dir").asString()).succeeded();
+      cluster.start(name);
+
+      // Without its index, a node reads its log from the start, and so meets the lost object.
+      JsonNode damaged = logNodes(cluster).get(1);
+      String other = damaged.path("name").asString();
+      String first = other + "/log-0/raft/00000000000000000001.log";
+      String lost = s3.keys().stream().filter(key -> key.contains(first)).findFirst().orElseThrow();
+      s3.delete(lost);
+      cluster.kill(other);
+      Shell.run("rm", "-r", damaged.path("data_dir").asString() + "/log-0/identities").succeeded();
+      cluster.start(other);
+      eventually(() -> assertThat(s3.keys()).contains(lost));
+
+      cluster.moveToRowStore();
+      cluster.ask("finish", "{}");
+      cluster.awaitAll("finished");
+      cluster.rollBack();
+      town.awaitIn(cluster);
+      for (String dc : Cluster.DCS) {
+        assertThat(cluster.command("export", "--dc", dc).succeeded().out().lines())
+            .filteredOn(line -> line.contains("long edit"))
+            .hasSize(edits.size());
+      }
+      assertThat(cluster.west().save(edits.subList(0, 50)).ok().path("saved").asInt()).isZero();
+      awaitSmallDisks(cluster);
+    }
+  }
+
+  /** Edits of posts that never come fill the log, and cost the stores little. */
+  private void write(Cluster cluster, int megabytes) {
+    List<ObjectNode> posts =
+        Stream.generate(() -> Events.checkin(Events.newId())).limit(32).toList();
+    for (int i = 0; i < megabytes; i++) {
+      List<ObjectNode> batch =
+          IntStream.range(0, 64)
+              .mapToObj(n -> posts.get(n % posts.size()))
+              .map(post ->
+                  Events.about(post, "edit", post.path("actor").asLong())
+                      .put("text", "long edit ".repeat(1640)))
+              .toList();
+      (i % 2 == 0 ? cluster.east() : cluster.west()).save(batch).ok();
+      edits.addAll(batch);
+    }
+  }
+
+  private static List<JsonNode> logNodes(Cluster cluster) {
+    return cluster
+        .file()
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("roles").toString().contains("\"log\""))
+        .toList();
+  }
+
+  private static void awaitSmallDisks(Cluster cluster) {
+    eventually(
+        () -> assertThat(logNodes(cluster)).allMatch(node -> logBytes(node) < LOCAL_MB << 20));
+  }
+
+  private static long logBytes(JsonNode node) {
+    File data = new File(node.path("data_dir").asString());
+    return Stream.of(data.listFiles((_, name) -> name.startsWith("log-")))
+        .mapToLong(LogArchiveIT::size)
+        .sum();
+  }
+
+  private static long size(File file) {
+    File[] inside = file.listFiles();
+    return inside == null ? file.length() : Stream.of(inside).mapToLong(LogArchiveIT::size).sum();
+  }
+}

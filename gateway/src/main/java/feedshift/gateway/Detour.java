@@ -140,7 +140,7 @@ final class Detour<Q, R> {
         };
     return new Kind<>(
         direct,
-        new Method<>(id, "detour_" + direct.name(), errands, direct.answer(), false),
+        new Method<>(id, "detour_" + direct.name(), errands, direct.answer(), false, null),
         timeout);
   }
 }

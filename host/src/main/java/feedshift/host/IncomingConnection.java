@@ -51,7 +51,7 @@ final class IncomingConnection extends Connection {
   IncomingConnection(Transport transport, Channel channel, Server server) {
     super(transport, channel);
     this.server = server;
-    challenge = new Handshake.Challenge(transport.handshake().newNonce());
+    challenge = transport.handshake().newChallenge();
   }
 
   @Override
@@ -97,7 +97,9 @@ final class IncomingConnection extends Connection {
     if (caller != null) {
       throw new DamagedData("a request came before the welcome");
     }
-    Handshake.Caller proven = transport.handshake().checkHello(challenge, transport.self(), frame);
+    Handshake.Proven hello = transport.handshake().checkHello(challenge, transport.self(), frame);
+    Handshake.Caller proven = hello.caller();
+    speak(hello.version(), proven.from());
     if (transport.isDisplaced(proven)) {
       throw new DamagedData("its cluster file puts the caller at another address");
     }
@@ -113,7 +115,7 @@ final class IncomingConnection extends Connection {
     }
     Runnable welcome =
         () -> {
-          sendHandshake(transport.handshake().welcome(challenge, proven));
+          sendHandshake(transport.handshake().welcome(challenge, hello));
           establish();
         };
     server.supersede(proven.loop(), channel, () -> server.latency().after(() -> onThread(welcome)));
@@ -171,7 +173,13 @@ final class IncomingConnection extends Connection {
   }
 
   private <Q, R> void handle(long callId, Server.Service<Q, R> service, ByteReader frame) {
-    Method<Q, R> method = service.method();
+    Method<Q, R> method = spoken(service.method());
+    if (method == null) {
+      if (callId != Frames.ONE_WAY) {
+        send(Frames.refusal(callId, Frames.notInVersion1(service.method())));
+      }
+      return;
+    }
     CompletableFuture<R> outcome;
     try {
       int from = Objects.requireNonNull(caller).from();

@@ -1,6 +1,11 @@
 package feedshift.host;
 
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -21,9 +26,14 @@ final class OutgoingConnection extends Connection {
   private static final int TICKS_BEFORE_PING = 2;
   private static final int TICKS_BEFORE_GIVING_UP = 6;
 
+  /** A request for the other data center, in both versions, until the handshake has chosen one. */
+  private record Held(long callId, Method<?, ?> method, ByteWriter frame, @Nullable ByteWriter inVersion1) {}
+
   private final Peer peer;
   private final PendingCalls calls;
   private final Handshake.Caller caller;
+  private final List<Held> held = new ArrayList<>();
+  private long heldBytes;
   private Handshake.@Nullable Challenge challenge;
   private boolean owedAWord = true;
   private int silentTicks;
@@ -42,6 +52,39 @@ final class OutgoingConnection extends Connection {
     loop.register(channel);
     transport.locate(
         caller.to(), address -> transport.threads().execute(loop, () -> connectTo(address)));
+  }
+
+  /** Queues a request, or says why it cannot go. */
+  <Q> @Nullable Refused request(long callId, Method<Q, ?> method, Q request) {
+    if (isBackedUp() || heldBytes >= BACKLOG_BYTES) {
+      return new Refused(Refused.Reason.OVERLOADED, "too much waits to be sent to " + peer.name());
+    }
+    Method<Q, ?> spoken = isEstablished() ? spoken(method) : method;
+    if (spoken == null) {
+      return Frames.notInVersion1(method);
+    }
+    ByteWriter frame = Frames.request(callId, spoken, request);
+    if (frame.size() > Frames.MAX_BYTES) {
+      return Frames.tooLarge(method);
+    }
+    if (isEstablished() || !transport.isAbroad(caller.to())) {
+      send(frame);
+    } else {
+      Method<Q, ?> old = method.inVersion1();
+      heldBytes += frame.size();
+      held.add(new Held(callId, method, Frames.detach(frame), old == null ? null : Frames.detach(Frames.request(callId, old, request))));
+    }
+    return null;
+  }
+
+  private void release(Held request) {
+    heldBytes -= request.frame().size();
+    ByteWriter frame = version() == Handshake.FIRST_VERSION ? request.inVersion1() : request.frame();
+    if (frame == null) {
+      calls.refuse(request.callId(), Frames.notInVersion1(request.method()));
+    } else {
+      send(frame);
+    }
   }
 
   /** Pings a peer that should have spoken, and gives up on one that stays silent. */
@@ -72,11 +115,14 @@ final class OutgoingConnection extends Connection {
   void onHandshakeFrame(ByteReader frame) {
     if (challenge == null) {
       challenge = Handshake.readChallenge(frame);
-      sendHandshake(transport.handshake().hello(challenge, caller));
+      speak(challenge.commonVersion(), caller.to());
+      sendHandshake(transport.handshake().hello(challenge, caller, version()));
     } else {
-      transport.handshake().checkVerdict(challenge, caller, frame);
+      transport.handshake().checkVerdict(challenge, new Handshake.Proven(caller, version()), frame);
       peer.connected();
       establish();
+      held.forEach(this::release);
+      held.clear();
     }
   }
 
@@ -84,7 +130,7 @@ final class OutgoingConnection extends Connection {
   void onFrame(ByteReader frame) {
     owedAWord = false;
     if (frame.hasRemaining()) {
-      calls.complete(peer, frame);
+      calls.complete(peer, this, frame);
     }
   }
 

@@ -1,6 +1,5 @@
 package feedshift.host;
 
-import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import io.netty.channel.ChannelException;
@@ -48,16 +47,11 @@ final class Peer {
     if (connection == null) {
       return backingOff;
     }
-    if (connection.isBackedUp()) {
-      return new Refused(Refused.Reason.OVERLOADED, "too much waits to be sent to " + name());
+    Refused refusal = connection.request(callId, method, request);
+    if (refusal == null) {
+      idleTicks = 0;
     }
-    ByteWriter frame = Frames.request(callId, method, request);
-    if (frame.size() > Frames.MAX_BYTES) {
-      return Frames.tooLarge(method);
-    }
-    connection.send(frame);
-    idleTicks = 0;
-    return null;
+    return refusal;
   }
 
   Departures departures() {

@@ -83,11 +83,16 @@ final class Transport implements AutoCloseable {
         && caller.place() != placeOf(caller.from());
   }
 
+  /** Whether both this process and the other are nodes, and of different data centers. */
+  boolean isAbroad(int node) {
+    return self != TOOL && node != TOOL && layout.knows(node) && layout.node(node).dc() != layout.node(self).dc();
+  }
+
   /** Finds where this process reaches a node, and passes that on, from any thread. */
   void locate(int node, Consumer<InetSocketAddress> then) {
     ClusterConfig.Node target = layout.node(node);
     boolean relayed =
-        self != TOOL && target.dc() != layout.node(self).dc() && target.relayPort() != 0;
+        isAbroad(node) && target.relayPort() != 0;
     Runnable lookUp =
         () ->
             then.accept(

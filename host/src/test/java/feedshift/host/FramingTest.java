@@ -87,12 +87,12 @@ class FramingTest {
   @Test
   void aProofHoldsOnlyUnchangedAndForItsOwnChallenge() {
     Handshake handshake = new Handshake("secret");
-    var challenge = new Handshake.Challenge(handshake.newNonce());
+    var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
-    byte[] hello = handshake.hello(challenge, caller).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from()).isEqualTo(1);
+    byte[] hello = handshake.hello(challenge, caller, Handshake.VERSION).toArray();
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from()).isEqualTo(1);
 
-    var later = new Handshake.Challenge(handshake.newNonce());
+    var later = handshake.newChallenge();
     assertThatThrownBy(() -> handshake.checkHello(later, 2, new ByteReader(hello)))
         .isInstanceOf(DamagedData.class);
     for (int bit = 0; bit < hello.length * 8; bit++) {
@@ -101,8 +101,9 @@ class FramingTest {
       assertThatThrownBy(() -> handshake.checkHello(challenge, 2, new ByteReader(changed)))
           .isInstanceOf(DamagedData.class);
     }
-    byte[] forged = new Handshake("guess").welcome(challenge, caller).toArray();
-    assertThatThrownBy(() -> handshake.checkVerdict(challenge, caller, new ByteReader(forged)))
+    var proven = new Handshake.Proven(caller, Handshake.VERSION);
+    byte[] forged = new Handshake("guess").welcome(challenge, proven).toArray();
+    assertThatThrownBy(() -> handshake.checkVerdict(challenge, proven, new ByteReader(forged)))
         .isInstanceOf(DamagedData.class);
   }
 }

@@ -56,6 +56,11 @@ public final class ByteReader {
     return position - length;
   }
 
+  /** Passes over bytes, and returns a reader of just those. */
+  ByteReader part(int length) {
+    return new ByteReader(bytes, skip(length), length);
+  }
+
   public int getByte() {
     return bytes[skip(1)] & 0xff;
   }

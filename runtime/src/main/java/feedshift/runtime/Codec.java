@@ -13,7 +13,15 @@ public interface Codec<T> {
    * List of any of the object types. One marked Nullable may be null.
    */
   static <T> Codec<T> of(Class<T> type) {
-    return RecordCodec.create(type);
+    return RecordCodec.PACKED.create(type);
+  }
+
+  /**
+   * As {@link #of}, for a message between nodes, whose records may gain fields at their ends. A
+   * reader skips the fields that it does not know, and reads missing ones as zero, empty or null.
+   */
+  static <T> Codec<T> ofMessage(Class<T> type) {
+    return RecordCodec.EXTENSIBLE.create(type);
   }
 
   /**

@@ -11,20 +11,31 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds codecs from the declarations of records, so that a message is described only once. */
-final class RecordCodec {
-  private RecordCodec() {}
+enum RecordCodec {
+  /** Only the values. Files are stored so, and their bytes must never change. */
+  PACKED,
+
+  /** Each record also has its length, so that its writer and reader may differ in its last fields. */
+  EXTENSIBLE;
+
+  /** Enough zero bytes to be read as the empty value of any type. */
+  private static final byte[] ZEROS = new byte[Long.BYTES];
+
+  private static final int MOST_TAGS = 1 << 21;
 
   @SuppressWarnings("unchecked")
-  static <T> Codec<T> create(Class<T> type) {
+  <T> Codec<T> create(Class<T> type) {
     return (Codec<T>) forType(type);
   }
 
-  private static Codec<Object> forType(Type type) {
+  private Codec<Object> forType(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
       Type element = list.getActualTypeArguments()[0];
       return element == byte[].class ? forByteArrays() : forList(forType(element));
@@ -117,7 +128,7 @@ final class RecordCodec {
         });
   }
 
-  private static Codec<Object> forByteArrays() {
+  private Codec<Object> forByteArrays() {
     Codec<Object> list = forList(forType(byte[].class));
     return codec(
         (List<byte[]> values, ByteWriter out) -> {
@@ -131,15 +142,29 @@ final class RecordCodec {
         list::read);
   }
 
-  private static Codec<Object> forSealed(List<Class<?>> kinds) {
-    List<Codec<Object>> codecs = kinds.stream().map(RecordCodec::forType).toList();
+  private Codec<Object> forSealed(List<Class<?>> kinds) {
+    List<Codec<Object>> codecs = kinds.stream().map(this::forType).toList();
+    // A new kind would renumber the others, so a message names its kind by a hash.
+    List<Integer> tags =
+        IntStream.range(0, kinds.size())
+            .mapToObj(kind -> this == PACKED ? kind : Math.floorMod(kinds.get(kind).getSimpleName().hashCode(), MOST_TAGS))
+            .toList();
+    if (Set.copyOf(tags).size() < tags.size()) {
+      throw new IllegalArgumentException("two names have the same hash among " + kinds);
+    }
     return codec(
         (Object value, ByteWriter out) -> {
           int kind = kinds.indexOf(value.getClass());
-          out.putVarLong(kind);
+          out.putVarLong(tags.get(kind));
           codecs.get(kind).write(value, out);
         },
-        in -> codecs.get(in.getIndex(codecs.size())).read(in));
+        in -> {
+          int kind = tags.indexOf(in.getIndex(MOST_TAGS));
+          if (kind < 0) {
+            throw new DamagedData("a record is of an unknown kind");
+          }
+          return codecs.get(kind).read(in);
+        });
   }
 
   private record Field(MethodHandle getter, Codec<Object> codec, boolean optional) {
@@ -163,7 +188,7 @@ final class RecordCodec {
     }
   }
 
-  private static Codec<Object> forRecord(Class<?> type) {
+  private Codec<Object> forRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Field[] fields = new Field[components.length];
     MethodHandle constructor;
@@ -187,16 +212,22 @@ final class RecordCodec {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("no codec for " + type, e);
     }
+    boolean hasLength = this == EXTENSIBLE;
     return codec(
         (Object value, ByteWriter out) -> {
+          int start = hasLength ? out.putInt(0).size() : 0;
           for (Field field : fields) {
             field.write(value, out);
           }
+          if (hasLength) {
+            Bytes.setInt(out.array(), start - Integer.BYTES, out.size() - start);
+          }
         },
-        in -> {
+        whole -> {
+          ByteReader in = hasLength ? whole.part(whole.getInt()) : whole;
           @Nullable Object[] values = new Object[fields.length];
           for (int i = 0; i < fields.length; i++) {
-            values[i] = fields[i].read(in);
+            values[i] = fields[i].read(hasLength && !in.hasRemaining() ? new ByteReader(ZEROS) : in);
           }
           try {
             return (Object) constructor.invokeExact(values);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,69 @@ class RecordCodecTest {
   @Test
   void everyKindOfComponentComesBack() {
     assertThat(CODEC.decode(CODEC.encode(SAMPLE))).usingRecursiveComparison().isEqualTo(SAMPLE);
+  }
+
+  record OldItem(int length) {}
+
+  record OldMessage(List<OldItem> items, String name) {}
+
+  record NewItem(int length, long[] added, @Nullable Line line) {}
+
+  record NewMessage(List<NewItem> items, String name, double real, OldMessage nested) {}
+
+  @Test
+  void aMessageComesBack() {
+    Codec<All> codec = Codec.ofMessage(All.class);
+    byte[] bytes = codec.encode(SAMPLE);
+    assertThat(codec.decode(bytes)).usingRecursiveComparison().isEqualTo(SAMPLE);
+    for (int length = 0; length < bytes.length; length++) {
+      byte[] cut = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> codec.decode(cut)).isInstanceOf(DamagedData.class);
+    }
+  }
+
+  @Test
+  void addedFieldsAreSkippedByOldReadersAndEmptyFromOldWriters() {
+    Codec<OldMessage> older = Codec.ofMessage(OldMessage.class);
+    Codec<NewMessage> newer = Codec.ofMessage(NewMessage.class);
+    OldMessage old = new OldMessage(List.of(new OldItem(1), new OldItem(2)), "name");
+    List<NewItem> items =
+        List.of(new NewItem(1, new long[] {7, 8}, new Line(3)), new NewItem(2, new long[1], null));
+
+    assertThat(older.decode(newer.encode(new NewMessage(items, "name", 0.5, old)))).isEqualTo(old);
+    assertThat(newer.decode(older.encode(old)))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new NewMessage(
+                List.of(new NewItem(1, new long[0], null), new NewItem(2, new long[0], null)),
+                "name",
+                0,
+                new OldMessage(List.of(), "")));
+  }
+
+  sealed interface MoreShapes {
+    record Arc() implements MoreShapes {}
+
+    record Dot() implements MoreShapes {}
+
+    record Line(int length) implements MoreShapes {}
+  }
+
+  @Test
+  void anAddedKindLeavesTheOthersAsTheyWere() {
+    Codec<Shape> older = Codec.ofMessage(Shape.class);
+    Codec<MoreShapes> newer = Codec.ofMessage(MoreShapes.class);
+    assertThat(older.decode(newer.encode(new MoreShapes.Line(4)))).isEqualTo(new Line(4));
+    assertThatThrownBy(() -> older.decode(newer.encode(new MoreShapes.Arc())))
+        .isInstanceOf(DamagedData.class);
+  }
+
+  @Test
+  void storedBytesAreAsTheFirstReleaseWroteThem() {
+    assertThat(HexFormat.of().formatHex(CODEC.encode(SAMPLE)))
+        .isEqualTo(
+            "01ffffffff0fffffffffffffffffff01000000000000e03f09636166c3a920e29895080201fe0205feffffff0f"
+                + "0280808080808080808001040202000118000000" + "0109");
   }
 
   @Test

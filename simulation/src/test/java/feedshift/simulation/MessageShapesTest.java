@@ -1,0 +1,46 @@
+package feedshift.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import feedshift.runtime.Method;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nodes of earlier releases must go on understanding what today's nodes send. */
+class MessageShapesTest {
+  private static final Path RECORDED = Path.of("src/test/resources/messages");
+  private static final List<Field> METHODS =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("feedshift")
+          .stream()
+          .flatMap(type -> type.getFields().stream())
+          .filter(field -> field.getRawType().isEquivalentTo(Method.class))
+          .filter(field -> field.getModifiers().contains(JavaModifier.STATIC))
+          .map(JavaField::reflect)
+          .toList();
+
+  /** The file was made from the classes of release 0.1.0. */
+  @Test
+  void theCallsThatReachTheFirstReleaseHaveNotChanged() throws IOException {
+    List<Field> shared =
+        METHODS.stream().filter(field -> MessageShapes.method(field).inVersion1() != null).toList();
+    assertThat(MessageShapes.of(shared))
+        .containsExactlyElementsOf(Files.readAllLines(RECORDED.resolve("version-1.txt")));
+  }
+
+  @Test
+  void noTwoCallsShareAnId() {
+    assertThat(METHODS.stream().map(field -> MessageShapes.method(field).id()))
+        .hasSizeGreaterThan(40)
+        .doesNotHaveDuplicates();
+  }
+}

@@ -4,7 +4,6 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Method;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Either end of a framed connection. Only its channel's thread uses it. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close shows as the channel's end

@@ -76,7 +76,9 @@ final class Frames {
   }
 
   static Refused notInVersion1(Method<?, ?> method) {
-    return new Refused(Refused.Reason.NOT_READY, "the " + method.name() + " call needs both data centers upgraded from release 0.1.0");
+    return new Refused(
+        Refused.Reason.NOT_READY,
+        "the " + method.name() + " call needs both data centers upgraded from release 0.1.0");
   }
 
   static Refused tooLarge(Method<?, ?> method) {

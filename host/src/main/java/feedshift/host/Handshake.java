@@ -40,7 +40,9 @@ final class Handshake {
   record Challenge(byte[] nonce) {
     /** The newest version that both the server and this process speak. */
     int commonVersion() {
-      return nonce.length > NONCE_BYTES ? Math.clamp(nonce[NONCE_BYTES] & 0xff, FIRST_VERSION, VERSION) : FIRST_VERSION;
+      return nonce.length > NONCE_BYTES
+          ? Math.clamp(nonce[NONCE_BYTES] & 0xff, FIRST_VERSION, VERSION)
+          : FIRST_VERSION;
     }
   }
 
@@ -95,7 +97,10 @@ final class Handshake {
   }
 
   ByteWriter hello(Challenge challenge, Caller caller, int version) {
-    return frame(version, HELLO, new Hello(caller, proof(Side.CALLER, challenge, new Proven(caller, version))));
+    return frame(
+        version,
+        HELLO,
+        new Hello(caller, proof(Side.CALLER, challenge, new Proven(caller, version))));
   }
 
   /** Throws {@link DamagedData} with the objection, unless the caller is proven. */
@@ -136,7 +141,10 @@ final class Handshake {
 
   private byte[] proof(Side side, Challenge challenge, Proven proven) {
     ByteWriter signed =
-        new ByteWriter().putByte(side.ordinal()).putInt(proven.version()).putSized(challenge.nonce());
+        new ByteWriter()
+            .putByte(side.ordinal())
+            .putInt(proven.version())
+            .putSized(challenge.nonce());
     CALLER.write(proven.caller(), signed);
     try {
       Mac mac = Mac.getInstance(HMAC);

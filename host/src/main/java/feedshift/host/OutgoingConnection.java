@@ -4,14 +4,13 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,7 +26,8 @@ final class OutgoingConnection extends Connection {
   private static final int TICKS_BEFORE_GIVING_UP = 6;
 
   /** A request for the other data center, in both versions, until the handshake has chosen one. */
-  private record Held(long callId, Method<?, ?> method, ByteWriter frame, @Nullable ByteWriter inVersion1) {}
+  private record Held(
+      long callId, Method<?, ?> method, ByteWriter frame, @Nullable ByteWriter inVersion1) {}
 
   private final Peer peer;
   private final PendingCalls calls;
@@ -72,14 +72,20 @@ final class OutgoingConnection extends Connection {
     } else {
       Method<Q, ?> old = method.inVersion1();
       heldBytes += frame.size();
-      held.add(new Held(callId, method, Frames.detach(frame), old == null ? null : Frames.detach(Frames.request(callId, old, request))));
+      held.add(
+          new Held(
+              callId,
+              method,
+              Frames.detach(frame),
+              old == null ? null : Frames.detach(Frames.request(callId, old, request))));
     }
     return null;
   }
 
   private void release(Held request) {
     heldBytes -= request.frame().size();
-    ByteWriter frame = version() == Handshake.FIRST_VERSION ? request.inVersion1() : request.frame();
+    ByteWriter frame =
+        version() == Handshake.FIRST_VERSION ? request.inVersion1() : request.frame();
     if (frame == null) {
       calls.refuse(request.callId(), Frames.notInVersion1(request.method()));
     } else {

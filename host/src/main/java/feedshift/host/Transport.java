@@ -85,14 +85,16 @@ final class Transport implements AutoCloseable {
 
   /** Whether both this process and the other are nodes, and of different data centers. */
   boolean isAbroad(int node) {
-    return self != TOOL && node != TOOL && layout.knows(node) && layout.node(node).dc() != layout.node(self).dc();
+    return self != TOOL
+        && node != TOOL
+        && layout.knows(node)
+        && layout.node(node).dc() != layout.node(self).dc();
   }
 
   /** Finds where this process reaches a node, and passes that on, from any thread. */
   void locate(int node, Consumer<InetSocketAddress> then) {
     ClusterConfig.Node target = layout.node(node);
-    boolean relayed =
-        isAbroad(node) && target.relayPort() != 0;
+    boolean relayed = isAbroad(node) && target.relayPort() != 0;
     Runnable lookUp =
         () ->
             then.accept(

@@ -90,7 +90,8 @@ class FramingTest {
     var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
     byte[] hello = handshake.hello(challenge, caller, Handshake.VERSION).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from()).isEqualTo(1);
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from())
+        .isEqualTo(1);
 
     var later = handshake.newChallenge();
     assertThatThrownBy(() -> handshake.checkHello(later, 2, new ByteReader(hello)))

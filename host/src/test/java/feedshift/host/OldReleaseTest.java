@@ -115,7 +115,8 @@ class OldReleaseTest {
   private String greetAs(int node) throws Exception {
     use(new Socket(InetAddress.getLoopbackAddress(), cluster.nodes.get(GATEWAY).port()));
     byte[] nonce = receiveHandshake().getSized();
-    long place = node < 0 ? 0 : ((long) "127.0.0.1".hashCode() << 32) | cluster.nodes.get(node).port();
+    long place =
+        node < 0 ? 0 : ((long) "127.0.0.1".hashCode() << 32) | cluster.nodes.get(node).port();
     ByteWriter caller =
         new ByteWriter()
             .putSignedVarLong(node)
@@ -127,7 +128,8 @@ class OldReleaseTest {
     send(handshake().put(caller.array(), 0, caller.size()).putSized(proof(0, nonce, caller)));
     ByteReader verdict = receiveHandshake();
     String objection = new String(verdict.getSized(), UTF_8);
-    assertThat(verdict.getSized()).isEqualTo(objection.isEmpty() ? proof(1, nonce, caller) : new byte[0]);
+    assertThat(verdict.getSized())
+        .isEqualTo(objection.isEmpty() ? proof(1, nonce, caller) : new byte[0]);
     return objection;
   }
 
@@ -180,6 +182,16 @@ class OldReleaseTest {
 
   private static ClusterConfig.Node withoutRelay(ClusterConfig.Node node) {
     return new ClusterConfig.Node(
-        node.name(), node.dc(), node.roles(), node.host(), node.port(), 0, null, node.dataDir(), 2, 64, 0);
+        node.name(),
+        node.dc(),
+        node.roles(),
+        node.host(),
+        node.port(),
+        0,
+        null,
+        node.dataDir(),
+        2,
+        64,
+        0);
   }
 }

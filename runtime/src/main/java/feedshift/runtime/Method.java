@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param inVersion1 the same call in version 1 of the protocol, if release 0.1.0 understands it
  */
 public record Method<Q, R>(
-    int id, String name, Codec<Q> request, Codec<R> answer, boolean storeRead, @Nullable Method<Q, R> inVersion1) {
+    int id,
+    String name,
+    Codec<Q> request,
+    Codec<R> answer,
+    boolean storeRead,
+    @Nullable Method<Q, R> inVersion1) {
   /**
-   * The calls that cross between data centers and have not changed since release 0.1.0: mirror_pull,
-   * saved, visible, home_cuts, trailing and admin_relay.
+   * The calls that cross between data centers and have not changed since release 0.1.0:
+   * mirror_pull, saved, visible, home_cuts, trailing and admin_relay.
    */
   private static final Set<Integer> SHARED_WITH_VERSION_1 = Set.of(24, 25, 40, 46, 47, 95);
 
@@ -28,7 +33,8 @@ public record Method<Q, R>(
         SHARED_WITH_VERSION_1.contains(id)
             ? new Method<>(id, name, Codec.of(request), Codec.of(answer), false, null)
             : null;
-    return new Method<>(id, name, Codec.ofMessage(request), Codec.ofMessage(answer), false, inVersion1);
+    return new Method<>(
+        id, name, Codec.ofMessage(request), Codec.ofMessage(answer), false, inVersion1);
   }
 
   public Method<Q, R> asStoreRead() {

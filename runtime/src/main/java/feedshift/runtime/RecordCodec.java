@@ -12,9 +12,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds codecs from the declarations of records, so that a message is described only once. */
@@ -22,7 +22,9 @@ enum RecordCodec {
   /** Only the values. Files are stored so, and their bytes must never change. */
   PACKED,
 
-  /** Each record also has its length, so that its writer and reader may differ in its last fields. */
+  /**
+   * Each record also has its length, so that its writer and reader may differ in its last fields.
+   */
   EXTENSIBLE;
 
   /** Enough zero bytes to be read as the empty value of any type. */
@@ -147,7 +149,10 @@ enum RecordCodec {
     // A new kind would renumber the others, so a message names its kind by a hash.
     List<Integer> tags =
         IntStream.range(0, kinds.size())
-            .mapToObj(kind -> this == PACKED ? kind : Math.floorMod(kinds.get(kind).getSimpleName().hashCode(), MOST_TAGS))
+            .mapToObj(kind ->
+                this == PACKED
+                    ? kind
+                    : Math.floorMod(kinds.get(kind).getSimpleName().hashCode(), MOST_TAGS))
             .toList();
     if (Set.copyOf(tags).size() < tags.size()) {
       throw new IllegalArgumentException("two names have the same hash among " + kinds);
@@ -227,7 +232,8 @@ enum RecordCodec {
           ByteReader in = hasLength ? whole.part(whole.getInt()) : whole;
           @Nullable Object[] values = new Object[fields.length];
           for (int i = 0; i < fields.length; i++) {
-            values[i] = fields[i].read(hasLength && !in.hasRemaining() ? new ByteReader(ZEROS) : in);
+            values[i] =
+                fields[i].read(hasLength && !in.hasRemaining() ? new ByteReader(ZEROS) : in);
           }
           try {
             return (Object) constructor.invokeExact(values);

@@ -122,7 +122,8 @@ class RecordCodecTest {
     assertThat(HexFormat.of().formatHex(CODEC.encode(SAMPLE)))
         .isEqualTo(
             "01ffffffff0fffffffffffffffffff01000000000000e03f09636166c3a920e29895080201fe0205feffffff0f"
-                + "0280808080808080808001040202000118000000" + "0109");
+                + "0280808080808080808001040202000118000000"
+                + "0109");
   }
 
   @Test

@@ -30,7 +30,8 @@ final class MessageShapes {
     for (Field field : methods) {
       Type[] types = ((ParameterizedType) field.getGenericType()).getActualTypeArguments();
       shapes.lines.add(
-          "call %d %s -> %s;".formatted(method(field).id(), shapes.name(types[0]), shapes.name(types[1])));
+          "call %d %s -> %s;"
+              .formatted(method(field).id(), shapes.name(types[0]), shapes.name(types[1])));
     }
     return new ArrayList<>(shapes.lines);
   }
@@ -58,9 +59,21 @@ final class MessageShapes {
 
   private void describe(Class<?> type, String name) {
     if (type.isRecord()) {
-      lines.add("record " + name + ":" + Arrays.stream(type.getRecordComponents()).map(this::field).collect(Collectors.joining()));
+      lines.add(
+          "record "
+              + name
+              + ":"
+              + Arrays.stream(type.getRecordComponents())
+                  .map(this::field)
+                  .collect(Collectors.joining()));
     } else if (type.isEnum()) {
-      lines.add("enum " + name + ":" + Arrays.stream(type.getEnumConstants()).map(constant -> " " + ((Enum<?>) constant).name() + ";").collect(Collectors.joining()));
+      lines.add(
+          "enum "
+              + name
+              + ":"
+              + Arrays.stream(type.getEnumConstants())
+                  .map(constant -> " " + ((Enum<?>) constant).name() + ";")
+                  .collect(Collectors.joining()));
     } else if (type.isSealed()) {
       for (Class<?> kind : type.getPermittedSubclasses()) {
         lines.add("kind of " + name + ": " + name(kind) + ";");
@@ -70,6 +83,7 @@ final class MessageShapes {
 
   private String field(RecordComponent component) {
     boolean isOptional = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-    return " %s%s %s;".formatted(name(component.getGenericType()), isOptional ? "?" : "", component.getName());
+    return " %s%s %s;"
+        .formatted(name(component.getGenericType()), isOptional ? "?" : "", component.getName());
   }
 }

@@ -19,14 +19,14 @@ class MessageShapesTest {
   private static final Path RECORDED = Path.of("src/test/resources/messages");
   private static final List<Field> METHODS =
       new ClassFileImporter()
-          .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("feedshift")
-          .stream()
-          .flatMap(type -> type.getFields().stream())
-          .filter(field -> field.getRawType().isEquivalentTo(Method.class))
-          .filter(field -> field.getModifiers().contains(JavaModifier.STATIC))
-          .map(JavaField::reflect)
-          .toList();
+              .withImportOption(new ImportOption.DoNotIncludeTests())
+              .importPackages("feedshift")
+              .stream()
+              .flatMap(type -> type.getFields().stream())
+              .filter(field -> field.getRawType().isEquivalentTo(Method.class))
+              .filter(field -> field.getModifiers().contains(JavaModifier.STATIC))
+              .map(JavaField::reflect)
+              .toList();
 
   /** The file was made from the classes of release 0.1.0. */
   @Test

@@ -99,6 +99,11 @@ final class Clients {
     settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
   }
 
+  /** Runs until the data centers have caught up after earlier faults, and a little longer. */
+  void awaitSettled() {
+    world.runFor(FRESH.plusSeconds(1).plusNanos(Math.max(0, settledAt - world.nanoTime())));
+  }
+
   /** Notes that a data center is about to be refilled, with nothing on its way to the other. */
   void noteLoss(Dc dc) {
     faults.add(new Fault("loss", Fault.Reach.LOSS, micros(), micros(), dc.ordinal()));

@@ -1,0 +1,65 @@
+package feedshift.system;
+
+import static feedshift.system.Events.checkin;
+import static feedshift.system.Events.newId;
+import static feedshift.system.Events.pathOf;
+import static feedshift.system.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Order(SharedCluster.LAST)
+class RefillIT {
+  @Test
+  void aWipedDataCenterIsRefusedAsNewAndThenRefilled(@TempDir Path dir) throws IOException {
+    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
+      Town town = new Town();
+      town.writeAndCheck(cluster.west());
+      town.awaitIn(cluster);
+      cluster.command("refill", "--dc", "west").failed(1, "is serving");
+
+      cluster.partition();
+      ObjectNode lost = checkin(newId());
+      String session = cluster.west().save(List.of(lost)).session();
+      for (JsonNode node : cluster.file().path("nodes")) {
+        if (node.path("dc").asString().equals("west")) {
+          cluster.kill(node.path("name").asString());
+          wipeAndMarkAsNew(Path.of(node.path("data_dir").asString()));
+        }
+      }
+      cluster.heal();
+      cluster
+          .command("local", "up")
+          .failed(1, "--new-cluster is refused", "feedshift refill --dc west");
+      town.writeAndCheck(cluster.east());
+
+      assertThat(cluster.command("refill", "--dc", "west").succeeded().out())
+          .contains("serves again", "is gone");
+      town.check(cluster.west());
+      for (Gateway gateway : List.of(cluster.east(), cluster.west())) {
+        Answer told = gateway.withSession(session).read(pathOf(lost));
+        assertThat(told.problem(409).path("field").asString()).isEqualTo("Feedshift-Session");
+        gateway.withSession(told.session()).read(pathOf(lost)).is(404);
+      }
+      assertThat(cluster.west().save(List.of(lost)).ok().path("saved").asInt()).isOne();
+      eventually(() -> cluster.east().get(pathOf(lost)).is(200));
+    }
+  }
+
+  /** Leaves only the marker that {@code --new-cluster} writes. */
+  private static void wipeAndMarkAsNew(Path folder) throws IOException {
+    try (var entries = Files.list(folder)) {
+      for (Path entry : entries.filter(path -> !path.endsWith("new-cluster")).toList()) {
+        Shell.run("rm", "-r", entry).succeeded();
+      }
+    }
+  }
+}

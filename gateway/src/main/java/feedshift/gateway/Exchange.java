@@ -1,6 +1,5 @@
 package feedshift.gateway;
 
-import feedshift.core.DcState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class Exchange {
         sessionProblem = garbage;
       }
     }
-    followRefills();
+    session.follow(node::dcState);
   }
 
   Request request() {
@@ -51,13 +50,6 @@ final class Exchange {
     session.reportLoss();
   }
 
-  private void followRefills() {
-    DcState state = node.dcState();
-    if (state != null) {
-      session.follow(state.refills());
-    }
-  }
-
   void countAs(GatewayMetrics.Kind kind) {
     this.kind = kind;
   }
@@ -73,7 +65,6 @@ final class Exchange {
     } else if (onOver != null) {
       onOver.run();
     }
-    followRefills();
     client.accept(response.with(Session.HEADER, session.encode()));
     node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
   }

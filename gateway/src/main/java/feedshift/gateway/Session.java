@@ -2,11 +2,14 @@ package feedshift.gateway;
 
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcState;
 import feedshift.core.DcState.Refill;
 import feedshift.core.Layout;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client has seen and written, as stream positions, which mean the same in both data
@@ -30,6 +33,7 @@ final class Session {
   private final long[] writtenByHome = new long[HOMES.length];
   private long writer = NOBODY;
   private int refills = UNKNOWN;
+  private Supplier<@Nullable DcState> dcState = () -> null;
 
   /** Some of what it had written or seen is gone, and no read has said so yet. */
   private boolean hasLoss;
@@ -59,6 +63,7 @@ final class Session {
   }
 
   String encode() {
+    dropWhatWasLost();
     // Until the first refill, the other data center may be of a release that knows only version 1.
     boolean isPlain = !hasLoss && (refills == 0 || (refills == UNKNOWN && isEmpty()));
     return TokenFormat.SESSION.seal(
@@ -77,8 +82,19 @@ final class Session {
         });
   }
 
-  /** Drops whatever was lost in the refills that it has not been checked against. */
-  void follow(List<Refill> all) {
+  /** Has the session checked against each refill that the gateway hears of, from now on. */
+  void follow(Supplier<@Nullable DcState> states) {
+    dcState = states;
+    dropWhatWasLost();
+  }
+
+  /** It comes before any position is added, since a request may outlast a whole refill. */
+  private void dropWhatWasLost() {
+    DcState state = dcState.get();
+    if (state == null) {
+      return;
+    }
+    List<Refill> all = state.refills();
     for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
       Refill refill = all.get(next);
       for (int partition = 0; partition < layout.partitions(); partition++) {
@@ -128,8 +144,9 @@ final class Session {
   }
 
   void saw(Cut cut) {
+    dropWhatWasLost();
     for (int stream = 0; stream < required.length; stream++) {
-      require(stream, cut.positions()[stream]);
+      required[stream] = Math.max(required[stream], cut.positions()[stream]);
     }
     if (writer != NOBODY && holdsWritten(cut, Dc.EAST) && holdsWritten(cut, Dc.WEST)) {
       foldWriter();
@@ -138,11 +155,13 @@ final class Session {
 
   /** Records writes that may be by any actors. */
   void require(int stream, long position) {
+    dropWhatWasLost();
     required[stream] = Math.max(required[stream], position);
   }
 
   /** Records writes by one actor. */
   void wrote(long actor, Dc home, long position) {
+    dropWhatWasLost();
     if (writer != actor) {
       foldWriter();
     }

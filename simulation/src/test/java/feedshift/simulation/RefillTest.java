@@ -34,6 +34,7 @@ class RefillTest {
           String safe = write(s, WEST, s.app.photo(AUTHOR, 500), null);
           s.runMillis(4000);
           String[] lost = new String[1];
+          String[] early = new String[1];
           s.clients.losing(
               WEST,
               () -> {
@@ -53,11 +54,14 @@ class RefillTest {
                 s.cluster.start(nodes);
                 s.runMillis(2000);
                 s.cluster.refill(WEST);
+                // A gateway that has yet to hear from control holds this until the refill is done.
+                early[0] = write(s, WEST, s.app.like(AUTHOR, 504, 1, 1), safe);
               });
           // Another event takes the lost one's offset, so positions alone would hide the loss.
           s.app.save(WEST, s.app.like(AUTHOR, 502, 1, 1), s.app.like(AUTHOR, 503, 1, 1));
           s.inBothOnceFresh(dc -> {
             assertThat(read(s, dc, safe).json().get("photos").asInt()).isEqualTo(501);
+            assertThat(read(s, dc, early[0]).json().path("likes").asInt(0)).isEqualTo(3);
             Http.Reply told = read(s, dc, lost[0]);
             assertThat(told.status()).isEqualTo(409);
             assertThat(told.text()).contains("Feedshift-Session", "were lost", "again");

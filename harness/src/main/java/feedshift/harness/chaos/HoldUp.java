@@ -34,6 +34,7 @@ record HoldUp(
             .toList();
     Map<String, List<Fault>> kinds =
         history.faults().stream()
+            .filter(fault -> fault.reach() != Fault.Reach.LOSS)
             .collect(
                 Collectors.groupingBy(
                     fault ->

@@ -249,12 +249,12 @@ final class Saboteur {
     long start = recorder.now();
     log.accept("lose the " + dc + (goesBack ? ", whose disks go back" : ", whose disks are wiped"));
     try {
-      partition(() -> {
-        pause(500, 2000);
-        nodes.kill(all);
-      });
+      cluster.run("partition", List.of());
+      pause(500, 2000);
+      nodes.kill(all);
       Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number);
       recorder.add(loss);
+      cluster.run("heal", List.of());
       for (ClusterFile.Node node : all) {
         if (goesBack) {
           DiskDamage.copy(oldCopy(node), nodes.dataDir(node));

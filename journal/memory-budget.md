@@ -25,8 +25,9 @@ dense that their pages stay cached anyway, and a cell that was just read is in b
 split decides the CPU.** A wait is one round of overlapped reads, so a disk that takes 1 ms adds 2 to 3 ms to a page, if it has the
 throughput. At a tenth it needs 150 reads for each page, which at full rates is more than most disks give.
 
+With ample memory and the real page cache, a page took 118 µs at 99% hits, and 1,463 µs without cached cells, mostly in system calls.
 On a real disk, 200 cold keys took 3.0 and 3.7 ms as a batch, and 21 ms one by one. A cold read costs about 15 µs of CPU. All
-timings are from a shared machine at a load of 20 to 70.
+timings are from a shared machine at a load of 20 to 125.
 
 ## Summaries: an own cache, or a mapping
 
@@ -38,7 +39,7 @@ reads, so I did not build the mapping, and other things decided:
 - An own cache evicts in the simulation, by the same code.
 
 Blocks are read with `preadv2(RWF_NOWAIT)`, which says at once whether they are cold, and are not cached twice. Summaries went from
-up to 250 KB to 8 KiB, so that one small read answers a key. What stays in memory for an open file is 40 bytes for each of them. A
+up to 250 KB to 8 KiB, so that one small read answers a key. What stays in memory for an open file is under 50 bytes for each of them. A
 tree of directories would bound even that, at the price of two more cache misses in each probe.
 
 ## Keeping cells true
@@ -55,6 +56,30 @@ test on real threads showed a reader taking that unfinished sum, so a fill now p
 
 Making the batch's search of buckets free of branches changed nothing (134 and 131 µs a page), and was dropped.
 
+
+## Misses in the identity index
+
+Nearly every event is new, so a log leader mostly asks filters. Through the cache that got slower, and a bulk load on three nodes fell from
+600,000 to 420,000 events a second. `Snapshot.screen` now asks one file about 64 keys at a time. CPU for one miss over seven files of 37M keys:
+
+| filters | ns |
+| --- | --- |
+| on the heap, in 0.1.0 | 880 to 1,110 |
+| in the cache, key by key | 1,090 to 1,520 |
+| in the cache, in batches | 410 to 660 |
+
+## Against RocksDB
+
+`bench peers --only engines --seed 7`, for each CPU-second, in three runs each. The first run of each includes compiling.
+
+| | 0.1.0 | the same rows through this cache, read key by key |
+| --- | --- | --- |
+| pages | 6,550, 8,000, 5,770 | 7,080, 7,020, 8,490 |
+| fan-out, millions of entries | 1.13, 1.86, 1.81 | 0.98, 1.25, 2.04 |
+| bulk load, millions of entries | 10, 39, 48 | 9, 40, 57 |
+| the same three against RocksDB | 4.6, 5.0, 2.6 | 4.3, 3.5, 2.9 |
+
+So leaving the heap cost little here, and cells gained little: that reader did not batch its keys, and its feeds went through the post directory.
 
 ## Bodies are not compressed
 

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 
 /**
  * The segments of one table in a row file. This is all that stays in memory of an open file: under
- * 50 bytes outside the heap for each segment, which is about a ten-thousandth of the data.
+ * 50 bytes outside the heap for each segment, which is under a thousandth of the data.
  */
 final class Directory {
   static final int STORED_BYTES = 32;

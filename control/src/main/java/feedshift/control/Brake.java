@@ -3,6 +3,7 @@ package feedshift.control;
 import feedshift.control.RowStoreWatch.Verdict;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ControlApi.GatewayReport;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -49,7 +50,7 @@ final class Brake {
   }
 
   static long periodsIn(long millis) {
-    return millis / BackfillPace.PERIOD.toMillis();
+    return millis / BackgroundPace.PERIOD.toMillis();
   }
 
   static String whyStopped(Shard shard) {

@@ -17,7 +17,7 @@ final class ControlMetrics {
   private final Gauge lag;
   private final Gauge pace;
   private final Gauge mirrorBacklog;
-  private final Gauge posts;
+  private final Gauge listFullness;
   private final Gauge shards;
   private final Gauge visibleLag;
   private final Gauge troubled;
@@ -33,7 +33,9 @@ final class ControlMetrics {
     mirrorBacklog =
         gauge("mirror_backlog_events", "The other data center's events that wait for a cut")
             .register(registry);
-    posts = gauge("posts", "Posts and deletes in the stores").register(registry);
+    listFullness =
+        gauge("list_fullness", "The share of its heap that the fullest list node's data takes")
+            .register(registry);
     visibleLag =
         gauge("visible_lag_seconds", "How long the oldest committed cut has waited to be visible")
             .register(registry);
@@ -55,7 +57,7 @@ final class ControlMetrics {
     visibleCut.set(visible == null ? -1 : (double) visible.number());
     if (!leads) {
       troubled.clear();
-      List.of(lag, visibleLag, pace, mirrorBacklog, posts).forEach(gauge -> gauge.set(0));
+      List.of(lag, visibleLag, pace, mirrorBacklog, listFullness).forEach(gauge -> gauge.set(0));
       shards.clear();
     }
   }
@@ -64,11 +66,15 @@ final class ControlMetrics {
     lag.set(status.lagMillis() / 1000.0);
     pace.set(status.pace());
     mirrorBacklog.set((double) backlog);
-    posts.set((double) status.posts());
+
     for (ShardState state : ShardState.values()) {
       long count = status.shards().stream().filter(shard -> shard.state() == state).count();
       shards.labelValues(state.name().toLowerCase(Locale.ROOT)).set((double) count);
     }
+  }
+
+  void showListFullness(double share) {
+    listFullness.set(share);
   }
 
   void show(Health health) {

@@ -5,9 +5,11 @@ import feedshift.consensus.ReplicatedLog;
 import feedshift.consensus.Retention;
 import feedshift.control.PeerApi.HomeCuts;
 import feedshift.control.PeerApi.HomeCutsQuery;
+import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ControlApi;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
+import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.DamagedData;
@@ -151,6 +153,13 @@ public final class ControlRole {
     onLoop(ControlApi.AUDIT, (_, query, answer) -> answer.complete(leader().audit(query)));
     onLoop(PeerApi.NEWEST_CUT, (_, _, answer) -> leader().newestCut(answer));
     onLoop(PeerApi.HOME_CUTS, this::homeCuts);
+    onLoop(FlowApi.BULK, (_, report, answer) -> answer.complete(leader().paceBulk(report)));
+    onLoop(
+        PeerApi.ROOM,
+        (_, room, answer) -> {
+          leader().room(room);
+          answer.complete(Method.NONE);
+        });
     onLoop(
         PeerApi.TRAILING,
         (_, trailing, answer) -> {
@@ -186,7 +195,7 @@ public final class ControlRole {
           }
         });
     loop.every(
-        BackfillPace.PERIOD,
+        BackgroundPace.PERIOD,
         () -> {
           metrics.showReplica(leader != null, ledger.newest(), register.get());
           if (leader != null) {

@@ -1,6 +1,8 @@
 package feedshift.control;
 
 import feedshift.control.Shard.Phase;
+import feedshift.control.flow.BackgroundPace;
+import feedshift.control.flow.FlowControl;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.Command;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The decisions of one term of leadership. It touches no clock, network or disk. */
 final class Controller {
-  private static final long TRAILING_LAG_MILLIS = 100;
-  private static final long LONGEST_CUT_GAP_MILLIS = 400;
 
   private final Layout layout;
   private final Dc dc;
@@ -38,7 +38,7 @@ final class Controller {
   private final Move move;
   private final Relocation relocation;
   private final Brake brake;
-  private final BackfillPace throttle = new BackfillPace();
+  private final FlowControl flow;
   private final String[] waitsFor;
   private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
   private long lagMillis;
@@ -54,7 +54,8 @@ final class Controller {
     lastCutAt = now;
     times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
     fleet = new Fleet(layout, dc, times, now);
-    planner = new CutPlanner(layout, dc, ledger.newest(), now);
+    flow = new FlowControl(layout, dc, now);
+    planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     target = new VisibleTarget(ledger, fleet, times);
     Waves waves = new Waves(layout.shards());
     brake = new Brake(waves);
@@ -68,8 +69,8 @@ final class Controller {
     return planner;
   }
 
-  BackfillPace throttle() {
-    return throttle;
+  FlowControl flow() {
+    return flow;
   }
 
   long lagMillis() {
@@ -82,7 +83,7 @@ final class Controller {
   }
 
   void heard(ControlApi.GatewayReport report) {
-    throttle.add(report);
+    flow.background().add(report);
     brake.add(report);
     outcomes = outcomes.plus(report.outcomes());
   }
@@ -204,7 +205,7 @@ final class Controller {
     long[] positions = planner.next(now, lagMillis);
     boolean needed =
         newest.number() == 0
-            || (!Arrays.equals(positions, newest.positions()) && now - lastCutAt >= cutGapMillis())
+            || (!Arrays.equals(positions, newest.positions()) && now - lastCutAt >= flow.cutGap())
             || Arrays.stream(shards)
                 .anyMatch(
                     shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
@@ -213,18 +214,11 @@ final class Controller {
         .toList();
   }
 
-  /**
-   * A store pays for each cut as well as for each event. So stores that fall behind get fewer and
-   * larger cuts, or a slow machine would never catch up, however light its traffic.
-   */
-  private long cutGapMillis() {
-    return lagMillis < TRAILING_LAG_MILLIS ? 0 : Math.min(lagMillis / 2, LONGEST_CUT_GAP_MILLIS);
-  }
-
   void endThrottlePeriod(long now) {
     refresh(now);
-    BackfillPace.Work work = work();
-    throttle.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore), lagMillis);
+    BackgroundPace.Work work = work();
+    flow.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore));
+    flow.listMemory().update(fleet.listNodes(ledger));
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
         lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
@@ -238,7 +232,7 @@ final class Controller {
             IntStream.range(0, waitsFor.length).anyMatch(this::hasFault),
             hasOutage,
             lacksRowCopies(fleet::reporting),
-            work != BackfillPace.Work.NONE));
+            work != BackgroundPace.Work.NONE));
   }
 
   /** Whether some shard that the row store serves has no readable copy among those given. */
@@ -256,27 +250,27 @@ final class Controller {
         || (serving & fleet.placed(number) & ~fleet.live(number)) != 0;
   }
 
-  private BackfillPace.Work work() {
-    BackfillPace.Work work = BackfillPace.Work.NONE;
+  private BackgroundPace.Work work() {
+    BackgroundPace.Work work = BackgroundPace.Work.NONE;
     for (int number = 0; number < waitsFor.length; number++) {
       work = Collections.max(List.of(work, work(number)));
     }
     return work;
   }
 
-  private BackfillPace.Work work(int number) {
+  private BackgroundPace.Work work(int number) {
     Shard shard = ledger.shard(number);
     long working = shard.holders() & fleet.reporting(number);
     long replaying = working & ~fleet.built(number);
     long serving = working & Shard.storeOf(shard.epoch());
     if (serving != 0 && (serving & ~replaying) == 0) {
-      return BackfillPace.Work.FLAT_OUT; // its reads fail until the replay ends
+      return BackgroundPace.Work.FLAT_OUT; // its reads fail until the replay ends
     }
     boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
     if (!busy || shard.isHeldByPause()) {
-      return BackfillPace.Work.NONE;
+      return BackgroundPace.Work.NONE;
     }
-    return shard.wish().throttled() ? BackfillPace.Work.THROTTLED : BackfillPace.Work.FLAT_OUT;
+    return shard.wish().throttled() ? BackgroundPace.Work.THROTTLED : BackgroundPace.Work.FLAT_OUT;
   }
 
   Plan plan() {
@@ -286,7 +280,7 @@ final class Controller {
           new Plan(
               ledger.planVersion(),
               IntStream.range(0, waitsFor.length).mapToObj(this::shardPlan).toList());
-      throttle.notice(work());
+      flow.background().notice(work());
     }
     return plan;
   }
@@ -314,11 +308,11 @@ final class Controller {
         IntStream.range(0, waitsFor.length)
             .mapToObj(number -> shardStatus(number, visible))
             .toList(),
-        throttle.pace(),
-        throttle.heldBy(),
-        throttle.pageP99Micros(),
-        throttle.ackP99Micros(),
-        fleet.posts(),
+        flow.background().pace(),
+        flow.background().heldBy(),
+        flow.background().pageP99Micros(),
+        flow.background().ackP99Micros(),
+        flow.writeGate(),
         outcomes,
         ledger.audit().latest());
   }

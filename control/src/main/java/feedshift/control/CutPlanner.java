@@ -1,52 +1,49 @@
 package feedshift.control;
 
 import feedshift.control.PeerApi.HomeCut;
+import feedshift.control.flow.FlowControl;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Picks the positions of the next cut from the partitions' reports and the other side's cuts. */
 final class CutPlanner {
-  /** Clears a minute's backlog at 150,000 events a second in under seven seconds. */
-  private static final double MIRRORED_EVENTS_PER_MILLI = 1500;
+  /** A mirror that brings nothing for this long is broken, and says nothing about load. */
+  private static final long STUCK_MILLIS = 2000;
 
-  private static final double LEAST_SHARE = 0.15;
-
-  /** Whatever the lag, mirrored events get this many places for each home event. */
-  private static final double PLACES_PER_HOME_EVENT = 1.25;
-
-  private static final long EASY_LAG_MILLIS = 250;
-  private static final long HARD_LAG_MILLIS = 1000;
-  private static final long LONGEST_SAVING_MILLIS = 100;
   private static final int MOST_WAITING = 1024;
 
+  /** {@code since} is the first step at which the cut could have been admitted. */
   private record Waiting(HomeCut cut, long since) {}
 
   private final Layout layout;
   private final Dc dc;
+  private final FlowControl flow;
   private final long[] reported;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private HomeCut admitted;
 
-  /** Mirrored events that may still be admitted. One large step leaves a debt. */
-  private double budget;
-
-  private long budgetedAt;
+  private long now;
+  private long admittedAt;
   private long homeEvents;
 
-  CutPlanner(Layout layout, Dc dc, Cut newest, long now) {
+  CutPlanner(Layout layout, Dc dc, Cut newest, FlowControl flow, long now) {
+    this.flow = flow;
     this.layout = layout;
     this.dc = dc;
     reported = newest.positions().clone();
     admitted = HomeCut.of(reported, layout, dc.other());
-    budgetedAt = now;
+    this.now = now;
+    admittedAt = now;
     homeEvents = HomeCut.of(reported, layout, dc).events();
   }
 
   void report(ControlApi.LogReport report) {
+    flow.heardMirrored(report.partition(), report.mirrored());
     for (Dc home : Dc.values()) {
       int stream = layout.stream(home, report.partition());
       reported[stream] = Math.max(reported[stream], report.committed().position(home));
@@ -68,37 +65,41 @@ final class CutPlanner {
   }
 
   /** For how long the oldest of the other side's cuts has waited for its events or its turn. */
-  long waitedMillis(long now) {
-    return waiting.isEmpty() ? 0 : now - waiting.getFirst().since();
+  private long waitedMillis() {
+    if (waiting.isEmpty()) {
+      return 0;
+    }
+    Waiting oldest = waiting.getFirst();
+    boolean isStuck =
+        now - Math.max(admittedAt, oldest.since()) > STUCK_MILLIS && !hasArrived(oldest.cut());
+    return isStuck ? 0 : Math.max(0, now - oldest.since());
   }
 
   boolean hasRoom() {
     return waiting.size() < MOST_WAITING;
   }
 
-  void offer(HomeCut remote) {
-    // A side that has gone back in time, and does not know yet, can offer less of a partition.
-    if (remote.events() > knownRemoteEvents() && remote.holds(knownRemoteCut())) {
-      waiting.addLast(new Waiting(remote, budgetedAt));
+  /** Takes an answer of the other side, which may have no cuts. */
+  void offer(List<HomeCut> cuts) {
+    flow.heardRemote();
+    for (HomeCut remote : cuts) {
+      if (remote.events() > knownRemoteEvents()) {
+        waiting.addLast(new Waiting(remote, now + layout.config().cutIntervalMs()));
+      }
     }
   }
 
   /** The positions for the next cut. Each result contains the one before. */
   long[] next(long now, long lagMillis) {
-    double strain = (double) (lagMillis - EASY_LAG_MILLIS) / (HARD_LAG_MILLIS - EASY_LAG_MILLIS);
-    double rate = MIRRORED_EVENTS_PER_MILLI * Math.clamp(1 - strain, LEAST_SHARE, 1);
-    long longest = Math.max(LONGEST_SAVING_MILLIS, layout.config().cutIntervalMs());
+    this.now = now;
     long homeBefore = homeEvents;
     homeEvents = HomeCut.of(reported, layout, dc).events();
-    budget =
-        Math.min(budget, 0)
-            + Math.max(
-                rate * Math.min(now - budgetedAt, longest),
-                PLACES_PER_HOME_EVENT * (homeEvents - homeBefore));
-    budgetedAt = now;
-    while (budget > 0 && !waiting.isEmpty() && hasArrived(waiting.getFirst().cut())) {
-      budget -= (double) (waiting.getFirst().cut().events() - admitted.events());
+    flow.step(now, lagMillis, waitedMillis(), homeEvents - homeBefore);
+    while (!waiting.isEmpty()
+        && hasArrived(waiting.getFirst().cut())
+        && flow.admitMirrored(admitted.positions(), waiting.getFirst().cut().positions())) {
       admitted = waiting.removeFirst().cut();
+      admittedAt = now;
     }
     long[] positions = reported.clone();
     System.arraycopy(

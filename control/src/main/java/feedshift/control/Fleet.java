@@ -1,12 +1,17 @@
 package feedshift.control;
 
+import feedshift.control.flow.ListMemory;
 import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,7 +38,7 @@ final class Fleet {
     long heardAt;
     long knownPlan = -1;
     long freeDisk = -1;
-    long posts;
+    long heapBytes;
 
     Member(int node, long now) {
       this.node = node;
@@ -68,7 +73,7 @@ final class Fleet {
   private final Copy[][] copies;
   private final long[] seated;
   private long followedPlan = -1;
-  private long posts;
+
   private long now;
 
   Fleet(Layout layout, Dc dc, CutTimes times, long now) {
@@ -148,10 +153,10 @@ final class Fleet {
       copy.report = null;
     }
     member.heard = true;
-    posts = Math.max(posts, report.posts());
+
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
-    member.posts = report.posts();
+    member.heapBytes = report.heapBytes();
     member.freeDisk = report.freeDiskBytes();
     for (CopyReport copyReport : report.copies()) {
       for (Copy copy : copies[copyReport.shard()]) {
@@ -256,11 +261,6 @@ final class Fleet {
     return copy(shard, copy).member.freeDisk;
   }
 
-  /** The posts that a copy's node knows. */
-  long posts(int shard, int copy) {
-    return copy(shard, copy).member.posts;
-  }
-
   /** What a copy took when last heard of, or 0. */
   long bytes(int shard, int copy) {
     CopyReport report = report(shard, copy);
@@ -316,8 +316,30 @@ final class Fleet {
     return count == 0 ? 0 : lags[count * 9 / 10];
   }
 
-  long posts() {
-    return posts;
+  /** The list nodes that hold copies and have a set heap, as they last reported. */
+  List<ListMemory.Node> listNodes(Ledger ledger) {
+    Map<Member, Long> bytes = new LinkedHashMap<>();
+    Set<Member> serving = new HashSet<>();
+    for (int shard = 0; shard < copies.length; shard++) {
+      Shard state = ledger.shard(shard);
+      for (Copy copy : copies[shard]) {
+        if (copy.isIn(Shard.LIST & state.holders()) && copy.report != null) {
+          bytes.merge(copy.member, copy.report.bytes(), Long::sum);
+          if (!state.isOnRowStore()) {
+            serving.add(copy.member);
+          }
+        }
+      }
+    }
+    List<ListMemory.Node> nodes = new ArrayList<>();
+    bytes.forEach((member, held) -> {
+      if (layout.node(member.node).heapMb() > 0) {
+        double fullness = (double) held / member.heapBytes;
+        nodes.add(
+            new ListMemory.Node(layout.nameOf(member.node), fullness, serving.contains(member)));
+      }
+    });
+    return nodes;
   }
 
   private boolean isReporting(Member member) {

@@ -1,6 +1,8 @@
 package feedshift.control;
 
 import feedshift.consensus.ReplicatedLog;
+import feedshift.control.flow.FlowControl;
+import feedshift.control.flow.ListMemory;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.LogOrders;
@@ -9,10 +11,12 @@ import feedshift.core.ControlApi.StoreOrders;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +26,16 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership: connects a {@link Controller} to the log, the timers and the callers. It
  * has one record in flight at most, so each is decided on the committed state.
  */
 final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long WARNING_GAP_MILLIS = 600_000;
   private static final Duration GATHER_REPORTS = Duration.ofMillis(1);
   private static final int MOST_WAITING = 64;
   private static final int MOST_CUTS_RESENT = 256;
@@ -45,7 +53,8 @@ final class Leader {
   private final Controller controller;
   private final VisiblePublisher publisher;
   private final RemoteCuts remoteCuts;
-  private final RemoteLag remoteLag;
+  private final int[] remoteReplicas;
+  private final FlowControl flow;
   private final LongPolls<StoreReport, StoreOrders> followers;
   private final List<Waiter> forNextRecord = new ArrayList<>();
   private final List<Waiter> forThisRecord = new ArrayList<>();
@@ -53,6 +62,8 @@ final class Leader {
   private boolean decisionDue;
   private boolean raiseDue;
   private boolean resigned;
+  private String lastWarning = "";
+  private long warnedAt;
 
   Leader(
       Host host,
@@ -77,7 +88,8 @@ final class Leader {
     publisher = new VisiblePublisher(loop, register, peers);
     remoteCuts =
         new RemoteCuts(loop, ControlRole.replicas(layout, dc.other()), controller.planner());
-    remoteLag = new RemoteLag(loop, ControlRole.replicas(layout, dc.other()));
+    remoteReplicas = ControlRole.replicas(layout, dc.other());
+    flow = controller.flow();
   }
 
   void begin() {
@@ -116,6 +128,7 @@ final class Leader {
 
   void endThrottlePeriod(ControlMetrics metrics) {
     controller.endThrottlePeriod(now());
+    announceListMemory(metrics);
     Cut held = publisher.held();
     if (held != null) {
       metrics.show(controller.status(held, now()), controller.planner().backlog());
@@ -129,14 +142,38 @@ final class Leader {
 
   LogOrders logReport(ControlApi.LogReport report) {
     controller.planner().report(report);
-    return new LogOrders(
-        LogApi.Place.of(held().positions(), report.partition()),
-        controller.lagMillis(),
-        remoteLag.millis(now()));
+    return new LogOrders(LogApi.Place.of(held().positions(), report.partition()));
+  }
+
+  FlowApi.BulkPace paceBulk(FlowApi.BulkReport report) {
+    return flow.paceBulk(report);
+  }
+
+  void room(PeerApi.Room room) {
+    flow.listMemory().heardRemote(room.noRoom(), now());
   }
 
   void trailing(PeerApi.Trailing trailing) {
-    remoteLag.heard(trailing, now());
+    flow.heardRemoteLag(trailing.millis());
+  }
+
+  private void announceListMemory(ControlMetrics metrics) {
+    ListMemory memory = flow.listMemory();
+    metrics.showListFullness(memory.fullness());
+    tellRemote(PeerApi.ROOM, new PeerApi.Room(memory.noRoomHere()));
+    String warning = memory.warning();
+    if (!warning.isEmpty()
+        && (!warning.equals(lastWarning) || now() - warnedAt > WARNING_GAP_MILLIS)) {
+      LOG.warn("{}", warning);
+      lastWarning = warning;
+      warnedAt = now();
+    }
+  }
+
+  private <Q> void tellRemote(Method<Q, Method.None> method, Q news) {
+    for (int replica : remoteReplicas) {
+      loop.send(replica, method, news);
+    }
   }
 
   void follow(int node, StoreReport report, CompletableFuture<StoreOrders> answer) {
@@ -190,7 +227,9 @@ final class Leader {
         forNextRecord.stream().map(Waiter::command).filter(Objects::nonNull).toList();
     Decision decision =
         controller.decide(commands, held == null ? -1 : held.number(), now(), host.wallMillis());
-    remoteLag.tell(controller.planner().waitedMillis(now()) + controller.lagMillis());
+    if (flow.trailing() > 0) {
+      tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing()));
+    }
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
       forThisRecord.addAll(forNextRecord);
       forNextRecord.clear();
@@ -228,8 +267,8 @@ final class Leader {
         LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
         visible,
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
-        controller.throttle().pace(),
-        controller.throttle().isInForce());
+        flow.background().pace(),
+        flow.background().isInForce());
   }
 
   private void requireHeld() {

@@ -43,6 +43,13 @@ public final class PeerApi {
   /** About how long a cut of the callee's takes to become readable at the caller's. */
   public record Trailing(long millis) {}
 
+  /** Tells the other data center's replicas whether this one has room. It has no answer. */
+  static final Method<Room, Method.None> ROOM =
+      Method.of(48, "room", Room.class, Method.None.class);
+
+  /** Why the caller's list store can take no more posts, or empty. */
+  public record Room(String noRoom) {}
+
   /** Asks for the cuts that hold more than this many home events. */
   public record HomeCutsQuery(long afterEvents) {}
 

@@ -11,9 +11,7 @@ import java.util.Map;
  * these can pass, so a start waits and is never refused.
  */
 final class Preflight {
-  // Measured at full scale.
-  private static final double ROW_BYTES_PER_LIST_BYTE = 1.2;
-  private static final long DIRECTORY_BYTES_PER_POST = 44;
+  private static final double ROW_BYTES_PER_LIST_BYTE = 1.0;
   private static final double PEAK_OVER_FINAL = 1.5;
 
   private static final long HIGH_LAG_MILLIS = 2000;
@@ -113,11 +111,7 @@ final class Preflight {
     Shard.each(fleet.all(number) & Shard.ROWS)
         .forEach(copy -> {
           int node = fleet.node(number, copy);
-          shares.putIfAbsent(
-              node,
-              new Share(
-                  (double) (DIRECTORY_BYTES_PER_POST * fleet.posts()),
-                  (double) (DIRECTORY_BYTES_PER_POST * fleet.posts(number, copy))));
+
           shares.merge(
               node,
               new Share(ROW_BYTES_PER_LIST_BYTE * listBytes, (double) fleet.bytes(number, copy)),

@@ -38,7 +38,7 @@ final class RemoteCuts {
         new PeerApi.HomeCutsQuery(planner.knownRemoteEvents()),
         TIMEOUT,
         answer -> {
-          answer.cuts().forEach(planner::offer);
+          planner.offer(answer.cuts());
           if (answer.cuts().isEmpty()) {
             scout();
           }

@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.control.flow.Latencies;
 import feedshift.core.ControlApi.GatewayReport;
 import java.util.Arrays;
 

@@ -10,8 +10,8 @@
  *   <li>Cuts: the {@link CutPlanner} picks the next, {@link VisibleTarget} picks the one to show,
  *       and the {@link VisiblePublisher} spreads it to each {@link VisibleRegister}.
  *   <li>The move: {@link Commands} records the operator's wish, and {@link Move} lists every
- *       transition. {@link Preflight}, {@link BackfillPace}, {@link Verifier}, {@link Waves} and
- *       {@link Brake} guard it.
+ *       transition. {@link Preflight}, {@link feedshift.control.flow.FlowControl}, {@link
+ *       Verifier}, {@link Waves} and {@link Brake} guard it.
  *   <li>Placement: the {@link Balancer} chooses a shard's {@link Seats}, and {@link Relocation}
  *       brings its copies there.
  * </ul>

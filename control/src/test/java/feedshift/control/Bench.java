@@ -2,6 +2,7 @@ package feedshift.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.Command;
@@ -179,7 +180,7 @@ final class Bench {
     while (lateReports.size() > reportDelayMillis / STEP_MILLIS) {
       lateReports.remove().run();
     }
-    if (now % BackfillPace.PERIOD.toMillis() == 0) {
+    if (now % BackgroundPace.PERIOD.toMillis() == 0) {
       controller.endThrottlePeriod(now);
     }
   }

@@ -3,6 +3,7 @@ package feedshift.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.PeerApi.HomeCut;
+import feedshift.control.flow.FlowControl;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
@@ -11,8 +12,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CutPlannerTest {
+  private final FlowControl flow = new FlowControl(Layouts.SMALL, Dc.EAST, 0);
   private final CutPlanner planner =
-      new CutPlanner(Layouts.SMALL, Dc.EAST, Cut.first(Layouts.SMALL), 0);
+      new CutPlanner(Layouts.SMALL, Dc.EAST, Cut.first(Layouts.SMALL), flow, 0);
 
   private void report(int partition, long east, long west) {
     planner.report(new ControlApi.LogReport(partition, new LogApi.Place(east, west)));
@@ -28,8 +30,7 @@ class CutPlannerTest {
 
   @Test
   void admitsARemoteCutOnlyWhole() {
-    planner.offer(new HomeCut(new long[] {5, 7}));
-    planner.offer(new HomeCut(new long[] {9, 8}));
+    planner.offer(List.of(new HomeCut(new long[] {5, 7}), new HomeCut(new long[] {9, 8})));
     report(0, 3, 9);
     report(1, 4, 6);
     assertThat(planner.next(50, 0)).containsExactly(3, 4, 0, 0);
@@ -39,41 +40,44 @@ class CutPlannerTest {
   }
 
   @Test
-  void clearsAMinutesBacklogInBoundedStepsWithinTenSeconds() {
-    history(1200, 7500).all().forEach(planner::offer);
+  void clearsAMinutesBacklogWithinTenSecondsIfTheStoresKeepUp() {
+    planner.offer(history(1200, 7500).all());
     report(0, 0, 9_000_000);
-    long admitted = 0;
-    for (long now = 50; now <= 7000; now += 50) {
-      long next = planner.next(now, 0)[2];
-      assertThat(next - admitted).isBetween(0L, 120_000L);
-      admitted = next;
+    assertThat(planner.next(50, 0)[2]).isLessThanOrEqualTo(15_000);
+    for (long now = 100; now < 7000; now += 50) {
+      planner.next(now, 0);
     }
-    assertThat(admitted).isEqualTo(9_000_000);
+    assertThat(planner.next(7000, 0)[2]).isEqualTo(9_000_000);
   }
 
   @Test
   void lagSlowsOnlyMirroredEvents() {
-    history(200, 1000).all().forEach(planner::offer);
+    planner.offer(history(200, 1000).all());
     report(0, 5000, 200_000);
-    assertThat(planner.next(50, 2000)).containsExactly(5000, 0, 12_000, 0);
+    assertThat(planner.next(50, 2000)).containsExactly(5000, 0, 8000, 0);
   }
 
   @Test
   void anImportAtHomeDoesNotCrowdOutMirroredEvents() {
-    history(200, 1000).all().forEach(planner::offer);
+    planner.offer(history(200, 1000).all());
     report(0, 80_000, 200_000);
-    assertThat(planner.next(50, 2000)).containsExactly(80_000, 0, 100_000, 0);
+    assertThat(planner.next(50, 2000)).containsExactly(80_000, 0, 101_000, 0);
   }
 
   @Test
   void knowsHowLongARemoteCutHasWaitedForItsEvents() {
     planner.next(1000, 0);
-    planner.offer(new HomeCut(new long[] {5, 0}));
-    planner.next(1700, 0);
-    assertThat(planner.waitedMillis(1700)).isEqualTo(700);
-    report(0, 0, 5);
+    planner.offer(List.of(new HomeCut(new long[] {5, 0})));
     planner.next(1750, 0);
-    assertThat(planner.waitedMillis(1750)).isZero();
+    assertThat(flow.trailing()).isEqualTo(700);
+
+    planner.next(4000, 0);
+    assertThat(flow.trailing()).as("a mirror that is stuck holds no import back").isZero();
+
+    report(0, 0, 5);
+    planner.next(4050, 0);
+    planner.next(4100, 0);
+    assertThat(flow.trailing()).isZero();
   }
 
   @Test

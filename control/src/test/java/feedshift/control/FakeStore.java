@@ -30,7 +30,7 @@ final class FakeStore {
   final int node;
   long freeDisk = 1L << 40;
   long copyBytes;
-  long posts;
+  long heapBytes = Long.MAX_VALUE;
   long replayMillis = REPLAY_MILLIS;
   boolean holdsDigests;
 
@@ -94,7 +94,7 @@ final class FakeStore {
                 copyBytes,
                 copy.vouched || isList,
                 new byte[] {(byte) sources, (byte) sources})));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk, posts);
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes);
   }
 
   void obey(StoreOrders orders, long now) {

@@ -192,11 +192,31 @@ class MoveTest {
   }
 
   @Test
-  void theStatusHasTheFullestPostDirectory() {
-    bench.store(ROW_B).posts = 7;
-    bench.store(LIST).posts = 9;
-    bench.run(100);
-    assertThat(bench.status().posts()).isEqualTo(9);
+  void aFullListStoreRefusesGrowthUntilTheMoveMakesRoom() {
+    FakeStore list = bench.store(LIST);
+    list.heapBytes = 100L * Layouts.SHARDS;
+    list.copyBytes = 65;
+    bench.run(500);
+    assertThat(bench.controller.flow().listMemory().warning()).contains("nearly full");
+    assertThat(bench.status().gate().noRoom()).isEmpty();
+
+    list.copyBytes = 72;
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).contains("list store is full", "migrate start");
+
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).isEmpty();
+
+    list.copyBytes = 80;
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).contains("migrate finish");
+
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).isEmpty();
   }
 
   private static int[] barred(Bench bench, int shard) {

@@ -33,8 +33,8 @@ class SafeMoveTest {
 
   @Test
   void diskIsJudgedByWhatTheListCopiesHold() {
-    bench.store(LIST).copyBytes = 1000 * MIB;
-    bench.store(LIST).posts = 10 * MIB;
+    bench.store(LIST).copyBytes = 1255 * MIB;
+
     bench.store(ROW_B).freeDisk = 10_000 * MIB;
     startAfterReports();
     bench.run(3000);

@@ -31,19 +31,25 @@ public final class ControlApi {
   public static final Method<LogReport, LogOrders> LOG_REPORT =
       Method.of(41, "log_report", LogReport.class, LogOrders.class);
 
-  /** Both streams' positions, as of one committed entry. */
-  public record LogReport(int partition, LogApi.Place committed) {}
+  /**
+   * A partition's progress.
+   *
+   * @param committed both streams' positions, as of one committed entry
+   * @param mirrored what the events mirrored since the last report consist of
+   */
+  public record LogReport(
+      int partition, LogApi.Place committed, List<FlowApi.MirroredRange> mirrored) {
+    public LogReport(int partition, LogApi.Place committed) {
+      this(partition, committed, List.of());
+    }
+  }
 
   /**
    * What a partition's leader needs to know.
    *
    * @param visible the partition's place in a cut that a majority holds as visible
-   * @param lagMillis how far most shards' working replicas trail the newest cut; ingest slows down
-   *     as it grows
-   * @param remoteLagMillis how far the other data center trails this one's cuts, or 0 if it has not
-   *     said lately; only imports slow down as it grows
    */
-  public record LogOrders(LogApi.Place visible, long lagMillis, long remoteLagMillis) {}
+  public record LogOrders(LogApi.Place visible) {}
 
   /**
    * A store node reports on its copies and waits for news. The leader answers at once if it has a
@@ -58,10 +64,10 @@ public final class ControlApi {
    *
    * @param knownCut the newest cut that it has been told of, or -1
    * @param knownPlan the version of the plan that it follows, or -1
-   * @param posts the posts and deletes in its post directory
+   * @param heapBytes the most heap that it may use
    */
   public record StoreReport(
-      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes, long posts) {}
+      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes, long heapBytes) {}
 
   /**
    * One copy of a shard.
@@ -267,7 +273,7 @@ public final class ControlApi {
    *
    * @param version rises with every committed control record
    * @param paceHeldBy what holds the throttle back, or empty
-   * @param posts the most posts and deletes that a store node has reported
+   * @param gate which writes may be taken
    * @param outcomes the sum of what the gateways have reported to this leader
    * @param audit the latest commands, oldest first
    */
@@ -281,7 +287,7 @@ public final class ControlApi {
       String paceHeldBy,
       long pageP99Micros,
       long ackP99Micros,
-      long posts,
+      FlowApi.WriteGate gate,
       Outcomes outcomes,
       List<AuditEntry> audit) {}
 

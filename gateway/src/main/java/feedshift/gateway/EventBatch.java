@@ -2,6 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.Event;
 import feedshift.core.EventType;
+import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,6 +24,7 @@ final class EventBatch {
   private final Set<EventType> types = EnumSet.noneOf(EventType.class);
   private @Nullable FutureEvents future;
   private int size;
+  private long assumedNanos;
   private boolean isRestore;
   private long soleActor = Session.NOBODY;
 
@@ -38,6 +40,7 @@ final class EventBatch {
     soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
     part.positions().add(size++);
     types.add(event.type());
+    assumedNanos += FlowApi.Load.of(event.type()).assumedNanos * FlowApi.Load.units(scratch.size());
   }
 
   /** Adds an event that is dated too far ahead, unless it is a repeat. */
@@ -72,6 +75,11 @@ final class EventBatch {
 
   List<Part> parts() {
     return parts;
+  }
+
+  /** The stores' time that the events are assumed to take. */
+  long assumedNanos() {
+    return assumedNanos;
   }
 
   long bytes() {

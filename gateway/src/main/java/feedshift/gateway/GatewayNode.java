@@ -47,10 +47,11 @@ public final class GatewayNode {
     this.layout = layout;
     dc = layout.node(host.node()).dc();
     metrics = new GatewayMetrics(host.metrics());
-    log = new LogWriter(host, loop, layout, metrics);
+
     long answerBytes = Math.min(ByteBudget.limitForHeap(host.heapBytes()), MOST_ANSWER_BYTES);
     largeAnswers = new ByteBudget(answerBytes, Read.MEDIUM_BYTES, answerBytes / 2);
     status = new StatusBoard(host, loop, layout, metrics);
+    log = new LogWriter(host, loop, layout, metrics, status);
     freshness = new Freshness(this, loop);
     watch = DcWatch.start(host, loop, layout);
     safeCut = new AtomicReference<>(Cut.first(layout));

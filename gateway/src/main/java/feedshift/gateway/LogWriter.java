@@ -1,21 +1,31 @@
 package feedshift.gateway;
 
 import feedshift.core.Dc;
+import feedshift.core.EventType;
+import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's one way into the log. All its loops' writes meet here, on the shared loop, so that they
- * merge into few appends and the messages cost the pages' loops nothing.
+ * merge into few appends and the messages cost the pages' loops nothing. Live writes pass control's
+ * gate, and large ones go by way of the {@link BulkWriter}.
  */
 final class LogWriter {
-  /** A request of this many events counts as part of an import. */
-  private static final int BULK_EVENTS = 2000;
+  /** How long a live write waits for lagging stores, and how long control's word on them counts. */
+  private static final long LONGEST_HOLD_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long GATE_HEEDED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A live write that waits at the gate. */
+  private record Held(EventBatch batch, Receipt receipt, Runnable onDone, long sinceNanos) {}
 
   private static final Duration TICK = Duration.ofMillis(50);
 
@@ -25,9 +35,14 @@ final class LogWriter {
   private final ByteBudget budget;
   private final AppendLink link;
   private final List<PartitionWriter> partitions;
+  private final StatusBoard status;
+  private final BulkWriter bulk;
+  private final long gateHeededNanos;
+  private List<Held> held = new ArrayList<>();
   private volatile boolean reachedAll;
 
-  LogWriter(Host host, Loop loop, Layout layout, GatewayMetrics metrics) {
+  LogWriter(Host host, Loop loop, Layout layout, GatewayMetrics metrics, StatusBoard status) {
+    this.status = status;
     this.host = host;
     this.loop = loop;
     this.metrics = metrics;
@@ -41,6 +56,13 @@ final class LogWriter {
                 new PartitionWriter(
                     host, loop, p, layout.logReplicas(dc, p), detour, link, metrics))
             .toList();
+    gateHeededNanos = GATE_HEEDED_NANOS + Duration.ofMillis(layout.slackMillis()).toNanos();
+    bulk =
+        new BulkWriter(
+            host,
+            loop,
+            layout,
+            (write, parts, onSettled) -> enqueue(write.batch, parts, write.receipt, onSettled));
   }
 
   /** Call on the shared loop. */
@@ -49,6 +71,9 @@ final class LogWriter {
     loop.every(
         TICK,
         () -> {
+          List<Held> again = held;
+          held = new ArrayList<>();
+          again.forEach(this::pass);
           partitions.forEach(PartitionWriter::tick);
           reachedAll = partitions.stream().allMatch(PartitionWriter::hasAnswered);
         });
@@ -63,11 +88,15 @@ final class LogWriter {
   void append(EventBatch batch, Loop caller, Consumer<Receipt> onDone) {
     Receipt receipt = new Receipt(batch, partitions.size());
     long bytes = batch.bytes();
+    Problem noRoom = noRoomFor(batch);
     if (batch.parts().isEmpty()) {
+      onDone.accept(receipt);
+    } else if (noRoom != null) {
+      receipt.fail(noRoom);
       onDone.accept(receipt);
     } else if (budget.tryTake(bytes, bytes)) {
       loop.execute(() ->
-          enqueue(
+          admit(
               batch,
               receipt,
               () -> {
@@ -81,11 +110,56 @@ final class LogWriter {
     }
   }
 
-  private void enqueue(EventBatch batch, Receipt receipt, Runnable onAllSettled) {
-    Runnable settled = new Countdown(batch.parts().size(), onAllSettled);
+  /** Memory does not come back by itself, so control's last word on it stands. */
+  private @Nullable Problem noRoomFor(EventBatch batch) {
+    StatusBoard.Seen seen = status.latest();
+    String why = seen == null ? "" : seen.status().gate().noRoom();
+    return why.isEmpty() || batch.types().stream().noneMatch(LogWriter::takesMemory)
+        ? null
+        : new Problem(503, why);
+  }
+
+  private static boolean takesMemory(EventType type) {
+    return type.isPost() || type == EventType.EDIT || type == EventType.FOLLOW;
+  }
+
+  private static boolean isBulk(EventBatch batch) {
+    return batch.assumedNanos() > FlowApi.LARGEST_LIVE_NANOS;
+  }
+
+  private void admit(EventBatch batch, Receipt receipt, Runnable onDone) {
+    if (isBulk(batch)) {
+      bulk.add(new BulkWrite(batch, receipt, onDone, host.nanoTime()));
+    } else {
+      pass(new Held(batch, receipt, onDone, host.nanoTime()));
+    }
+  }
+
+  private void pass(Held write) {
     long now = host.nanoTime();
-    boolean isBulk = batch.size() >= BULK_EVENTS;
-    for (EventBatch.Part part : batch.parts()) {
+    StatusBoard.Seen seen = status.latest();
+    if (seen == null
+        || now - seen.atNanos() > gateHeededNanos
+        || write.batch.assumedNanos() <= seen.status().gate().largestLiveNanos()) {
+      enqueue(write.batch, write.batch.parts(), write.receipt, write.onDone);
+    } else if (now - write.sinceNanos < LONGEST_HOLD_NANOS) {
+      held.add(write);
+    } else {
+      write.receipt.fail(
+          new Problem(
+              429,
+              "the stores are %d ms behind the log: send the request again"
+                  .formatted(seen.status().lagMillis())));
+      write.onDone.run();
+    }
+  }
+
+  private void enqueue(
+      EventBatch batch, List<EventBatch.Part> parts, Receipt receipt, Runnable onAllSettled) {
+    Runnable settled = new Countdown(parts.size(), onAllSettled);
+    long now = host.nanoTime();
+    boolean isBulk = isBulk(batch);
+    for (EventBatch.Part part : parts) {
       partitions
           .get(part.partition())
           .add(new PartitionWriter.Write(part, isBulk, batch.isRestore(), receipt, now, settled));

@@ -42,6 +42,14 @@ final class Receipt {
     return duplicates - duplicatesBefore;
   }
 
+  int saved() {
+    return saved;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   void fail(Problem problem) {
     failure = problem;
   }

@@ -1,6 +1,5 @@
 package feedshift.gateway;
 
-import feedshift.core.EventType;
 import feedshift.runtime.Loop;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -28,11 +27,6 @@ final class WriteEndpoint {
   private static final int INLINE_BYTES = 16 * 1024;
 
   private static final int MAX_BYTES_IN_QUESTION = 1 << 20;
-
-  /** Stores number posts and deletes below 2^31. The margin is for those on their way. */
-  static final long MOST_POSTS = 2_000_000_000;
-
-  static final long MOST_POSTS_AND_DELETES = 2_100_000_000;
 
   private final GatewayNode node;
   private final Loop loop;
@@ -111,21 +105,8 @@ final class WriteEndpoint {
     }
   }
 
-  /** Once in the log, a post that the stores cannot number would stop them all for good. */
-  private boolean hasRoomFor(EventBatch batch) {
-    StatusBoard.Seen seen = node.status().latest();
-    long posts = seen == null ? 0 : seen.status().posts();
-    return posts < MOST_POSTS
-        || (batch.types().stream().noneMatch(EventType::isPost)
-            && (posts < MOST_POSTS_AND_DELETES || !batch.types().contains(EventType.DELETE)));
-  }
-
   private void save(Exchange exchange, EventBatch batch) {
-    if (!hasRoomFor(batch)) {
-      exchange.fail(
-          new Problem(503, "the cluster is full: it holds at most two billion posts and deletes"));
-      return;
-    }
+
     node.log()
         .append(
             batch,

@@ -6,6 +6,7 @@ import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Event;
+import feedshift.core.FlowApi;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Outcome;
 import feedshift.core.NodeApi;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Log, control and stores over one shared memory. Nothing is visible until a test makes a cut. */
 final class FakeCluster {
@@ -47,7 +49,9 @@ final class FakeCluster {
   int deposed = -1;
 
   int oldestCut;
-  long posts;
+  FlowApi.WriteGate gate = FlowApi.WriteGate.OPEN;
+  long bulkNanosPerUnit = 1;
+  boolean answersStatus = true;
   long ownWritesWaitFor;
   boolean doubtsOwnWrites;
   volatile long lastExportableOffset = Long.MAX_VALUE;
@@ -108,6 +112,12 @@ final class FakeCluster {
               : (node == deposed ? new CompletableFuture<>() : beforeAppend.get())
                   .thenApply(_ -> append(node, append));
         });
+    serve(
+        host,
+        FlowApi.BULK,
+        _ ->
+            new FlowApi.BulkPace(
+                LongStream.generate(() -> bulkNanosPerUnit).limit(FlowApi.Load.COUNT).toArray()));
     serve(host, LogApi.OWN_WRITES, this::ownWrites);
     serve(host, LogApi.EVENTS, this::nextEvent);
     serve(host, LogApi.CHECKSUMS, _ -> new LogApi.Checksums(1, 1));
@@ -149,6 +159,9 @@ final class FakeCluster {
   }
 
   private ControlApi.Status status(int node) {
+    if (!answersStatus) {
+      throw new Refused(Reason.NOT_READY, "away");
+    }
     requireLeader(node);
     Cut visible = cuts.get(visibleAt[node]);
     int[] stores = {Fixtures.LIST, 5, 6, 7};
@@ -179,7 +192,7 @@ final class FakeCluster {
         "",
         1500,
         0,
-        posts,
+        gate,
         outcomes,
         List.of());
   }

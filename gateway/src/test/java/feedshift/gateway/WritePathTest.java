@@ -41,22 +41,6 @@ class WritePathTest {
   }
 
   @Test
-  void aFullClusterRefusesPostsAndThenDeletes() {
-    cluster.posts = WriteEndpoint.MOST_POSTS;
-    sim.world.runFor(Duration.ofSeconds(1));
-    Reply refused = sim.write(checkin(1, 1));
-    assertThat(refused.status()).isEqualTo(503);
-    assertThat(refused.json().toString()).contains("two billion posts");
-    assertThat(cluster.streams).allMatch(List::isEmpty);
-    assertThat(sim.write(Fixtures.onPost(1, 2, "delete", 1, 1)).status()).isEqualTo(200);
-
-    cluster.posts = WriteEndpoint.MOST_POSTS_AND_DELETES;
-    sim.world.runFor(Duration.ofSeconds(1));
-    assertThat(sim.write(Fixtures.onPost(1, 3, "delete", 1, 9)).status()).isEqualTo(503);
-    assertThat(sim.write(Fixtures.onPost(1, 4, "like", 1, 1)).status()).isEqualTo(200);
-  }
-
-  @Test
   void writesThatWaitForTheLogAreBounded() {
     cluster.beforeAppend = CompletableFuture::new;
     String large = event(1, 1, "checkin", "'restaurant':7,'text':'" + "a".repeat(30_000) + "'");

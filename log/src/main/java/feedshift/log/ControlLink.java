@@ -3,21 +3,27 @@ package feedshift.log;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.LogOrders;
 import feedshift.core.ControlApi.LogReport;
+import feedshift.core.EventView;
+import feedshift.core.FlowApi.Load;
+import feedshift.core.FlowApi.MirroredRange;
 import feedshift.core.Layout;
 import feedshift.core.LogApi.Place;
 import feedshift.core.Role;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's reports to control, and what it learns from the answers. */
 final class ControlLink {
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long FRESH_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MOST_UNREPORTED = 256;
   private static final Duration TIMEOUT = Duration.ofMillis(200);
 
   private final Partition partition;
@@ -30,10 +36,11 @@ final class ControlLink {
   /** The control nodes that have answered that there is no leader, since the last contact. */
   private final BitSet leaderless = new BitSet();
 
-  private LogOrders orders = new LogOrders(Places.START, 0, 0);
+  private LogOrders orders = new LogOrders(Places.START);
+  private final List<MirroredRange> unreported = new ArrayList<>();
   private @Nullable Place reported;
   private long sentAt;
-  private long orderedAt;
+
   private long contactAt;
 
   /** A call is under way, or the gap after it has yet to pass. */
@@ -57,14 +64,17 @@ final class ControlLink {
     return partition.mirroredPosition(orders.visible());
   }
 
-  /** The stores' lag, or 0 if control has not said lately: its absence must not stop writes. */
-  long lagMillis() {
-    return now() - orderedAt < FRESH_NANOS ? orders.lagMillis() : 0;
-  }
-
-  /** The other data center's lag, likewise. */
-  long remoteLagMillis() {
-    return now() - orderedAt < FRESH_NANOS ? orders.remoteLagMillis() : 0;
+  /** Notes what mirrored events consist of, so that control can tell what they will cost. */
+  void mirrored(long from, SizedEvents events) {
+    if (events.count() == 0 || unreported.size() == MOST_UNREPORTED) {
+      return;
+    }
+    long[] units = new long[Load.COUNT];
+    EventView event = new EventView();
+    for (ByteReader in = new ByteReader(events.bytes()); in.hasRemaining(); ) {
+      units[Load.of(event.wrapNext(in).type()).ordinal()] += Load.units(event.length());
+    }
+    unreported.add(new MirroredRange(from, from + events.count(), units));
   }
 
   /** For how long control has been out of reach. */
@@ -90,16 +100,18 @@ final class ControlLink {
     busy = true;
     sentAt = now();
     int node = control.leader();
+    List<MirroredRange> mirrored = List.copyOf(unreported);
     loop.call(
         node,
         ControlApi.LOG_REPORT,
-        new LogReport(partition.number(), committed),
+        new LogReport(partition.number(), committed, mirrored),
         TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
           witnesses.saw(partition.homePosition(answer.visible()));
           reported = committed;
-          orderedAt = now();
+          unreported.subList(0, mirrored.size()).clear();
+
           noteContact();
           resumeAfter(gapNanos - (now() - sentAt));
         },

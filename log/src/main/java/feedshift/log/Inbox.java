@@ -46,18 +46,14 @@ final class Inbox {
     return wakes;
   }
 
-  /**
-   * Takes the oldest request, if any, and those after it that fit. Bulk ones may be passed over.
-   */
-  synchronized List<Request> take(long size, boolean takesBulk) {
+  /** Takes the oldest request, if any, and those after it that fit. */
+  synchronized List<Request> take(long size) {
     isLoopTold = false;
     List<Request> taken = new ArrayList<>();
     long room = size;
     for (Iterator<Request> queue = requests.iterator(); queue.hasNext(); ) {
       Request request = queue.next();
-      if (request.isBulk() && !takesBulk) {
-        continue;
-      }
+
       if (!taken.isEmpty() && request.weight() > room) {
         break;
       }
@@ -70,6 +66,6 @@ final class Inbox {
   }
 
   void refuseAll(Refused refusal) {
-    take(Long.MAX_VALUE, true).forEach(request -> request.answer().completeExceptionally(refusal));
+    take(Long.MAX_VALUE).forEach(request -> request.answer().completeExceptionally(refusal));
   }
 }

@@ -25,6 +25,8 @@ final class Leadership {
 
   private static final long CROWDED_GAP_NANOS = 6_000_000;
 
+  private static final double INDEX_BEHIND_NANOS_PER_BYTE = 150;
+
   /**
    * For each stream. Whatever arrives while these are in flight shares the next entry and its sync.
    */
@@ -37,10 +39,10 @@ final class Leadership {
 
   /** One stream's way into the log. */
   private static final class Lane {
-    final IngestThrottle throttle;
+    final AppendPause throttle;
     int inFlight;
 
-    Lane(IngestThrottle throttle) {
+    Lane(AppendPause throttle) {
       this.throttle = throttle;
     }
 
@@ -65,8 +67,7 @@ final class Leadership {
   private final ColdLookups coldLookups;
   private final Lane homeLane;
   private final Lane mirrorLane;
-  private final IngestThrottle imports;
-  private final ImportPace importPace;
+
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
   /** The log's end, with the entries in flight. Raft numbers those, so the index is not kept. */
@@ -97,10 +98,9 @@ final class Leadership {
     this.witnesses = witnesses;
     this.awaitsControl = awaitsControl;
     tail = recent.committed();
-    homeLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
-    mirrorLane = new Lane(new IngestThrottle(partition.host(), loop, this::appendWaiting));
-    imports = new IngestThrottle(partition.host(), loop, this::appendWaiting);
-    importPace = new ImportPace(partition.host().nanoTime());
+    homeLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
+    mirrorLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
+
     control = new ControlLink(partition, loop, recent, witnesses);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror = new Mirror(partition, loop, tail, mayMirror, this::appendWaiting);
@@ -142,12 +142,6 @@ final class Leadership {
     if (diskReserve.isBreached()) {
       refuseAll(new Refused(Refused.Reason.DISK_FULL, "the log's disk is nearly full"));
       return;
-    }
-    if (IngestThrottle.refuses(control.lagMillis())) {
-      refuseAll(
-          new Refused(
-              Refused.Reason.OVERLOADED,
-              "the stores are " + control.lagMillis() + " ms behind the log"));
     }
     boolean more = !isUnconfirmed;
     while (more && !ended && homeLane.isOpen()) {
@@ -225,14 +219,8 @@ final class Leadership {
     if (!waiting.isEmpty()) {
       return waiting;
     }
-    for (Inbox.Request request : inbox.take(ENTRY_BYTES, !imports.isPaused())) {
+    for (Inbox.Request request : inbox.take(ENTRY_BYTES)) {
       waiting.add(new Pending(request, null));
-      if (request.isBulk()) {
-        imports.pause(
-            request.events().bytes().length
-                * importPace.nanosPerByte(
-                    partition.host().nanoTime(), control.lagMillis(), control.remoteLagMillis()));
-      }
     }
     return waiting;
   }
@@ -289,6 +277,7 @@ final class Leadership {
       return false;
     }
     mirror.remove();
+    control.mirrored(partition.mirroredPosition(tail.place()), slice);
     append(entry, added, new ArrayList<>());
     return true;
   }
@@ -306,9 +295,9 @@ final class Leadership {
     inFlight.add(new InFlight(bytes, added, answers));
     Lane lane = laneOf(entry);
     lane.inFlight++;
-    // Control admits mirrored events to cuts at its own pace, so they need not wait for the stores.
-    lane.throttle.appended(
-        bytes.length, lane == homeLane ? control.lagMillis() : 0, indexKeeper.index().isBehind());
+    if (indexKeeper.index().isBehind()) {
+      lane.throttle.pause(INDEX_BEHIND_NANOS_PER_BYTE * bytes.length);
+    }
     log.append(bytes);
   }
 

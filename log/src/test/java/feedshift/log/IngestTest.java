@@ -17,7 +17,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import feedshift.core.ControlApi;
 import feedshift.core.LogApi;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -93,49 +92,14 @@ class IngestTest {
   }
 
   @Test
-  void refusesWhileTheStoresLagButNotWhileControlIsAway() {
-    cluster.orders[EAST.ordinal()] = new ControlApi.LogOrders(Places.START, 2000, 0);
+  void takesWritesWhileControlIsAway() {
     cluster.world.runFor(Duration.ofMillis(300));
-    assertEquals(Refused.Reason.OVERLOADED, refusal(cluster.leader(EAST), request(checkIns(0, 1))));
-
     cluster.world.kill(EAST_CONTROL);
     assertEquals(List.of(SAVED), outcomes(cluster.append(EAST, checkIns(0, 1))));
     cluster.world.runFor(Duration.ofSeconds(60));
     double handOvers =
         Arrays.stream(EAST_LOG).mapToDouble(node -> cluster.counter(node, "hand_overs")).sum();
     assertTrue(handOvers >= 1 && handOvers <= 15, handOvers + " hand-overs in a minute");
-  }
-
-  @Test
-  void slowsAnImportWhileTheStoresLag() {
-    cluster.orders[EAST.ordinal()] = new ControlApi.LogOrders(Places.START, 1000, 0);
-    cluster.world.runFor(Duration.ofMillis(300));
-    long start = cluster.world.nanoTime();
-    for (int i = 0; i < 4; i++) {
-      cluster.append(EAST, checkIns(i * 10_000, 10_000));
-    }
-    assertTrue(cluster.world.nanoTime() - start > Duration.ofMillis(250).toNanos());
-  }
-
-  @Test
-  void slowsOnlyImportsWhileTheOtherDataCenterTrails() {
-    cluster.orders[EAST.ordinal()] = new ControlApi.LogOrders(Places.START, 0, 60_000);
-    cluster.world.runFor(Duration.ofMillis(300));
-    int leader = cluster.leader(EAST);
-    cluster.world.call(CLIENT, leader, LogApi.APPEND, bulk(0));
-    var held = cluster.start(leader, LogApi.APPEND, bulk(10_000));
-    cluster.world.runFor(Duration.ofMillis(5));
-    var ordinary = cluster.start(leader, LogApi.APPEND, request(checkIns(20_000, 1000)));
-    cluster.world.runFor(Duration.ofMillis(100));
-    assertEquals(11_000, ordinary.resultNow().homePosition());
-
-    cluster.world.runUntil(held::isDone, LIMIT);
-    assertEquals(21_000, held.resultNow().homePosition());
-  }
-
-  private static LogApi.Append bulk(int first) {
-    LogApi.Append append = request(checkIns(first, 10_000));
-    return new LogApi.Append(append.partition(), append.events(), true);
   }
 
   @Test

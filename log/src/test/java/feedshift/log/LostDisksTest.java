@@ -53,7 +53,7 @@ class LostDisksTest {
   @Test
   void soDoesControl() {
     loseSavedEventsDuringAPartition();
-    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0), 0, 0);
+    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0));
     assertWritesAreRefused("lacks events that were saved");
   }
 
@@ -75,7 +75,7 @@ class LostDisksTest {
     world.partition(EAST_LOG, WEST_LOG);
     world.partition(EAST_LOG, new int[] {EAST_CONTROL});
     world.runFor(Duration.ofSeconds(1));
-    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0), 0, 0);
+    cluster.orders[EAST.ordinal()] = new LogOrders(new Place(20, 0));
     for (int node : others) {
       world.disk(node).restore(old.get(node));
       cluster.boot(node);

@@ -33,7 +33,7 @@ class MirrorTest {
   void aRepeatOfAVisibleMirroredEventIsNotAppended() {
     cluster.append(EAST, checkIns(0, 2));
     cluster.awaitReported(WEST, 2, 0);
-    cluster.orders[WEST.ordinal()] = new ControlApi.LogOrders(new Place(1, 0), 0, 0);
+    cluster.orders[WEST.ordinal()] = new ControlApi.LogOrders(new Place(1, 0));
     cluster.world.runFor(Duration.ofMillis(300));
 
     assertEquals(0, cluster.append(WEST, checkIns(0, 1)).homePosition());

@@ -52,7 +52,7 @@ final class TestCluster {
   /** By data center: what control last heard, and what it answers. */
   final Place[] reported = {Places.START, Places.START};
 
-  final LogOrders[] orders = {new LogOrders(Places.START, 0, 0), new LogOrders(Places.START, 0, 0)};
+  final LogOrders[] orders = {new LogOrders(Places.START), new LogOrders(Places.START)};
   private final int[] reporter = {-1, -1};
   private final Map<Integer, LogRole> roles = new HashMap<>();
 

@@ -172,7 +172,11 @@ public final class StoreRole {
         leader,
         ControlApi.FOLLOW,
         new ControlApi.StoreReport(
-            cuts.newestNumber(), plan == null ? -1 : plan.version(), reports, freeDiskBytes, 0),
+            cuts.newestNumber(),
+            plan == null ? -1 : plan.version(),
+            reports,
+            freeDiskBytes,
+            host.heapBytes()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           isCalling &= call != calls;

@@ -8,6 +8,7 @@ import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.ShardStatus;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Cut;
+import feedshift.core.FlowApi;
 import feedshift.gateway.admin.History.Phase;
 import feedshift.gateway.admin.History.Sample;
 import java.util.List;
@@ -69,7 +70,7 @@ class HistoryTest {
               "",
               pageMicros,
               0,
-              0,
+              FlowApi.WriteGate.OPEN,
               new Outcomes(0, reads, 0, 0),
               List.of()),
           now);

@@ -1,20 +1,26 @@
-package feedshift.control;
+package feedshift.control.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.control.BackfillPace.Work;
+import feedshift.control.flow.BackgroundPace.Work;
 import feedshift.core.ControlApi.GatewayReport;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class BackfillPaceTest {
-  private final BackfillPace throttle = new BackfillPace();
+class BackgroundPaceTest {
+  private final BackgroundPace throttle = new BackgroundPace();
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** The sum of the last run's paces. */
+  private double paces;
 
   /** Runs periods with log-normal acks, and returns the lowest pace. */
   private double run(int periods, Work work, int requests, DoubleSupplier medianMicros) {
     double lowest = 1;
+    paces = 0;
     for (int period = 0; period < periods; period++) {
       int[] acks = new int[GatewayReport.BUCKETS];
       double median = medianMicros.getAsDouble();
@@ -22,24 +28,60 @@ class BackfillPaceTest {
         acks[GatewayReport.bucketOf((long) (median * Math.exp(0.4 * random.nextGaussian())))]++;
       }
       throttle.add(new GatewayReport(new int[0], acks, new int[0], new int[0]));
-      throttle.endPeriod(work, false, 0);
+      throttle.endPeriod(work, false, "");
+      paces += throttle.pace();
       lowest = Math.min(lowest, throttle.pace());
     }
     return lowest;
   }
 
   @Test
-  void chanceAndLoneHiccupsCostLittle() {
-    run(100, Work.NONE, 10, () -> 4000);
-    run(20, Work.THROTTLED, 10, () -> 4000);
-    assertThat(run(1000, Work.THROTTLED, 10, () -> random.nextInt(20) == 0 ? 50_000 : 4000))
-        .isGreaterThan(0.5);
+  void chanceAndHiccupsThatTheMoveDoesNotCauseCostLittle() {
+    DoubleSupplier hiccups = () -> random.nextInt(20) == 0 ? 50_000 : 4000;
+    run(400, Work.NONE, 10, hiccups);
+    run(1000, Work.THROTTLED, 10, hiccups);
+    assertThat(paces / 1000).isGreaterThan(0.75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 1600})
+  void aHarmlessMoveRunsNearFullPace(int requests) {
+    run(400, Work.NONE, requests, () -> 4000);
+    run(400, Work.THROTTLED, requests, () -> 4000);
+    assertThat(paces / 400).isGreaterThan(0.85);
+  }
+
+  /** Above a low pace, the move's syncs stall the log's disk for one period in six. */
+  @ParameterizedTest
+  @ValueSource(ints = {25, 1600})
+  void aBusyDiskStallsFewAcknowledgementsInTheWholeMove(int requests) {
+    run(400, Work.NONE, requests, () -> 4000);
+    int[] stalls = {0};
+    run(
+        2000,
+        Work.THROTTLED,
+        requests,
+        () -> {
+          boolean isStalled = throttle.pace() > 0.15 && random.nextInt(6) == 0;
+          stalls[0] += isStalled ? 1 : 0;
+          return isStalled ? 11_000 : 4000;
+        });
+    assertThat(stalls[0] / 2000.0).isLessThan(0.03);
+    assertThat(paces / 2000).as("half of what the disk allows").isGreaterThan(0.15 / 2);
+  }
+
+  /** A period has too few acknowledgements to show that one in twenty is slow. */
+  @Test
+  void lightTrafficIsProtectedToo() {
+    run(400, Work.NONE, 20, () -> 4000);
+    run(1000, Work.THROTTLED, 20, () -> throttle.pace() > 0.2 ? 6500 : 4000);
+    assertThat(paces / 1000).isBetween(0.1, 0.3);
   }
 
   @Test
   void startsGentlyUnderTrafficAndSoonReachesFullPace() {
     run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(24, Work.THROTTLED, 500, () -> 4000)).isEqualTo(BackfillPace.START);
+    assertThat(run(24, Work.THROTTLED, 500, () -> 4000)).isEqualTo(BackgroundPace.START);
     assertThat(throttle.pace()).isEqualTo(1);
   }
 
@@ -49,7 +91,7 @@ class BackfillPaceTest {
     throttle.notice(Work.NONE);
     assertThat(throttle.pace()).isEqualTo(1);
     throttle.notice(Work.THROTTLED);
-    assertThat(throttle.pace()).isEqualTo(BackfillPace.START);
+    assertThat(throttle.pace()).isEqualTo(BackgroundPace.START);
     assertThat(throttle.isInForce()).isTrue();
     run(24, Work.THROTTLED, 500, () -> 4000);
     throttle.notice(Work.THROTTLED);
@@ -61,7 +103,7 @@ class BackfillPaceTest {
     run(100, Work.NONE, 1600, () -> 4000);
     run(4, Work.NONE, 1600, () -> 200_000);
     run(20, Work.NONE, 1600, () -> 4000);
-    assertThat(run(12, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(BackfillPace.FLOOR);
+    assertThat(run(12, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(BackgroundPace.FLOOR);
   }
 
   @Test
@@ -77,7 +119,7 @@ class BackfillPaceTest {
   @Test
   void slownessThatTheMoveDoesNotCauseIsAcceptedInTheEnd() {
     run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(BackfillPace.FLOOR);
+    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(BackgroundPace.FLOOR);
     assertThat(throttle.pace()).isGreaterThan(0.5);
   }
 

@@ -1,13 +1,13 @@
-package feedshift.control;
+package feedshift.control.flow;
 
 import feedshift.core.ControlApi.GatewayReport;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** One kind of request's latencies: in this period, lately, and before the move. */
-final class Latencies {
+public final class Latencies {
   private static final double RECENT_DECAY = 0.75;
-  private static final int BASELINE_SAMPLES = 9;
+  private static final int BASELINE_SAMPLES = 31;
   private static final int LEAST_SAMPLE_PERIODS = 4;
   private static final double LEAST_SAMPLE_REQUESTS = 100;
 
@@ -17,7 +17,7 @@ final class Latencies {
   private double[] sample = new double[GatewayReport.BUCKETS];
   private int samplePeriods;
 
-  void add(int[] counts) {
+  public void add(int[] counts) {
     for (int i = 0; i < Math.min(counts.length, period.length); i++) {
       period[i] += counts[i];
     }
@@ -33,12 +33,12 @@ final class Latencies {
   }
 
   /** About how many requests the last second had. */
-  double recentCount() {
+  public double recentCount() {
     return count(recent, 0);
   }
 
   /** What this share of about the last second's requests stayed under. */
-  long recentQuantile(double share) {
+  public long recentQuantile(double share) {
     return quantile(recent, share);
   }
 
@@ -53,14 +53,37 @@ final class Latencies {
 
   /** Whether this period's quantile was higher, by more than chance explains. */
   boolean quantileExceeds(double share, long micros) {
-    double allowed = count(period, 0) * (1 - share);
-    int bucket = GatewayReport.bucketOf(micros);
-    double slowerPart = (double) (GatewayReport.bucketMicros(bucket + 1) - micros) / width(bucket);
-    double slower = count(period, bucket + 1) + period[bucket] * Math.clamp(slowerPart, 0, 1);
-    return slower > allowed + 2 * Math.sqrt(allowed) + 2;
+    double allowed = count() * (1 - share);
+    return slowerThan(micros) > allowed + 2 * Math.sqrt(allowed) + 2;
   }
 
-  void endPeriod(boolean isBaseline) {
+  /** This period's requests. */
+  double count() {
+    return count(period, 0);
+  }
+
+  /** How many of them took longer. */
+  double slowerThan(long micros) {
+    return slowerThan(period, micros);
+  }
+
+  /** The share that took longer before the move, leaving its one worst second out. */
+  double baselineShareSlowerThan(long micros) {
+    return baseline.stream()
+        .mapToDouble(one -> slowerThan(one, micros) / count(one, 0))
+        .sorted()
+        .limit(Math.max(0, baseline.size() - 1))
+        .average()
+        .orElse(0);
+  }
+
+  private static double slowerThan(double[] histogram, long micros) {
+    int bucket = GatewayReport.bucketOf(micros);
+    double slowerPart = (double) (GatewayReport.bucketMicros(bucket + 1) - micros) / width(bucket);
+    return count(histogram, bucket + 1) + histogram[bucket] * Math.clamp(slowerPart, 0, 1);
+  }
+
+  public void endPeriod(boolean isBaseline) {
     boolean learns = isBaseline && !isQuiet();
     for (int i = 0; i < period.length; i++) {
       recent[i] = recent[i] * RECENT_DECAY + period[i];

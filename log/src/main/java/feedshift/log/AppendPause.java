@@ -4,19 +4,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 
-/**
- * Slows ingest while the stores or the index lag. A pause follows each entry, in proportion to its
- * size, so an import slows down and ordinary writes hardly notice.
- */
-final class IngestThrottle {
-  private static final long SLOW_LAG_MILLIS = 400;
-  private static final long REFUSE_LAG_MILLIS = 1500;
-
-  /** A lagging index slows ingest as much as this lag of the stores. */
-  private static final long INDEX_BEHIND_LAG_MILLIS = 700;
-
-  /** For each millisecond of lag too many, about half a millisecond for each MiB. */
-  private static final double PAUSE_NANOS_PER_BYTE = 0.5;
+/** Spaces one stream's entries, so that they merge or so that the identity index can catch up. */
+final class AppendPause {
 
   private static final long MAX_PAUSE_NANOS = 500_000_000;
 
@@ -29,20 +18,11 @@ final class IngestThrottle {
   private long resumeAt;
   private boolean hasTimer;
 
-  IngestThrottle(Host host, Loop loop, Runnable onResume) {
+  AppendPause(Host host, Loop loop, Runnable onResume) {
     this.host = host;
     this.loop = loop;
     this.onResume = onResume;
     resumeAt = host.nanoTime();
-  }
-
-  static boolean refuses(long lagMillis) {
-    return lagMillis > REFUSE_LAG_MILLIS;
-  }
-
-  void appended(int bytes, long lagMillis, boolean indexBehind) {
-    long excess = Math.max(lagMillis, indexBehind ? INDEX_BEHIND_LAG_MILLIS : 0) - SLOW_LAG_MILLIS;
-    pause(PAUSE_NANOS_PER_BYTE * excess * bytes);
   }
 
   /** Whether the next entry has to wait. If so, {@code onResume} runs when the pause is over. */

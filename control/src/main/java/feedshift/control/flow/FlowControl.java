@@ -1,0 +1,278 @@
+package feedshift.control.flow;
+
+import feedshift.core.Dc;
+import feedshift.core.FlowApi;
+import feedshift.core.FlowApi.BulkPace;
+import feedshift.core.FlowApi.BulkReport;
+import feedshift.core.FlowApi.Load;
+import feedshift.core.FlowApi.MirroredRange;
+import feedshift.core.FlowApi.WriteGate;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Shares the stores' time among all who want it. Its unit is work: the nanoseconds that the stores
+ * need to apply an event. As they fall behind, each kind of traffic gives way in turn:
+ *
+ * <table>
+ *   <caption>The lag in milliseconds at which traffic begins to slow, and at which it stops</caption>
+ *   <tr><td>backfill and repair<td>as soon as anything below is held back
+ *   <tr><td>bulk writes<td>120 to 320, in either data center, the mirror's backlog included
+ *   <tr><td>the mirror's backlog<td>120 to 350
+ *   <tr><td>live batches<td>800
+ *   <tr><td>small live writes<td>1,500
+ * </table>
+ *
+ * <p>The second and third count only lag beyond what a slow machine has anyway. Times are in
+ * milliseconds unless their names say otherwise.
+ */
+public final class FlowControl {
+  /** The added lag at which the stores are just kept busy. */
+  private static final long TARGET_LAG = 120;
+
+  private static final long BULK_STOP_LAG = 320;
+  private static final long MIRROR_STOP_LAG = 350;
+  private static final long BATCH_STOP_LAG = 800;
+  private static final long WRITE_STOP_LAG = 1500;
+  private static final double LEAST_BULK_SHARE = 0.02;
+
+  /** An import starts slowly, in case its events cost far more than is assumed. */
+  private static final double FIRST_BULK_SHARE = 0.125;
+
+  private static final double RAMP_MILLIS = 500;
+  private static final double CAREFUL_RAMP_MILLIS = 2000;
+  private static final double LEAST_MIRROR_SHARE = 0.1;
+
+  /** The work of five posts. */
+  private static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
+
+  /** Whatever the lag, this many mirrored events are admitted for each home event. */
+  private static final double MIRRORED_PER_HOME_EVENT = 1.25;
+
+  /** The other side must catch up within ten seconds after a partition of up to a minute. */
+  private static final double PARTED_BULK_SHARE = 0.15;
+
+  private static final long PARTED_AFTER = 1500;
+  private static final long SHORT_PARTITION = 60_000;
+
+  /** How long a report from a gateway or from the other data center counts. */
+  private static final long HEEDED = 500;
+
+  private static final double PEAK_MILLIS = 150;
+  private static final double BASE_RISE = 0.05;
+  private static final double MOST_BASE_LAG = 400;
+
+  private static final long LONGEST_STEP = 200;
+  private static final long TRAILING_LAG = 100;
+  private static final long LONGEST_CUT_GAP = 400;
+  private static final double NANOS_PER_MILLI = 1e6;
+
+  private final long slack;
+  private final boolean hasRemote;
+  private final WorkCosts costs = new WorkCosts();
+  private final MirroredWork mirrored;
+  private final BackgroundPace background = new BackgroundPace();
+  private final ListMemory listMemory;
+
+  /** When each gateway with bulk writes last reported. */
+  private final TreeMap<Integer, Long> importers = new TreeMap<>();
+
+  private long now;
+  private long lag;
+
+  /** The recent peak of the lag, which otherwise falls to nothing between two large cuts. */
+  private double peakLag;
+
+  /** The part of the lag that stays however little is let through, as on a slow machine. */
+  private double baseLag;
+
+  private long addedLag;
+  private long mirrorWait;
+  private long remoteLag;
+  private long remoteLagAt;
+  private long remoteHeardAt;
+  private long bulkHeldAt;
+  private double bulkRamp = FIRST_BULK_SHARE;
+  private boolean hasStrained;
+  private boolean isMirrorHeld;
+
+  /** What may still be admitted from the mirror. A large step leaves a debt. */
+  private double mirrorNanos;
+
+  private double mirrorEvents;
+
+  public FlowControl(Layout layout, Dc dc, long now) {
+    this.now = now;
+    slack = layout.slackMillis();
+    hasRemote = layout.nodes(dc.other(), Role.CONTROL).length > 0;
+    mirrored = new MirroredWork(layout.partitions());
+    listMemory = new ListMemory(dc);
+    remoteHeardAt = now;
+    bulkHeldAt = now - HEEDED - slack;
+  }
+
+  public BackgroundPace background() {
+    return background;
+  }
+
+  public ListMemory listMemory() {
+    return listMemory;
+  }
+
+  /**
+   * Moves on to the next cut.
+   *
+   * @param lag how far the serving copies trail the newest cut
+   * @param mirrorWait how long the other side's oldest cut has waited to be admitted
+   * @param homeEvents the home events that have been saved since the last step
+   */
+  public void step(long now, long lag, long mirrorWait, long homeEvents) {
+    long elapsed = Math.min(now - this.now, LONGEST_STEP + slack);
+    this.now = now;
+    this.lag = Math.max(0, lag - slack);
+    this.mirrorWait = Math.max(0, mirrorWait - slack);
+    smoothLag(elapsed);
+    importers.values().removeIf(at -> !isRecent(at));
+
+    // Bulk writes that are slowed for the other side's sake show nothing about their cost here.
+    boolean isHeld = isMirrorHeld || (isBulkHeld() && bulkRamp == 1 && !isParted());
+    long pressure = isMirrorHeld ? addedLag : bulkPressure();
+    double strain = (double) (pressure - TARGET_LAG) / TARGET_LAG;
+    costs.learn(elapsed, isHeld, strain);
+    rampBulk(elapsed, strain);
+
+    isMirrorHeld = false;
+    double share = share(addedLag, MIRROR_STOP_LAG, LEAST_MIRROR_SHARE);
+    mirrorNanos = Math.min(mirrorNanos, 0) + share * elapsed * NANOS_PER_MILLI;
+    mirrorEvents = Math.min(mirrorEvents, 0) + MIRRORED_PER_HOME_EVENT * homeEvents;
+  }
+
+  public void heardMirrored(int partition, List<MirroredRange> ranges) {
+    mirrored.add(partition, ranges);
+  }
+
+  /** Whether the other side's events between two of its cuts may join the next cut here. */
+  public boolean admitMirrored(long[] from, long[] to) {
+    isMirrorHeld = mirrorNanos <= 0;
+    if (mirrorNanos <= 0 && mirrorEvents <= 0) {
+      return false;
+    }
+    double nanos = costs.use(mirrored.take(from, to));
+    if (mirrorNanos > 0) {
+      mirrorNanos -= nanos;
+    } else {
+      mirrorEvents -= (double) (Arrays.stream(to).sum() - Arrays.stream(from).sum());
+    }
+    return true;
+  }
+
+  /** Gives a gateway its part of the time for bulk writes. */
+  public BulkPace paceBulk(BulkReport report) {
+    importers.put(report.gateway(), now);
+    costs.use(Arrays.stream(report.units()).asDoubleStream().toArray());
+    if (report.wasHeld()) {
+      bulkHeldAt = now;
+    }
+    double share =
+        share(bulkPressure(), BULK_STOP_LAG, LEAST_BULK_SHARE)
+            * Math.min(bulkRamp, isParted() ? PARTED_BULK_SHARE : 1)
+            / importers.size();
+    return new BulkPace(
+        Arrays.stream(Load.values())
+            .mapToLong(load -> (long) Math.ceil(costs.nanos(load) / share))
+            .toArray());
+  }
+
+  public WriteGate writeGate() {
+    long largest =
+        lag > WRITE_STOP_LAG
+            ? 0
+            : lag > BATCH_STOP_LAG ? SMALL_WRITE_NANOS : FlowApi.LARGEST_LIVE_NANOS;
+    return new WriteGate(largest, listMemory.noRoom(now));
+  }
+
+  /**
+   * A store pays for each cut as well as for each event. So stores that fall behind get fewer and
+   * larger cuts, or a slow machine would never catch up, however light its traffic.
+   */
+  public long cutGap() {
+    return lag + slack < TRAILING_LAG ? 0 : Math.min((lag + slack) / 2, LONGEST_CUT_GAP);
+  }
+
+  /** Ends a period of {@link BackgroundPace#PERIOD}. */
+  public void endPeriod(BackgroundPace.Work work, boolean rowStoreServes) {
+    String yieldsTo = "";
+    if (mirrorWait > BATCH_STOP_LAG) {
+      yieldsTo = "the mirror's backlog";
+    } else if (isBulkHeld() && addedLag > TARGET_LAG / 2) {
+      yieldsTo = "bulk writes";
+    } else if (lag > MOST_BASE_LAG) {
+      yieldsTo = "store lag";
+    }
+    background.endPeriod(work, rowStoreServes, yieldsTo);
+  }
+
+  /** About how long the other side's cuts take to become readable here, or 0 if not for long. */
+  public long trailing() {
+    return addedLag + mirrorWait < TARGET_LAG / 4 ? 0 : addedLag + mirrorWait;
+  }
+
+  /** The other side has answered a call, so the link is up. */
+  public void heardRemote() {
+    remoteHeardAt = now;
+  }
+
+  /** Takes the other side's {@link #trailing}. */
+  public void heardRemoteLag(long millis) {
+    remoteLag = millis;
+    remoteLagAt = now;
+  }
+
+  private void rampBulk(long elapsed, double strain) {
+    if (importers.isEmpty()) {
+      bulkRamp = FIRST_BULK_SHARE;
+      hasStrained = false;
+    } else if (bulkRamp < 1 && isBulkHeld()) {
+      hasStrained |= strain > 0;
+      double change =
+          -Math.min(strain, 1) * elapsed / (hasStrained ? CAREFUL_RAMP_MILLIS : RAMP_MILLIS);
+      bulkRamp = Math.clamp(bulkRamp * StrictMath.exp(change), LEAST_BULK_SHARE, 1);
+    }
+  }
+
+  private void smoothLag(long elapsed) {
+    peakLag = Math.max((double) lag, peakLag * StrictMath.exp(-elapsed / PEAK_MILLIS));
+    baseLag =
+        Math.min(
+            peakLag,
+            addedLag > TARGET_LAG
+                ? Math.min(baseLag + BASE_RISE * elapsed, MOST_BASE_LAG)
+                : baseLag);
+    addedLag = (long) (peakLag - baseLag);
+  }
+
+  private long bulkPressure() {
+    return Math.max(addedLag + mirrorWait, isRecent(remoteLagAt) ? remoteLag : 0);
+  }
+
+  private boolean isBulkHeld() {
+    return now - bulkHeldAt < LONGEST_STEP + slack;
+  }
+
+  private boolean isParted() {
+    long silence = now - remoteHeardAt;
+    return hasRemote && silence > PARTED_AFTER + slack && silence < SHORT_PARTITION;
+  }
+
+  private boolean isRecent(long at) {
+    return now - at < HEEDED + slack;
+  }
+
+  /** All of the stores' time up to the target lag, and then less and less. */
+  private static double share(long lag, long stopLag, double least) {
+    return Math.clamp((double) (stopLag - lag) / (stopLag - TARGET_LAG), least, 1);
+  }
+}

@@ -1,0 +1,83 @@
+package feedshift.control.flow;
+
+import feedshift.core.Dc;
+import java.util.List;
+
+/**
+ * Stops the events that make a list store grow, before a node of it runs out of memory. Mirrored
+ * events cannot be refused, so each data center stops for the other's sake too.
+ */
+public final class ListMemory {
+  /** The shares of a node's heap at which to warn and to refuse. */
+  static final double NEARLY_FULL = 0.6;
+
+  static final double FULL = 0.7;
+
+  /** Once its shards have moved, a node's copies still grow until they are freed. */
+  static final double FULL_ONCE_MOVED = 0.75;
+
+  /** The other side's word stands through a short partition, whose backlog it will have to take. */
+  private static final long HEEDED_MILLIS = 60_000;
+
+  /**
+   * One list node.
+   *
+   * @param fullness the share of its heap that its data takes
+   * @param serves whether it has a shard that has not moved to the row store
+   */
+  public record Node(String name, double fullness, boolean serves) {}
+
+  private final Dc dc;
+  private double fullness;
+  private String noRoomHere = "";
+  private String noRoomAbroad = "";
+  private long heardAt;
+
+  ListMemory(Dc dc) {
+    this.dc = dc;
+  }
+
+  public void update(List<Node> nodes) {
+    fullness = nodes.stream().mapToDouble(Node::fullness).max().orElse(0);
+    noRoomHere =
+        nodes.stream()
+            .filter(node -> node.fullness >= (node.serves ? FULL : FULL_ONCE_MOVED))
+            .findFirst()
+            .map(node ->
+                "the list store is full (%s, in the %s), so posts, edits and follows are refused: %s"
+                    .formatted(
+                        node.name,
+                        dc,
+                        node.serves
+                            ? "move to the row store with `feedshift migrate start`"
+                            : "end the move with `feedshift migrate finish`"))
+            .orElse("");
+  }
+
+  /** The share of its heap that the fullest node's data takes. */
+  public double fullness() {
+    return fullness;
+  }
+
+  /** Why this data center has no room, or empty. */
+  public String noRoomHere() {
+    return noRoomHere;
+  }
+
+  /** What an operator should be told, or empty. */
+  public String warning() {
+    return noRoomHere.isEmpty() && fullness >= NEARLY_FULL
+        ? "the list store is nearly full, and will soon refuse posts, edits and follows: move to the row store, and finish the move"
+        : noRoomHere;
+  }
+
+  /** Takes the other side's {@link #noRoomHere}. */
+  public void heardRemote(String noRoom, long now) {
+    noRoomAbroad = noRoom;
+    heardAt = now;
+  }
+
+  String noRoom(long now) {
+    return noRoomHere.isEmpty() && now - heardAt < HEEDED_MILLIS ? noRoomAbroad : noRoomHere;
+  }
+}

@@ -1,0 +1,51 @@
+package feedshift.control.flow;
+
+import feedshift.core.FlowApi.Load;
+import feedshift.core.FlowApi.MirroredRange;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What the mirrored events that are not in a cut yet consist of, as the log has reported it. */
+final class MirroredWork {
+  private static final int MOST_RANGES = 4096;
+
+  private final List<ArrayDeque<MirroredRange>> partitions;
+
+  MirroredWork(int partitions) {
+    this.partitions = Stream.generate(ArrayDeque<MirroredRange>::new).limit(partitions).toList();
+  }
+
+  /** A report may be repeated, so what overlaps the known ranges is left out. */
+  void add(int partition, List<MirroredRange> ranges) {
+    ArrayDeque<MirroredRange> known = partitions.get(partition);
+    for (MirroredRange range : ranges) {
+      if (known.size() < MOST_RANGES && (known.isEmpty() || range.from() >= known.getLast().to())) {
+        known.add(range);
+      }
+    }
+  }
+
+  /** The units between two positions of each partition. It forgets all before the second. */
+  double[] take(long[] from, long[] to) {
+    double[] units = new double[Load.COUNT];
+    for (int partition = 0; partition < from.length; partition++) {
+      ArrayDeque<MirroredRange> known = partitions.get(partition);
+      long unknown = to[partition] - from[partition];
+      while (!known.isEmpty() && known.getFirst().from() < to[partition]) {
+        MirroredRange range = known.getFirst();
+        long events = Math.min(range.to(), to[partition]) - Math.max(range.from(), from[partition]);
+        for (int load = 0; events > 0 && load < units.length; load++) {
+          units[load] += (double) range.units()[load] * events / (range.to() - range.from());
+        }
+        unknown -= Math.max(0, events);
+        if (range.to() > to[partition]) {
+          break;
+        }
+        known.removeFirst();
+      }
+      units[Load.UNKNOWN.ordinal()] += (double) unknown;
+    }
+    return units;
+  }
+}

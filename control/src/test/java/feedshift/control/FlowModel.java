@@ -1,0 +1,170 @@
+package feedshift.control;
+
+import feedshift.control.PeerApi.HomeCut;
+import feedshift.control.flow.FlowControl;
+import feedshift.core.ControlApi.LogReport;
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.FlowApi.BulkReport;
+import feedshift.core.FlowApi.Load;
+import feedshift.core.FlowApi.MirroredRange;
+import feedshift.core.LogApi;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Two data centers' flow control, over stores that take a fixed time for each event. */
+final class FlowModel {
+  private static final int TICK = 50;
+  private static final int LINK_MILLIS = 100;
+  private static final double MILLIS_PER_CUT = 10;
+
+  /** Events that were saved in one tick, and their true cost in milliseconds. */
+  private record Saved(long at, MirroredRange range, double millis) {}
+
+  private record Step(long committedAt, double doneAt) {}
+
+  private record Message(long dueAt, Runnable deliver) {}
+
+  /** One data center. */
+  final class Side {
+    final FlowControl flow;
+    final CutPlanner planner;
+
+    /** How many times slower than usual its stores are. */
+    double slowness = 1;
+
+    long events;
+
+    /** The longest that an event of either side has taken to be applied here. */
+    long stalest;
+
+    private final Dc dc;
+    private final List<Saved> saved = new ArrayList<>();
+    private final ArrayDeque<Step> steps = new ArrayDeque<>();
+    private final int[] cutSoFar = new int[2];
+    private long mirrored;
+    private double busyUntil;
+    private long lastCutAt;
+    private long lag;
+    private long[] pace = {};
+    private long[] unreported = new long[Load.COUNT];
+
+    Side(Dc dc) {
+      this.dc = dc;
+      flow = new FlowControl(Layouts.SMALL, dc, 0);
+      planner = new CutPlanner(Layouts.SMALL, dc, Cut.first(Layouts.SMALL), flow, 0);
+    }
+
+    /** Saves events that take the stores so many microseconds each. */
+    void save(Load load, long count, double micros) {
+      long[] units = new long[Load.COUNT];
+      units[load.ordinal()] = count;
+      var range = new MirroredRange(events, events + count, units);
+      events += count;
+      saved.add(new Saved(now, range, count * micros / 1000));
+      send(() -> {
+        other().mirrored = range.to();
+        other().report(List.of(range));
+      });
+    }
+
+    /** Imports for one tick, as fast as the pace allows. */
+    void importSome(Load load, double micros) {
+      if (pace.length > 0) {
+        long count = Math.max(1, TICK * 1_000_000L / pace[load.ordinal()]);
+        save(load, count, micros);
+        unreported[load.ordinal()] += count;
+      }
+      pace = flow.paceBulk(new BulkReport(0, unreported, true)).nanosPerUnit();
+      unreported = new long[Load.COUNT];
+    }
+
+    private Side other() {
+      return dc == Dc.EAST ? west : east;
+    }
+
+    private void report(List<MirroredRange> ranges) {
+      var place =
+          dc == Dc.EAST ? new LogApi.Place(events, mirrored) : new LogApi.Place(mirrored, events);
+      planner.report(new LogReport(0, place, ranges));
+    }
+
+    private void tick() {
+      report(List.of());
+      long[] positions = planner.next(now, lag);
+      if (now - lastCutAt >= flow.cutGap()) {
+        lastCutAt = now;
+        cut(positions);
+      }
+      long trailing = flow.trailing();
+      if (trailing > 0) {
+        send(() -> other().flow.heardRemoteLag(trailing));
+      }
+      steps.removeIf(step -> step.doneAt <= now);
+      lag = steps.isEmpty() ? 0 : now - steps.getFirst().committedAt;
+    }
+
+    private void cut(long[] positions) {
+      double millis = MILLIS_PER_CUT;
+      long oldest = now;
+      for (Side home : List.of(east, west)) {
+        int i = home.dc.ordinal();
+        long position = positions[Layouts.SMALL.stream(home.dc, 0)];
+        while (cutSoFar[i] < home.saved.size()
+            && home.saved.get(cutSoFar[i]).range.to() <= position) {
+          Saved next = home.saved.get(cutSoFar[i]++);
+          millis += slowness * next.millis;
+          oldest = home == this || next.at > healedAt ? Math.min(oldest, next.at) : oldest;
+        }
+      }
+      busyUntil = Math.max(busyUntil, (double) now) + millis;
+      steps.add(new Step(now, busyUntil));
+      stalest = Math.max(stalest, (long) busyUntil - oldest);
+      var cut = new HomeCut(new long[] {events, 0});
+      send(() -> other().planner.offer(List.of(cut)));
+    }
+  }
+
+  final Side east = new Side(Dc.EAST);
+  final Side west = new Side(Dc.WEST);
+  long now;
+  private final ArrayDeque<Message> link = new ArrayDeque<>();
+  private boolean isParted;
+  private long healedAt;
+
+  void part() {
+    isParted = true;
+  }
+
+  /** Events that are saved during the catch-up are not due within three seconds either. */
+  void heal() {
+    isParted = false;
+    healedAt = now + 10_000;
+  }
+
+  /** Runs the traffic each tick, until it returns false. */
+  void run(BooleanSupplier traffic) {
+    while (traffic.getAsBoolean()) {
+      now += TICK;
+      while (!isParted && !link.isEmpty() && link.getFirst().dueAt <= now) {
+        link.remove().deliver.run();
+      }
+      east.tick();
+      west.tick();
+    }
+  }
+
+  void run(long millis, Runnable traffic) {
+    long end = now + millis;
+    run(() -> {
+      traffic.run();
+      return now < end;
+    });
+  }
+
+  private void send(Runnable deliver) {
+    link.add(new Message(now + LINK_MILLIS, deliver));
+  }
+}

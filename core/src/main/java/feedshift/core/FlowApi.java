@@ -1,0 +1,75 @@
+package feedshift.core;
+
+import feedshift.runtime.Method;
+
+/** How control's flow control hears of work, and how it hands out the stores' time. */
+public final class FlowApi {
+  private FlowApi() {}
+
+  /** Kinds of event that cost the stores about the same. Arrays below are indexed by it. */
+  public enum Load {
+    /** Likes, unlikes and edits, which change one cell. */
+    LIGHT(4_000),
+    /** Follows and unfollows, which change a feed by all of an author's posts. */
+    FOLLOW(40_000),
+    /** Posts and deletes, which change the feed of every follower. */
+    POST(100_000),
+    /** Mirrored events that arrived before this leader of control was listening. */
+    UNKNOWN(20_000);
+
+    public static final int COUNT = values().length;
+
+    private static final int BYTES_PER_UNIT = 1024;
+
+    /** The stores' time that one unit is assumed to take, until its real cost is learned. */
+    public final long assumedNanos;
+
+    Load(long assumedNanos) {
+      this.assumedNanos = assumedNanos;
+    }
+
+    public static Load of(EventType type) {
+      return switch (type) {
+        case LIKE, UNLIKE, EDIT -> LIGHT;
+        case FOLLOW, UNFOLLOW -> FOLLOW;
+        case REVIEW, PHOTO, CHECKIN, DELETE -> POST;
+      };
+    }
+
+    /** An event is one unit of its kind, and a long one is several. */
+    public static int units(int eventBytes) {
+      return 1 + eventBytes / BYTES_PER_UNIT;
+    }
+  }
+
+  /** A write that is assumed to take the stores longer than this is bulk: 100 posts, say. */
+  public static final long LARGEST_LIVE_NANOS = 10_000_000;
+
+  /** A gateway that has bulk writes reports on them, and learns how fast they may go. */
+  public static final Method<BulkReport, BulkPace> BULK =
+      Method.of(50, "bulk", BulkReport.class, BulkPace.class);
+
+  /**
+   * A gateway's bulk writes since its last report.
+   *
+   * @param units what it has let through
+   * @param wasHeld whether they had to wait for the pace
+   */
+  public record BulkReport(int gateway, long[] units, boolean wasHeld) {}
+
+  /** How long the gateway is to wait after each unit that it lets through. */
+  public record BulkPace(long[] nanosPerUnit) {}
+
+  /**
+   * Which writes gateways may take.
+   *
+   * @param largestLiveNanos a live write that is assumed to take longer than this must wait
+   * @param noRoom why posts, edits and follows must be refused, or empty
+   */
+  public record WriteGate(long largestLiveNanos, String noRoom) {
+    public static final WriteGate OPEN = new WriteGate(LARGEST_LIVE_NANOS, "");
+  }
+
+  /** The units in a range of a partition's mirrored stream. */
+  public record MirroredRange(long from, long to, long[] units) {}
+}

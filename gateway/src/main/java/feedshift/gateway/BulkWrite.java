@@ -1,0 +1,77 @@
+package feedshift.gateway;
+
+import feedshift.core.EventView;
+import feedshift.core.FlowApi.Load;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A large request, which goes to the log in slices that keep its order. */
+final class BulkWrite {
+  /** A live write may have to wait for one slice to be synced, so a slice is not large. */
+  private static final int SLICE_BYTES = 1 << 20;
+
+  /** Some of the request's events, and their units of each {@link Load}. */
+  record Slice(List<EventBatch.Part> parts, long[] units) {}
+
+  final EventBatch batch;
+  final Receipt receipt;
+  final Runnable onDone;
+  final long startNanos;
+
+  /** When its last slice was saved, or it arrived. */
+  long waitingSinceNanos;
+
+  /** For each event, the index of its part. */
+  private final int[] partOf;
+
+  private final ByteReader[] unread;
+  private int next;
+
+  BulkWrite(EventBatch batch, Receipt receipt, Runnable onDone, long now) {
+    this.batch = batch;
+    this.receipt = receipt;
+    this.onDone = onDone;
+    startNanos = now;
+    waitingSinceNanos = now;
+    partOf = new int[batch.size()];
+    unread = new ByteReader[batch.parts().size()];
+    for (int index = 0; index < unread.length; index++) {
+      EventBatch.Part part = batch.parts().get(index);
+      unread[index] = new ByteReader(part.events().array(), 0, part.events().size());
+      for (int i = 0; i < part.positions().size(); i++) {
+        partOf[part.positions().getInt(i)] = index;
+      }
+    }
+  }
+
+  int eventsLeft() {
+    return partOf.length - next;
+  }
+
+  /** Takes the next events: at least one, and as many as cost the given time. */
+  Slice nextSlice(long[] nanosPerUnit, long nanos) {
+    EventBatch.Part[] parts = new EventBatch.Part[unread.length];
+    List<EventBatch.Part> used = new ArrayList<>();
+    long[] units = new long[Load.COUNT];
+    EventView event = new EventView();
+    for (int bytes = 0; nanos > 0 && bytes < SLICE_BYTES && next < partOf.length; next++) {
+      int index = partOf[next];
+      if (parts[index] == null) {
+        int partition = batch.parts().get(index).partition();
+        parts[index] = new EventBatch.Part(partition, new ByteWriter(1024), new IntArrayList());
+        used.add(parts[index]);
+      }
+      event.wrapNext(unread[index]);
+      parts[index].events().putSized(event.array(), event.offset(), event.length());
+      parts[index].positions().add(next);
+      int load = Load.of(event.type()).ordinal();
+      units[load] += Load.units(event.length());
+      nanos -= Load.units(event.length()) * nanosPerUnit[load];
+      bytes += event.length();
+    }
+    return new Slice(used, units);
+  }
+}

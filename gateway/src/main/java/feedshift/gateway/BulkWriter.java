@@ -1,0 +1,183 @@
+package feedshift.gateway;
+
+import feedshift.core.Dc;
+import feedshift.core.FlowApi;
+import feedshift.core.FlowApi.Load;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a gateway's bulk writes into the log slice by slice, at the pace that control sets. The
+ * request with the fewest events left goes first, so a modest batch does not wait for an import.
+ */
+final class BulkWriter {
+  /** Saves some of a request's events, and then runs the task. */
+  interface Log {
+    void save(BulkWrite write, List<EventBatch.Part> parts, Runnable onSettled);
+  }
+
+  private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int MOST_IN_FLIGHT = 3;
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
+
+  /** A request is answered before its client gives up, and the client sends it again. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
+
+  private static final long LONGEST_REQUEST_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private final Host host;
+  private final Loop loop;
+  private final Log log;
+  private final Duration slack;
+  private final LeaderFinder control;
+
+  /** The pace while control does not answer, since its absence must not stop writes. */
+  private final long[] assumedPace;
+
+  private final List<BulkWrite> waiting = new ArrayList<>();
+  private long[] pace;
+  private long[] unreported = new long[Load.COUNT];
+  private long nextSliceNanos;
+  private int inFlight;
+  private boolean wasHeld;
+  private boolean isPolling;
+  private boolean hasPace;
+  private Loop.@Nullable Timer timer;
+
+  BulkWriter(Host host, Loop loop, Layout layout, Log log) {
+    this.host = host;
+    this.loop = loop;
+    this.log = log;
+    Dc dc = layout.node(host.node()).dc();
+    slack = Duration.ofMillis(layout.slackMillis());
+    control = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
+    int gateways = layout.nodes(dc, Role.GATEWAY).length;
+    assumedPace =
+        Arrays.stream(Load.values()).mapToLong(load -> load.assumedNanos * gateways).toArray();
+    pace = assumedPace;
+    nextSliceNanos = host.nanoTime();
+  }
+
+  void add(BulkWrite write) {
+    waiting.add(write);
+    if (!isPolling) {
+      isPolling = true;
+      poll(true);
+    }
+    sendSlices();
+  }
+
+  private void poll(boolean mayRedirect) {
+    int leader = control.leader();
+    boolean isHeld = wasHeld || timer != null;
+    var report = new FlowApi.BulkReport(host.node(), unreported, isHeld);
+    unreported = new long[Load.COUNT];
+    wasHeld = false;
+    loop.call(
+        leader,
+        FlowApi.BULK,
+        report,
+        POLL_TIMEOUT.plus(slack),
+        answer -> paceBy(answer.nanosPerUnit()),
+        refusal -> {
+          control.refusedBy(leader, refusal);
+          if (mayRedirect) {
+            poll(false);
+          } else {
+            paceBy(assumedPace);
+          }
+        });
+  }
+
+  private void paceBy(long[] nanosPerUnit) {
+    pace = nanosPerUnit;
+    hasPace = true;
+    giveUpOverdue();
+    sendSlices();
+    loop.schedule(
+        POLL.plus(slack),
+        () -> {
+          isPolling = !waiting.isEmpty() || inFlight > 0 || Arrays.stream(unreported).sum() > 0;
+          hasPace = isPolling;
+          if (isPolling) {
+            poll(true);
+          }
+        });
+  }
+
+  private void giveUpOverdue() {
+    long now = host.nanoTime();
+    for (BulkWrite write : List.copyOf(waiting)) {
+      if (now - write.waitingSinceNanos > LONGEST_WAIT_NANOS
+          || now - write.startNanos > LONGEST_REQUEST_NANOS) {
+        waiting.remove(write);
+        write.receipt.fail(
+            new Problem(429, "bulk writes are slowed to what the stores can take: send it again"));
+        write.onDone.run();
+      }
+    }
+  }
+
+  private void sendSlices() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    while (hasPace && !waiting.isEmpty() && inFlight < MOST_IN_FLIGHT) {
+      long now = host.nanoTime();
+      if (nextSliceNanos - now > 0) {
+        wasHeld = true;
+        timer =
+            loop.schedule(
+                Duration.ofNanos(nextSliceNanos - now),
+                () -> {
+                  timer = null;
+                  sendSlices();
+                });
+        return;
+      }
+      send(waiting.stream().min(Comparator.comparingInt(BulkWrite::eventsLeft)).orElseThrow(), now);
+    }
+  }
+
+  private void send(BulkWrite write, long now) {
+    waiting.remove(write);
+    BulkWrite.Slice slice = write.nextSlice(pace, SLICE_NANOS);
+    long nanos = 0;
+    for (int load = 0; load < Load.COUNT; load++) {
+      nanos += slice.units()[load] * pace[load];
+    }
+    long charged = nanos;
+    nextSliceNanos = now + charged;
+    int savedBefore = write.receipt.saved();
+    int events = slice.parts().stream().mapToInt(part -> part.positions().size()).sum();
+    inFlight++;
+    log.save(
+        write,
+        slice.parts(),
+        () -> {
+          inFlight--;
+          // Duplicates cost the stores nothing, so a request that is sent again soon gets further.
+          double savedPart = (double) (write.receipt.saved() - savedBefore) / events;
+          nextSliceNanos -= (long) ((1 - savedPart) * charged);
+          Arrays.setAll(unreported, i -> unreported[i] + Math.round(savedPart * slice.units()[i]));
+          if (write.eventsLeft() == 0 || write.receipt.hasFailed()) {
+            write.onDone.run();
+          } else {
+            write.waitingSinceNanos = host.nanoTime();
+            waiting.add(write);
+          }
+          sendSlices();
+        });
+  }
+}

@@ -1,0 +1,119 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.checkin;
+import static feedshift.gateway.Fixtures.event;
+import static feedshift.gateway.Fixtures.onPost;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Event;
+import feedshift.core.FlowApi;
+import feedshift.core.FlowApi.WriteGate;
+import feedshift.gateway.SimulatedGateway.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WriteFlowTest {
+  private static final long MILLI = 1_000_000;
+
+  private final SimulatedGateway sim = new SimulatedGateway(1);
+  private final FakeCluster cluster = sim.cluster;
+
+  @Test
+  void aBulkWriteGoesInOrderAtControlsPaceAndOthersPassIt() {
+    cluster.bulkNanosPerUnit = MILLI;
+    var large = start(1, 2000);
+    sim.world.runFor(Duration.ofMillis(500));
+
+    assertThat(savedBy(1)).hasSizeBetween(450, 550);
+    assertThat(sim.write(checkin(2, 1)).millis()).isLessThan(10);
+    assertThat(sim.await(start(3, 200)).millis()).isLessThan(500);
+    assertThat(sim.await(large).number("/saved")).isEqualTo(2000);
+    assertThat(savedBy(1)).isSorted().hasSize(2000);
+  }
+
+  @Test
+  void aBulkWriteThatTakesTooLongGets429AndGetsFurtherWhenSentAgain() {
+    cluster.bulkNanosPerUnit = 30 * MILLI;
+
+    var first = start(1, 1000);
+    sim.world.runFor(Duration.ofSeconds(15));
+    assertThat(sim.await(first).status()).isEqualTo(429);
+    int saved = savedBy(1).size();
+    Reply again = sim.await(start(1, 1000));
+
+    assertThat(again.number("/duplicates")).isEqualTo(saved).isGreaterThan(500);
+    assertThat(again.number("/saved")).isEqualTo(1000 - saved);
+  }
+
+  @Test
+  void conflictsKeepTheirPositionsAcrossSlices() {
+    cluster.bulkNanosPerUnit = MILLI;
+    sim.write(event(1, 700, "checkin", "'restaurant':8"));
+
+    assertThat(sim.await(start(1, 1000)).json().get("conflicts").toString()).isEqualTo("[700]");
+  }
+
+  @Test
+  void laggingStoresHoldBatchesBeforeSmallWritesAndRefuseOnlyIfItLasts() {
+    shut(new WriteGate(MILLI, ""));
+    var batch = start(1, 50);
+    assertThat(sim.write(checkin(2, 1)).millis()).isLessThan(10);
+    assertThat(savedBy(1)).isEmpty();
+
+    shut(WriteGate.OPEN);
+    assertThat(batch.resultNow().status()).isEqualTo(200);
+
+    shut(new WriteGate(0, ""));
+    assertThat(sim.write(checkin(2, 2)).status()).isEqualTo(429);
+    assertThat(savedBy(2)).containsExactly(1L);
+  }
+
+  @Test
+  void aGateThatControlNoLongerConfirmsOpens() {
+    shut(new WriteGate(0, ""));
+    cluster.answersStatus = false;
+
+    assertThat(sim.write(checkin(1, 1)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aFullListStoreRefusesOnlyWhatMakesItGrow() {
+    shut(new WriteGate(FlowApi.LARGEST_LIVE_NANOS, "move to the row store"));
+
+    for (String growing :
+        List.of(checkin(1, 1), event(1, 2, "follow", "'user':2"), onPost(1, 3, "edit", 1, 1))) {
+      Reply refused = sim.write(growing);
+      assertThat(refused.status()).isEqualTo(503);
+      assertThat(refused.text()).contains("move to the row store");
+    }
+    assertThat(cluster.streams).allMatch(List::isEmpty);
+    assertThat(sim.write(onPost(1, 4, "delete", 1, 1), onPost(1, 5, "like", 2, 1)).status())
+        .isEqualTo(200);
+  }
+
+  private void shut(WriteGate gate) {
+    cluster.gate = gate;
+    sim.world.runFor(Duration.ofMillis(500));
+  }
+
+  private CompletableFuture<Reply> start(long actor, int checkins) {
+    return sim.start(
+        "POST",
+        "/v1/events",
+        LongStream.range(0, checkins)
+            .mapToObj(id -> checkin(actor, id))
+            .collect(Collectors.joining("\n")));
+  }
+
+  private List<Long> savedBy(long actor) {
+    return cluster.streams.stream()
+        .flatMap(List::stream)
+        .filter(event -> event.actor() == actor)
+        .map(Event::id)
+        .toList();
+  }
+}

@@ -141,13 +141,14 @@ public final class LogApi {
    * The changes from the query's start to {@code reached}, which falls short of its end if the
    * range is long. The same start gives the same stop, so that replays can share one scan.
    *
-   * @param headers the post headers, which every store node needs
+   * @param headers the post headers, if any of the query's shards holds feeds
    * @param shards the changes for each of the query's shards
    * @param nextStops for a replay, where the next few chunks end, so that they can be fetched at
    *     once
+   * @param replica which of the partition's replicas derived them, from 0
    */
   public record Changes(
-      Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops) {}
+      Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {}
 
   /** The newest posts of some of a partition's authors, for the feeds of their new followers. */
   public static final Method<NewestPostsQuery, NewestPosts> NEWEST_POSTS =

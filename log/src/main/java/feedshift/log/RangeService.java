@@ -1,5 +1,7 @@
 package feedshift.log;
 
+import feedshift.core.Layout;
+import java.util.Arrays;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
 import feedshift.core.LogApi;
@@ -49,6 +51,7 @@ final class RangeService {
   private final Witnesses witnesses;
   private final Caches caches;
   private final long chunkBytes;
+  private final int replica;
   private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
   private final Semaphore backgroundRequests = new Semaphore(MAX_OPEN_REQUESTS);
 
@@ -69,6 +72,7 @@ final class RangeService {
     this.waiters = waiters;
     this.witnesses = witnesses;
     this.caches = caches;
+    replica = Arrays.stream(partition.layout().logReplicas(partition.home(), partition.number())).boxed().toList().indexOf(partition.host().node());
     chunkBytes = Math.min(CHUNK_BYTES, partition.host().heapBytes() / 16);
   }
 
@@ -78,13 +82,15 @@ final class RangeService {
     return onceCommitted(from, to, () -> query.replay() ? replay(query) : live(query));
   }
 
-  private static Changes answer(
+  private Changes answer(
       ChangesQuery query, ChangeCache.Derived derived, List<Place> nextStops) {
     List<byte[]> shards = new ArrayList<>(query.shards().length);
     for (int shard : query.shards()) {
       shards.add(derived.changes().shards()[shard]);
     }
-    return new Changes(derived.reached(), derived.changes().headers(), shards, nextStops);
+    Layout layout = partition.layout();
+    boolean hasFeeds = Arrays.stream(query.shards()).anyMatch(layout.sharding()::holdsFeeds);
+    return new Changes(derived.reached(), hasFeeds ? derived.changes().headers() : new byte[0], shards, nextStops, replica);
   }
 
   CompletableFuture<LogApi.NewestPosts> newestPosts(LogApi.NewestPostsQuery query) {

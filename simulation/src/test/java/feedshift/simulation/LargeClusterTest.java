@@ -1,8 +1,12 @@
 package feedshift.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static feedshift.core.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.CROWD;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static feedshift.simulation.Scenario.READER;
+import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Role;
@@ -16,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What split shards and hubs promise. */
 class LargeClusterTest {
+  private static final int AUTHORS = 50;
   private static final int REQUESTS = 1000;
   private static final Shape WITH_HUBS = Shape.plain(1 << 20).with(new Shape.Scale(0, 0, 0, 2));
 
@@ -27,6 +32,63 @@ class LargeClusterTest {
     ONE_PAUSES,
     ONE_LOSES_THE_LOG_AND_CONTROL,
     ALL_PAUSE
+  }
+
+  @Test
+  void aPageMakesAtMostNineStoreCallsBeforeDuringAndAfterAMove() {
+    Shape wide =
+        new Shape(1, 12, 3, 12, 12, false, 1, 1 << 20, 50, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(2));
+    Trial.play(
+        1,
+        _ -> wide.with(new Shape.Scale(8, 16, 24, 0)),
+        trial -> {
+          App app = new App(trial.cluster);
+          app.save(EAST, App.each(CROWD, AUTHORS, author -> app.checkin(author, 1, author + AUTHORS)));
+          app.save(EAST, App.each(CROWD, AUTHORS, author -> app.follow(READER, author, author)));
+          assertNineCalls(trial, app);
+          trial.operator.command(EAST, "start", "{\"shards\":[0,1,2,3,4,5,12,13,14]}");
+          trial.world.runFor(Duration.ofSeconds(3));
+          assertNineCalls(trial, app);
+          trial.operator.reach("start", "moved");
+          assertNineCalls(trial, app);
+        });
+  }
+
+  private static void assertNineCalls(Trial trial, App app) {
+    trial.world.runFor(Duration.ofSeconds(1));
+    int[] gateways = trial.cluster.nodes(EAST, Role.GATEWAY);
+    Census census = new Census(trial.cluster);
+    trial.world.setTap(census);
+    assertThat(app.get(EAST, READERS_FEED).json().required("entries")).hasSize(AUTHORS);
+    long messages = census.messages("feed", gateways) + census.messages("gather", gateways);
+    assertThat(messages / 2).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void rowCopiesTakeOverFromAListNodeThatCannotRebuild(int rowNodes) {
+    Shape shape =
+        new Shape(2, 4, 3, rowNodes, 1, false, 2, 256 << 10, 25, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(2));
+    Trial.play(
+        3,
+        _ -> shape,
+        trial -> {
+          Cluster cluster = trial.cluster;
+          App app = new App(cluster);
+          app.save(EAST, App.each(CROWD, 2000, author -> app.checkin(author, 1, author)));
+          trial.world.runFor(Duration.ofSeconds(1));
+          int[] list = cluster.nodes(EAST, Role.LIST);
+          trial.world.partition(list, cluster.nodes(EAST, Role.LOG));
+          cluster.kill(list);
+          cluster.start(list);
+          long start = trial.world.nanoTime();
+          trial.operator.command(EAST, "start");
+          trial.operator.awaitAll(EAST, "moved");
+          assertThat(Duration.ofNanos(trial.world.nanoTime() - start)).isLessThan(Duration.ofSeconds(3));
+          assertThat(app.counter(EAST, "/v1/users/" + CROWD, "checkins")).isOne();
+          trial.world.heal();
+          trial.operator.verify(EAST);
+        });
   }
 
   @Test
@@ -42,27 +104,17 @@ class LargeClusterTest {
           List<Http.Reply> writes = new ArrayList<>();
           for (int i = 0; i < REQUESTS; i++) {
             // Every other write repeats the one before, through the other gateway.
-            trial.cluster.send(
-                app.gateway(EAST), App.write(List.of(app.photo(AUTHOR, i / 2))), writes::add);
+            trial.cluster.send(app.gateway(EAST), App.write(List.of(app.photo(AUTHOR, i / 2))), writes::add);
             trial.world.runFor(Duration.ofNanos(200_000));
           }
           trial.world.runFor(Duration.ofMillis(100));
-          assertThat(
-                  app.get(EAST, OF_AUTHOR + "/counters?viewer=" + AUTHOR)
-                      .json()
-                      .required("photos")
-                      .asInt())
-              .isEqualTo(REQUESTS / 2);
+          assertThat(app.get(EAST, OF_AUTHOR + "/counters?viewer=" + AUTHOR).json().required("photos").asInt()).isEqualTo(REQUESTS / 2);
           assertThat(writes).hasSize(REQUESTS);
-          assertThat(
-                  writes.stream().mapToInt(reply -> reply.json().required("saved").asInt()).sum())
-              .isEqualTo(REQUESTS / 2);
+          assertThat(writes.stream().mapToInt(reply -> reply.json().required("saved").asInt()).sum()).isEqualTo(REQUESTS / 2);
           int[] gateways = trial.cluster.nodes(EAST, Role.GATEWAY);
-          assertThat(census.messages("append", trial.cluster.nodes(EAST, Role.HUB)))
-              .isBetween(1L, REQUESTS / 8L);
+          assertThat(census.messages("append", trial.cluster.nodes(EAST, Role.HUB))).isBetween(1L, REQUESTS / 8L);
           assertThat(census.messages("hub_visible", gateways)).isPositive();
-          assertThat(census.messages("visible", gateways) + census.messages("saved", gateways))
-              .isZero();
+          assertThat(census.messages("visible", gateways) + census.messages("saved", gateways)).isZero();
         });
   }
 
@@ -104,8 +156,7 @@ class LargeClusterTest {
     long start = trial.world.nanoTime();
     Http.Reply reply = app.once(EAST, call);
     assertThat(reply.status()).as(reply::text).isEqualTo(200);
-    assertThat(Duration.ofNanos(trial.world.nanoTime() - start))
-        .isLessThan(Duration.ofMillis(1500));
+    assertThat(Duration.ofNanos(trial.world.nanoTime() - start)).isLessThan(Duration.ofMillis(1500));
     check.accept(reply);
   }
 }

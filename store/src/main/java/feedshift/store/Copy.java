@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.engine.Store;
 import feedshift.views.feeds.ChangedFeeds;
@@ -45,6 +46,12 @@ final class Copy {
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
 
+  /**
+   * For each partition, a bit for each log replica that its replay has read from. Empty if it was
+   * begun before this process.
+   */
+  private final byte[] sources;
+
   private volatile List<Version> window = List.of();
   private volatile boolean isClosed;
   private volatile long bytes;
@@ -54,6 +61,18 @@ final class Copy {
     this.shard = shard;
     this.store = store;
     this.positions = positions;
+    sources = new byte[Arrays.stream(positions).sum() == 0 ? positions.length / 2 : 0];
+  }
+
+  void replayedFrom(int partition, int replica) {
+    if (sources.length > 0) {
+      sources[partition] |= (byte) (1 << replica);
+    }
+  }
+
+  /** What {@link ControlApi.CopyReport#sources} is to say. It matters only until a verification. */
+  byte[] sources() {
+    return isVouched ? new byte[0] : sources.clone();
   }
 
   /** The readable versions, oldest first. */

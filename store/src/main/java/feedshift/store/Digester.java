@@ -82,7 +82,7 @@ final class Digester {
     boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
     if (check == null || digest == null || isBusy || holdsDigest) {
       return new ControlApi.CopyReport(
-          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes(), copy.isVouched);
+          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes(), copy.isVouched, copy.sources());
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -92,7 +92,7 @@ final class Digester {
         digest.buckets(),
         digest.entries(),
         copy.bytes(),
-        copy.isVouched);
+        copy.isVouched, copy.sources());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {

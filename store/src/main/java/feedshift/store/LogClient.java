@@ -88,14 +88,14 @@ final class LogClient implements ChangeSource {
     replay = new int[layout.partitions()];
     early = Stream.generate(ArrayDeque<Early>::new).limit(layout.partitions()).toList();
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
-    boolean isRelay =
-        layout.node(node).roles().contains(Role.ROW) && Relays.areWorthwhile(layout, dc);
+    boolean isRow = layout.node(node).roles().contains(Role.ROW);
+    Peers peers = new Peers(layout, node);
     // Both go to followers, to spare the preferred leader, which acknowledges writes. Nodes that
     // failed over come back, or the load would stay uneven and they would share no scans.
     Runnable prefer =
         () -> {
           Arrays.fill(live, isLarge ? 1 + node % 2 : 1);
-          Arrays.fill(replay, isRelay ? 1 + node % 2 : 2);
+          Arrays.fill(replay, isRow ? 2 - peers.side() : 2);
         };
     prefer.run();
     loop.execute(() -> loop.every(RETURN_EVERY, prefer));

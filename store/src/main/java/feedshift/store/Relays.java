@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Spreads a backfill's traffic over the row nodes, which serve nobody yet, so that the log, which
- * acknowledges writes, scans and sends each chunk once. Every chunk has one row node as its relay.
- * That node fetches it for all shards, keeps it for a while, and gives the others their parts. A
+ * acknowledges writes, scans and sends each chunk once for each {@link Peers#circle}. Every chunk has one node of the circle as its relay.
+ * That node fetches it for all their shards, keeps it for a while, and gives the others their parts. A
  * relay is only a cache: whoever gets no answer from one asks the log.
  *
  * <p>The first request for a chunk makes the relays of the next few fetch theirs. One chunk at a
@@ -37,9 +37,6 @@ final class Relays implements ChangeSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MOST_FETCHES = 64;
-
-  /** Larger clusters form several circles, so that no relay feeds more nodes than this. */
-  private static final int MOST_IN_A_CIRCLE = 24;
 
   private record Start(int partition, LogApi.Place from) {}
 
@@ -54,6 +51,7 @@ final class Relays implements ChangeSource {
   private final Layout layout;
   private final LogClient log;
   private final Throttle throttle;
+  private final Peers peers;
   private final int[] allShards;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
   private final Map<Integer, Long> failedAt = new HashMap<>();
@@ -68,10 +66,11 @@ final class Relays implements ChangeSource {
     this.loop = loop;
     this.layout = layout;
     this.log = log;
-    allShards = IntStream.range(0, layout.shards()).toArray();
+    peers = new Peers(layout, host.node());
+    allShards = peers.shards();
     ClusterConfig.Node self = layout.node(host.node());
     if (self.roles().contains(Role.ROW) && areWorthwhile(layout, self.dc())) {
-      Arrays.stream(circle()).forEach(loop::keepWarm);
+      Arrays.stream(peers.circle()).forEach(loop::keepWarm);
     }
     host.serve(
         StoreApi.RELAY,
@@ -122,22 +121,8 @@ final class Relays implements ChangeSource {
         });
   }
 
-  private int[] rowNodes() {
-    return layout.nodes(layout.node(host.node()).dc(), Role.ROW);
-  }
-
-  /** The row nodes that relay for one another, this one among them. */
-  private int[] circle() {
-    int[] nodes = rowNodes();
-    int circles = Math.ceilDiv(nodes.length, MOST_IN_A_CIRCLE);
-    int circle = Math.max(0, Arrays.binarySearch(nodes, host.node())) % circles;
-    return IntStream.range(0, Math.ceilDiv(nodes.length - circle, circles))
-        .map(place -> nodes[circle + circles * place])
-        .toArray();
-  }
-
   private int relayOf(int partition, LogApi.Place from) {
-    int[] circle = circle();
+    int[] circle = peers.circle();
     return circle[Layout.bucket(Bytes.mix(from.east() + partition, from.west()), circle.length)];
   }
 
@@ -146,6 +131,10 @@ final class Relays implements ChangeSource {
   private void serve(LogApi.ChangesQuery query, CompletableFuture<LogApi.Changes> answer) {
     lastAsked = host.nanoTime();
     Start start = new Start(query.partition(), query.from());
+    if (!covers(query)) {
+      answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, "the relay takes other shards"));
+      return;
+    }
     if (!chunks.containsKey(start) && fetches < MOST_FETCHES) {
       load(start, query.to());
     }
@@ -156,7 +145,7 @@ final class Relays implements ChangeSource {
       return;
     }
     if (query.shards().length == 0) {
-      answer.complete(new LogApi.Changes(query.from(), new byte[0], List.of(), List.of()));
+      answer.complete(new LogApi.Changes(query.from(), new byte[0], List.of(), List.of(), 0));
       return;
     }
     chunk.changes.whenComplete((changes, failure) -> {
@@ -170,20 +159,24 @@ final class Relays implements ChangeSource {
           new LogApi.Changes(
               changes.reached(),
               changes.headers(),
-              Arrays.stream(query.shards()).mapToObj(changes.shards()::get).toList(),
-              List.of()));
+              Arrays.stream(query.shards()).mapToObj(shard -> changes.shards().get(shard - allShards[0])).toList(),
+              List.of(), changes.replica()));
       if (++chunk.served == 1) {
         hintAtNext(query, changes, chunk.bytes);
       }
-      if (chunk.served == circle().length && chunks.remove(start, chunk)) {
+      if (chunk.served == peers.circle().length && chunks.remove(start, chunk)) {
         bytes -= chunk.bytes;
       }
     });
   }
 
+  private boolean covers(LogApi.ChangesQuery query) {
+    return Arrays.stream(query.shards()).allMatch(shard -> Arrays.binarySearch(allShards, shard) >= 0);
+  }
+
   private void hintAtNext(LogApi.ChangesQuery query, LogApi.Changes changes, long chunkBytes) {
     // Chunks that were fetched early must not push one another out of the circle's caches.
-    long room = budget() / 4 * circle().length / layout.partitions() / Math.max(1, chunkBytes);
+    long room = budget() / 4 * peers.circle().length / layout.partitions() / Math.max(1, chunkBytes);
     // A step rests in proportion to how long a fetch took, so fetching early would escape the pace.
     long ahead = (long) ((1 + changes.nextStops().size()) * Math.pow(throttle.share(), 2));
     Stream.concat(Stream.of(changes.reached()), changes.nextStops().stream())

@@ -53,9 +53,7 @@ final class RowStorage implements Storage {
   }
 
   private static long memoryPerShard(Host host, Layout layout) {
-    int nodesPerCopy =
-        layout.nodes(layout.node(host.node()).dc(), Role.ROW).length / layout.config().rowCopies();
-    return host.heapBytes() / 24 / Math.ceilDiv(layout.shards(), nodesPerCopy);
+    return host.heapBytes() / 24 / new Peers(layout, host.node()).expectedCopies();
   }
 
   @Override

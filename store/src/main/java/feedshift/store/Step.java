@@ -197,6 +197,9 @@ final class Step {
   }
 
   private void keep(int partition, LogApi.Changes changes, long began) {
+    if (manner.isReplay()) {
+      copies.forEach(copy -> copy.replayedFrom(partition, changes.replica()));
+    }
     Supplier<Boolean> keeper =
         () -> {
           if (holdsFeeds) {

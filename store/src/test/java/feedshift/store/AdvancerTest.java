@@ -195,7 +195,7 @@ class AdvancerTest {
         query.to(),
         changes.headers(),
         Arrays.stream(query.shards()).mapToObj(shard -> changes.shards()[shard]).toList(),
-        List.of());
+        List.of(), 0);
   }
 
   private static Layout layout(Role role) {

@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
@@ -41,17 +42,18 @@ class RelaysTest {
               0,
               IntStream.range(0, LOG_NODES + ROW_NODES).mapToObj(RelaysTest::node).toList()));
 
-  /** The start of each chunk that the log was asked for. Every chunk is one event long. */
-  private final List<Long> derived = new ArrayList<>();
+  /** For each replica, the start of each chunk that it was asked for. A chunk is one event long. */
+  private final List<List<Long>> derived = Stream.<List<Long>>generate(ArrayList::new).limit(LOG_NODES).toList();
 
-  private int deriving;
-  private int mostAtOnce;
+  private final int[] deriving = new int[LOG_NODES];
+  private final int[] mostAtOnce = new int[LOG_NODES];
 
   @ParameterizedTest
   @CsvSource({"1, 3", "0.5, 1"})
-  void theLogDerivesEachChunkOnceAndSeveralAtATimeUnlessThrottled(double pace, int atOnce) {
+  void eachFollowerDerivesEachChunkOnceAndSeveralAtATimeUnlessThrottled(double pace, int atOnce) {
     for (int node = 0; node < LOG_NODES; node++) {
-      world.host(node).serve(LogApi.CHANGES, (_, query) -> deriveSlowly(query));
+      int replica = node;
+      world.host(node).serve(LogApi.CHANGES, (_, query) -> deriveSlowly(replica, query));
     }
     List<List<Long>> received = new ArrayList<>();
     for (int shard = 0; shard < ROW_NODES; shard++) {
@@ -62,19 +64,20 @@ class RelaysTest {
 
     List<Long> all = LongStream.range(0, CHUNKS).boxed().toList();
     assertThat(received).containsOnly(all);
-    assertThat(derived).containsExactlyInAnyOrderElementsOf(all);
-    assertThat(mostAtOnce).isEqualTo(atOnce);
+    assertThat(derived.get(1)).containsExactlyInAnyOrderElementsOf(all);
+    assertThat(derived.get(2)).containsExactlyInAnyOrderElementsOf(all);
+    assertThat(mostAtOnce).containsExactly(0, atOnce, atOnce);
   }
 
-  private CompletableFuture<LogApi.Changes> deriveSlowly(LogApi.ChangesQuery query) {
+  private CompletableFuture<LogApi.Changes> deriveSlowly(int replica, LogApi.ChangesQuery query) {
     long from = query.from().east();
-    derived.add(from);
-    mostAtOnce = Math.max(mostAtOnce, ++deriving);
+    derived.get(replica).add(from);
+    mostAtOnce[replica] = Math.max(mostAtOnce[replica], ++deriving[replica]);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
     world.after(
         Duration.ofMillis(100),
         () -> {
-          deriving--;
+          deriving[replica]--;
           answer.complete(
               new LogApi.Changes(
                   place(from + 1),
@@ -84,7 +87,7 @@ class RelaysTest {
                       .toList(),
                   LongStream.rangeClosed(from + 2, Math.min(CHUNKS, from + 3))
                       .mapToObj(RelaysTest::place)
-                      .toList()));
+                      .toList(), replica));
         });
     return answer;
   }
@@ -109,6 +112,8 @@ class RelaysTest {
         () -> true,
         changes -> {
           assertThat(changes.shards().getFirst()[0]).isEqualTo((byte) shard);
+          // The second team's chunks never come from the replica of the other two.
+          assertThat(changes.replica()).isEqualTo(shard % 3 == 1 ? 1 : 2);
           received.add((long) changes.shards().getFirst()[1]);
           if (changes.reached().east() < CHUNKS) {
             fetch(relays, shard, changes.reached(), received);

@@ -91,20 +91,7 @@ public final class ControlApi {
       long entries,
       long bytes,
       boolean isVouched,
-      byte[] sources) {
-    /** For a copy whose sources are not known. */
-    public CopyReport(
-        int shard,
-        long appliedCut,
-        double progress,
-        long digestCut,
-        long[] digest,
-        long entries,
-        long bytes,
-        boolean isVouched) {
-      this(shard, appliedCut, progress, digestCut, digest, entries, bytes, isVouched, new byte[0]);
-    }
-  }
+      byte[] sources) {}
 
   /**
    * News for a store node.

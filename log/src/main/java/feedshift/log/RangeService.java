@@ -1,9 +1,8 @@
 package feedshift.log;
 
-import feedshift.core.Layout;
-import java.util.Arrays;
 import feedshift.core.Dc;
 import feedshift.core.EventView;
+import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Changes;
 import feedshift.core.LogApi.ChangesQuery;
@@ -19,6 +18,7 @@ import feedshift.views.directory.PostDirectory;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -72,7 +72,11 @@ final class RangeService {
     this.waiters = waiters;
     this.witnesses = witnesses;
     this.caches = caches;
-    replica = Arrays.stream(partition.layout().logReplicas(partition.home(), partition.number())).boxed().toList().indexOf(partition.host().node());
+    replica =
+        Arrays.stream(partition.layout().logReplicas(partition.home(), partition.number()))
+            .boxed()
+            .toList()
+            .indexOf(partition.host().node());
     chunkBytes = Math.min(CHUNK_BYTES, partition.host().heapBytes() / 16);
   }
 
@@ -82,15 +86,19 @@ final class RangeService {
     return onceCommitted(from, to, () -> query.replay() ? replay(query) : live(query));
   }
 
-  private Changes answer(
-      ChangesQuery query, ChangeCache.Derived derived, List<Place> nextStops) {
+  private Changes answer(ChangesQuery query, ChangeCache.Derived derived, List<Place> nextStops) {
     List<byte[]> shards = new ArrayList<>(query.shards().length);
     for (int shard : query.shards()) {
       shards.add(derived.changes().shards()[shard]);
     }
     Layout layout = partition.layout();
     boolean hasFeeds = Arrays.stream(query.shards()).anyMatch(layout.sharding()::holdsFeeds);
-    return new Changes(derived.reached(), hasFeeds ? derived.changes().headers() : new byte[0], shards, nextStops, replica);
+    return new Changes(
+        derived.reached(),
+        hasFeeds ? derived.changes().headers() : new byte[0],
+        shards,
+        nextStops,
+        replica);
   }
 
   CompletableFuture<LogApi.NewestPosts> newestPosts(LogApi.NewestPostsQuery query) {

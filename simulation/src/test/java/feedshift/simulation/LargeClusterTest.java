@@ -1,6 +1,5 @@
 package feedshift.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static feedshift.core.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What split shards and hubs promise. */
 class LargeClusterTest {
@@ -37,13 +37,26 @@ class LargeClusterTest {
   @Test
   void aPageMakesAtMostNineStoreCallsBeforeDuringAndAfterAMove() {
     Shape wide =
-        new Shape(1, 12, 3, 12, 12, false, 1, 1 << 20, 50, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(2));
+        new Shape(
+            1,
+            12,
+            3,
+            12,
+            12,
+            false,
+            1,
+            1 << 20,
+            50,
+            Duration.ofMillis(60),
+            Duration.ofMillis(1),
+            Duration.ofMillis(2));
     Trial.play(
         1,
         _ -> wide.with(new Shape.Scale(8, 16, 24, 0)),
         trial -> {
           App app = new App(trial.cluster);
-          app.save(EAST, App.each(CROWD, AUTHORS, author -> app.checkin(author, 1, author + AUTHORS)));
+          app.save(
+              EAST, App.each(CROWD, AUTHORS, author -> app.checkin(author, 1, author + AUTHORS)));
           app.save(EAST, App.each(CROWD, AUTHORS, author -> app.follow(READER, author, author)));
           assertNineCalls(trial, app);
           trial.operator.command(EAST, "start", "{\"shards\":[0,1,2,3,4,5,12,13,14]}");
@@ -68,7 +81,19 @@ class LargeClusterTest {
   @ValueSource(ints = {3, 6})
   void rowCopiesTakeOverFromAListNodeThatCannotRebuild(int rowNodes) {
     Shape shape =
-        new Shape(2, 4, 3, rowNodes, 1, false, 2, 256 << 10, 25, Duration.ofMillis(60), Duration.ofMillis(1), Duration.ofMillis(2));
+        new Shape(
+            2,
+            4,
+            3,
+            rowNodes,
+            1,
+            false,
+            2,
+            256 << 10,
+            25,
+            Duration.ofMillis(60),
+            Duration.ofMillis(1),
+            Duration.ofMillis(2));
     Trial.play(
         3,
         _ -> shape,
@@ -84,7 +109,8 @@ class LargeClusterTest {
           long start = trial.world.nanoTime();
           trial.operator.command(EAST, "start");
           trial.operator.awaitAll(EAST, "moved");
-          assertThat(Duration.ofNanos(trial.world.nanoTime() - start)).isLessThan(Duration.ofSeconds(3));
+          assertThat(Duration.ofNanos(trial.world.nanoTime() - start))
+              .isLessThan(Duration.ofSeconds(3));
           assertThat(app.counter(EAST, "/v1/users/" + CROWD, "checkins")).isOne();
           trial.world.heal();
           trial.operator.verify(EAST);
@@ -104,17 +130,27 @@ class LargeClusterTest {
           List<Http.Reply> writes = new ArrayList<>();
           for (int i = 0; i < REQUESTS; i++) {
             // Every other write repeats the one before, through the other gateway.
-            trial.cluster.send(app.gateway(EAST), App.write(List.of(app.photo(AUTHOR, i / 2))), writes::add);
+            trial.cluster.send(
+                app.gateway(EAST), App.write(List.of(app.photo(AUTHOR, i / 2))), writes::add);
             trial.world.runFor(Duration.ofNanos(200_000));
           }
           trial.world.runFor(Duration.ofMillis(100));
-          assertThat(app.get(EAST, OF_AUTHOR + "/counters?viewer=" + AUTHOR).json().required("photos").asInt()).isEqualTo(REQUESTS / 2);
+          assertThat(
+                  app.get(EAST, OF_AUTHOR + "/counters?viewer=" + AUTHOR)
+                      .json()
+                      .required("photos")
+                      .asInt())
+              .isEqualTo(REQUESTS / 2);
           assertThat(writes).hasSize(REQUESTS);
-          assertThat(writes.stream().mapToInt(reply -> reply.json().required("saved").asInt()).sum()).isEqualTo(REQUESTS / 2);
+          assertThat(
+                  writes.stream().mapToInt(reply -> reply.json().required("saved").asInt()).sum())
+              .isEqualTo(REQUESTS / 2);
           int[] gateways = trial.cluster.nodes(EAST, Role.GATEWAY);
-          assertThat(census.messages("append", trial.cluster.nodes(EAST, Role.HUB))).isBetween(1L, REQUESTS / 8L);
+          assertThat(census.messages("append", trial.cluster.nodes(EAST, Role.HUB)))
+              .isBetween(1L, REQUESTS / 8L);
           assertThat(census.messages("hub_visible", gateways)).isPositive();
-          assertThat(census.messages("visible", gateways) + census.messages("saved", gateways)).isZero();
+          assertThat(census.messages("visible", gateways) + census.messages("saved", gateways))
+              .isZero();
         });
   }
 
@@ -156,7 +192,8 @@ class LargeClusterTest {
     long start = trial.world.nanoTime();
     Http.Reply reply = app.once(EAST, call);
     assertThat(reply.status()).as(reply::text).isEqualTo(200);
-    assertThat(Duration.ofNanos(trial.world.nanoTime() - start)).isLessThan(Duration.ofMillis(1500));
+    assertThat(Duration.ofNanos(trial.world.nanoTime() - start))
+        .isLessThan(Duration.ofMillis(1500));
     check.accept(reply);
   }
 }

@@ -82,7 +82,15 @@ final class Digester {
     boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
     if (check == null || digest == null || isBusy || holdsDigest) {
       return new ControlApi.CopyReport(
-          copy.shard, copy.appliedCut(), progress, 0, NO_DIGEST, 0, copy.bytes(), copy.isVouched, copy.sources());
+          copy.shard,
+          copy.appliedCut(),
+          progress,
+          0,
+          NO_DIGEST,
+          0,
+          copy.bytes(),
+          copy.isVouched,
+          copy.sources());
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -92,7 +100,8 @@ final class Digester {
         digest.buckets(),
         digest.entries(),
         copy.bytes(),
-        copy.isVouched, copy.sources());
+        copy.isVouched,
+        copy.sources());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {

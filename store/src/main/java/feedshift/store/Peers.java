@@ -53,7 +53,8 @@ final class Peers {
     int side = side();
     int[] alike =
         IntStream.range(0, pool.length)
-            .filter(rank -> rank % teams % 2 == side && layout.node(pool[rank]).holds() == self.holds())
+            .filter(
+                rank -> rank % teams % 2 == side && layout.node(pool[rank]).holds() == self.holds())
             .map(rank -> pool[rank])
             .toArray();
     int place = Arrays.binarySearch(alike, number);
@@ -61,19 +62,24 @@ final class Peers {
       return new int[] {number}; // It is drained.
     }
     int circles = Math.ceilDiv(alike.length, MOST_IN_A_CIRCLE);
-    return IntStream.iterate(place % circles, i -> i < alike.length, i -> i + circles).map(i -> alike[i]).toArray();
+    return IntStream.iterate(place % circles, i -> i < alike.length, i -> i + circles)
+        .map(i -> alike[i])
+        .toArray();
   }
 
   /** The shards that it could be given, in order. */
   int[] shards() {
-    return IntStream.range(0, layout.shards()).filter(shard -> self.takes(layout.sharding().kindOf(shard))).toArray();
+    return IntStream.range(0, layout.shards())
+        .filter(shard -> self.takes(layout.sharding().kindOf(shard)))
+        .toArray();
   }
 
   /** About how many shards it holds at once. */
   int expectedCopies() {
     int copies = 0;
     for (Kind each : Kind.values()) {
-      int shards = each == Kind.FEEDS ? layout.sharding().feedShards() : layout.sharding().contentShards();
+      int shards =
+          each == Kind.FEEDS ? layout.sharding().feedShards() : layout.sharding().contentShards();
       if (shards > 0 && self.takes(each)) {
         int width = layout.storeNodes(dc, role, each).length / layout.copies(dc, role, each);
         copies += Math.ceilDiv(shards, Math.max(1, width));
@@ -92,7 +98,10 @@ final class Peers {
     if (stores <= MOST_AT_ONCE) {
       return Duration.ZERO;
     }
-    long spread = Math.min(SPREAD_PER_NODE.toNanos() * stores, Duration.ofMillis(layout.slackMillis() / 2).toNanos());
+    long spread =
+        Math.min(
+            SPREAD_PER_NODE.toNanos() * stores,
+            Duration.ofMillis(layout.slackMillis() / 2).toNanos());
     double share =
         kind == Kind.CONTENT
             ? (team() + (role == Role.LIST ? 0.25 : 0.75)) / teams()

@@ -21,14 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Spreads a backfill's traffic over the row nodes, which serve nobody yet, so that the log, which
- * acknowledges writes, scans and sends each chunk once for each {@link Peers#circle}. Every chunk has one node of the circle as its relay.
- * That node fetches it for all their shards, keeps it for a while, and gives the others their parts. A
- * relay is only a cache: whoever gets no answer from one asks the log.
+ * acknowledges writes, scans and sends each chunk once for each {@link Peers#circle}. Every chunk
+ * has one node of the circle as its relay. That node fetches it for all their shards, keeps it for
+ * a while, and gives the others their parts. A relay is only a cache: whoever gets no answer from
+ * one asks the log.
  *
  * <p>The first request for a chunk makes the relays of the next few fetch theirs. One chunk at a
  * time would leave the links idle while the log reads and derives.
@@ -132,7 +132,8 @@ final class Relays implements ChangeSource {
     lastAsked = host.nanoTime();
     Start start = new Start(query.partition(), query.from());
     if (!covers(query)) {
-      answer.completeExceptionally(new Refused(Refused.Reason.NOT_READY, "the relay takes other shards"));
+      answer.completeExceptionally(
+          new Refused(Refused.Reason.NOT_READY, "the relay takes other shards"));
       return;
     }
     if (!chunks.containsKey(start) && fetches < MOST_FETCHES) {
@@ -159,8 +160,11 @@ final class Relays implements ChangeSource {
           new LogApi.Changes(
               changes.reached(),
               changes.headers(),
-              Arrays.stream(query.shards()).mapToObj(shard -> changes.shards().get(shard - allShards[0])).toList(),
-              List.of(), changes.replica()));
+              Arrays.stream(query.shards())
+                  .mapToObj(shard -> changes.shards().get(shard - allShards[0]))
+                  .toList(),
+              List.of(),
+              changes.replica()));
       if (++chunk.served == 1) {
         hintAtNext(query, changes, chunk.bytes);
       }
@@ -171,12 +175,14 @@ final class Relays implements ChangeSource {
   }
 
   private boolean covers(LogApi.ChangesQuery query) {
-    return Arrays.stream(query.shards()).allMatch(shard -> Arrays.binarySearch(allShards, shard) >= 0);
+    return Arrays.stream(query.shards())
+        .allMatch(shard -> Arrays.binarySearch(allShards, shard) >= 0);
   }
 
   private void hintAtNext(LogApi.ChangesQuery query, LogApi.Changes changes, long chunkBytes) {
     // Chunks that were fetched early must not push one another out of the circle's caches.
-    long room = budget() / 4 * peers.circle().length / layout.partitions() / Math.max(1, chunkBytes);
+    long room =
+        budget() / 4 * peers.circle().length / layout.partitions() / Math.max(1, chunkBytes);
     // A step rests in proportion to how long a fetch took, so fetching early would escape the pace.
     long ahead = (long) ((1 + changes.nextStops().size()) * Math.pow(throttle.share(), 2));
     Stream.concat(Stream.of(changes.reached()), changes.nextStops().stream())

@@ -1,7 +1,6 @@
 package feedshift.store;
 
 import feedshift.core.Layout;
-import feedshift.core.Role;
 import feedshift.engine.RowStore;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;

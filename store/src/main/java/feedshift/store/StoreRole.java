@@ -37,6 +37,7 @@ public final class StoreRole {
   private final Role role;
   private final boolean isOnlyRow;
   private final Duration slack;
+  private final Duration turn;
   private final LeaderFinder control;
   private final DcWatch watch;
   private final Throttle throttle;
@@ -61,6 +62,7 @@ public final class StoreRole {
     this.role = role;
     isOnlyRow = layout.node(host.node()).roles().equals(List.of(Role.ROW));
     slack = Duration.ofMillis(layout.slackMillis());
+    turn = new Peers(layout, host.node()).turn();
     loop = host.newLoop(role.toString());
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
     Arrays.stream(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL))
@@ -179,13 +181,11 @@ public final class StoreRole {
             host.heapBytes()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
-          isCalling &= call != calls;
-          obey(orders);
-          // The end of a live step reports anyway, so each cut costs control one call from this
-          // node.
-          if (!isCalling
-              && copies.all().stream().noneMatch(copy -> copy.isLive && copy.step != null)) {
-            report();
+          // A node that trails has no time to wait for its turn.
+          if (turn.isPositive() && orders.cuts().size() == 1 && !copies.all().isEmpty()) {
+            loop.schedule(turn, () -> answered(call, orders));
+          } else {
+            answered(call, orders);
           }
         },
         refusal -> {
@@ -198,6 +198,15 @@ public final class StoreRole {
                 }
               });
         });
+  }
+
+  private void answered(long call, ControlApi.StoreOrders orders) {
+    isCalling &= call != calls;
+    obey(orders);
+    // The end of a live step reports anyway, so each cut costs control one call from this node.
+    if (!isCalling && copies.all().stream().noneMatch(copy -> copy.isLive && copy.step != null)) {
+      report();
+    }
   }
 
   private void obey(ControlApi.StoreOrders orders) {

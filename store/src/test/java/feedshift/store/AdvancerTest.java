@@ -195,7 +195,8 @@ class AdvancerTest {
         query.to(),
         changes.headers(),
         Arrays.stream(query.shards()).mapToObj(shard -> changes.shards()[shard]).toList(),
-        List.of(), 0);
+        List.of(),
+        0);
   }
 
   private static Layout layout(Role role) {

@@ -1,6 +1,5 @@
 package feedshift.store;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,7 +43,8 @@ class RelaysTest {
               IntStream.range(0, LOG_NODES + ROW_NODES).mapToObj(RelaysTest::node).toList()));
 
   /** For each replica, the start of each chunk that it was asked for. A chunk is one event long. */
-  private final List<List<Long>> derived = Stream.<List<Long>>generate(ArrayList::new).limit(LOG_NODES).toList();
+  private final List<List<Long>> derived =
+      Stream.<List<Long>>generate(ArrayList::new).limit(LOG_NODES).toList();
 
   private final int[] deriving = new int[LOG_NODES];
   private final int[] mostAtOnce = new int[LOG_NODES];
@@ -87,7 +88,8 @@ class RelaysTest {
                       .toList(),
                   LongStream.rangeClosed(from + 2, Math.min(CHUNKS, from + 3))
                       .mapToObj(RelaysTest::place)
-                      .toList(), replica));
+                      .toList(),
+                  replica));
         });
     return answer;
   }

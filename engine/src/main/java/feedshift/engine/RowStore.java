@@ -127,6 +127,13 @@ public final class RowStore implements Store {
   }
 
   @Override
+  public void discard(Run run) {
+    if (run instanceof FileRun file && folder.claim(file)) {
+      file.release();
+    }
+  }
+
+  @Override
   public void append(Run run, byte[] position) {
     appendTogether(List.of(run), position);
   }

@@ -20,6 +20,9 @@ public interface Store extends AutoCloseable {
   /** A builder for the next run. A store with a disk writes a large one straight to a file. */
   RunBuilder newRun(long expectedBytes, Pacer pacer);
 
+  /** Frees a finished run that will not be appended after all. */
+  default void discard(Run run) {}
+
   /** Adds the run on top of the newest version. */
   void append(Run run, byte[] position);
 

@@ -1,5 +1,7 @@
 package feedshift.store;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Counters;
@@ -131,6 +133,33 @@ class DerivationTest {
       digests.add(sums);
     }
     assertThat(digests).hasSize(events.size() + 1);
+  }
+
+  /** A backfill is tried again and again on a full disk, so a failed one must leave nothing. */
+  @Test
+  void aBuildThatFailsLeavesNoFiles() {
+    List<Event> events = events(new SplittableRandom(2), 1000);
+    SimWorld world = new SimWorld(1);
+    Host host = world.host(0);
+    List<List<Logged>> streams =
+        List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
+    ViewsRig rig =
+        new ViewsRig(
+            host, Sharding.unsplit(1), streams, _ -> ViewsRig.rowStore(host, "s", Tables.all(), 0), new SplittableRandom(1));
+    Disk rows = host.disk().folder("s");
+    Disk scratch = host.disk().folder("scratch");
+    Pacer failing =
+        () -> {
+          if (rows.list().size() > 3) {
+            throw new CancellationException();
+          }
+        };
+    List<Place> stops = LongStream.rangeClosed(1, 10).mapToObj(stop -> new Place(100 * stop, 0)).toList();
+    assertThatThrownBy(() -> rig.advance(0, stops, new FanOutLimits(1, 1, 0, 0), new Workspace(64, new Scratch(scratch), failing)))
+        .isInstanceOf(CancellationException.class);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(rows.list()).noneMatch(name -> name.endsWith(".rows"));
+    assertThat(scratch.list()).isEmpty();
   }
 
   private static List<Event> events(SplittableRandom random, int count) {

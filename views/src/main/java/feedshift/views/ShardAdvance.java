@@ -83,12 +83,15 @@ public final class ShardAdvance implements AutoCloseable {
       counters.write(run);
       // The runs add up alike in any order. The largest goes lowest, where merges seldom reach.
       runs.addFirst(run.finish());
-      return new Result(runs, changed);
+      Result result = new Result(List.copyOf(runs), changed);
+      runs.clear();
+      return result;
     }
   }
 
   @Override
   public void close() {
+    runs.forEach(store::discard);
     feeds.close();
     counters.close();
   }

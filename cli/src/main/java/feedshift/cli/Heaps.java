@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** How much of a machine's memory a node's heap gets. */
 final class Heaps {
-  private static final int LIST_PERCENT = 80;
+  private static final int LIST_PERCENT = 85;
   private static final int USUAL_PERCENT = 45;
 
   private static final int BASE_MB = 512;

@@ -17,6 +17,9 @@ final class JavaOptions implements Runnable {
 
   private static final int USUAL_HEAP_PERCENT = 85;
 
+  /** A list node's heap is mostly live data, and a collector that is short of room never rests. */
+  private static final int LIST_HEAP_PERCENT = 95;
+
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
   static List<String> of(Node node) {
@@ -39,7 +42,8 @@ final class JavaOptions implements Runnable {
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
       // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
-      options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
+      int usual = roles.contains(Role.LIST) ? LIST_HEAP_PERCENT : USUAL_HEAP_PERCENT;
+      options.add("-XX:SoftMaxHeapSize=" + heapMb * usual / 100 + "m");
     } else {
       // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
       options.addAll(

@@ -73,7 +73,7 @@ class DeployPlannerTest {
     hosts.addAll(Plans.hosts(6, 2));
     List<ClusterConfig.Node> nodes = Plans.plan(hosts).nodes();
     assertThat(nodes.getFirst().roles()).containsExactly(Role.LIST);
-    assertThat(nodes.getFirst().heapMb()).isEqualTo(80 * 1024);
+    assertThat(nodes.getFirst().heapMb()).isEqualTo(85 * 1024);
     assertThat(nodes.get(1).roles()).contains(Role.ROW);
     assertThat(nodes.get(1).heapMb()).isEqualTo(512 + 8192 / 6);
     assertThat(nodes.get(1).port()).isEqualTo(nodes.getFirst().port() + 1);

@@ -1,10 +1,15 @@
 package feedshift.liststore;
 
 import feedshift.engine.CellSink;
+import feedshift.engine.Cells;
 import feedshift.engine.Run;
 import feedshift.engine.Runs;
 import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Base {
   private final List<Table> tables;
   private final BaseTable[] contents;
+  private final int buckets;
 
   private final StampedLock rowLock = new StampedLock();
   private volatile long version;
@@ -38,6 +44,7 @@ final class Base {
 
   Base(List<Table> tables, int buckets) {
     this.tables = tables;
+    this.buckets = buckets;
     contents =
         this.tables.stream()
             .map(table ->
@@ -123,10 +130,7 @@ final class Base {
       scans++;
     }
     try {
-      long[] rows = contents[table.id()].rows();
-      Arrays.sort(rows);
-      List<Run> runs =
-          new ArrayList<>(List.of(new CursorRun(_ -> new TableCursor(contents[table.id()], rows))));
+      List<Run> runs = new ArrayList<>();
       long lastFolded = lastFoldedRow(table);
       for (Window.Layer layer : layers) {
         if (layer.version() > foldingVersion) {
@@ -135,12 +139,40 @@ final class Base {
           runs.add(new CursorRun(_ -> new CellsFrom(layer.run().cells(table), lastFolded + 1)));
         }
       }
+      long[] rows = scanRowsOutside(runs, table, out, pacer);
+      Arrays.sort(rows);
+      runs.addFirst(new CursorRun(_ -> new TableCursor(contents[table.id()], rows)));
       Runs.scan(table, runs, out, pacer);
     } finally {
       synchronized (foldLock) {
         scans--;
       }
     }
+  }
+
+  /**
+   * Passes on the rows that none of the runs has, and returns the others. Nearly all rows go this
+   * way, bucket by bucket, which needs no sort and keeps to a small part of the memory at a time.
+   */
+  private long[] scanRowsOutside(List<Run> runs, Table table, CellSink out, Pacer pacer) {
+    LongSet changed = new LongOpenHashSet();
+    for (Run run : runs) {
+      for (Cells cells = run.cells(table); cells.next(); ) {
+        changed.add(cells.row());
+      }
+    }
+    BaseTable content = contents[table.id()];
+    LongArrayList others = new LongArrayList();
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      LongArrayList rows = content.rows(bucket);
+      rows.removeIf(row -> changed.contains(row) && others.add(row));
+      for (Cells cells = new TableCursor(content, rows.toLongArray()); cells.next(); ) {
+        ByteReader value = cells.value();
+        out.add(cells.row(), cells.column(), value.array(), value.position(), value.remaining());
+      }
+      pacer.step();
+    }
+    return others.toLongArray();
   }
 
   private long lastFoldedRow(Table table) {

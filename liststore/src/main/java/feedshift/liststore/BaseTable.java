@@ -2,6 +2,7 @@ package feedshift.liststore;
 
 import feedshift.engine.Touches;
 import feedshift.runtime.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * One table of the base: rows by hash. They are spread over buckets that each grow alone, so no
@@ -26,8 +27,8 @@ interface BaseTable {
 
   RowCursor cursor();
 
-  /** Every row's key, in any order. */
-  long[] rows();
+  /** The keys of one bucket's rows, in any order. */
+  LongArrayList rows(int bucket);
 
   long bytes();
 }

@@ -134,11 +134,10 @@ final class CellRows implements BaseTable {
   }
 
   @Override
-  public long[] rows() {
-    LongArrayList rows = new LongArrayList();
-    narrowRows.addRowsTo(rows);
-    wideRows.forEach(bucket -> rows.addAll(bucket.keySet()));
-    return rows.toLongArray();
+  public LongArrayList rows(int bucket) {
+    LongArrayList rows = narrowRows.rows(bucket);
+    rows.addAll(wideRows.get(bucket).keySet());
+    return rows;
   }
 
   @Override

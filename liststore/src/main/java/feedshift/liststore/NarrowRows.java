@@ -49,10 +49,10 @@ final class NarrowRows {
     Touches.keep(sum);
   }
 
-  void addRowsTo(LongArrayList rows) {
-    for (Slab slab : slabs) {
-      slab.addRowsTo(rows);
-    }
+  LongArrayList rows(int bucket) {
+    LongArrayList rows = new LongArrayList();
+    slabs[bucket].addRowsTo(rows);
+    return rows;
   }
 
   long bytes() {

@@ -5,22 +5,25 @@ import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import java.util.Arrays;
 
-/** A cursor over a whole table of the base, which must not change meanwhile. */
+/**
+ * A cursor over some rows of a table of the base, which must not change meanwhile. It can seek only
+ * if they are sorted.
+ */
 final class TableCursor implements Cells {
   private final BaseTable table;
   private final RowCursor cursor;
-  private final long[] sortedRows;
+  private final long[] rows;
   private int nextRow;
 
-  TableCursor(BaseTable table, long[] sortedRows) {
+  TableCursor(BaseTable table, long[] rows) {
     this.table = table;
     cursor = table.cursor();
-    this.sortedRows = sortedRows;
+    this.rows = rows;
   }
 
   @Override
   public boolean seek(long row, long column) {
-    int found = Arrays.binarySearch(sortedRows, row);
+    int found = Arrays.binarySearch(rows, row);
     nextRow = found < 0 ? -found - 1 : found + 1;
     cursor.load(row);
     return cursor.seek(row, column) || enterNextRow();
@@ -32,14 +35,14 @@ final class TableCursor implements Cells {
   }
 
   private boolean enterNextRow() {
-    if (nextRow == sortedRows.length) {
+    if (nextRow == rows.length) {
       return false;
     }
     if (nextRow % Touches.BATCH == 0) {
-      int end = Math.min(sortedRows.length, nextRow + Touches.BATCH);
-      table.touch(Arrays.copyOfRange(sortedRows, nextRow, end), end - nextRow);
+      int end = Math.min(rows.length, nextRow + Touches.BATCH);
+      table.touch(Arrays.copyOfRange(rows, nextRow, end), end - nextRow);
     }
-    cursor.load(sortedRows[nextRow++]);
+    cursor.load(rows[nextRow++]);
     return cursor.next(); // no stored row is empty
   }
 

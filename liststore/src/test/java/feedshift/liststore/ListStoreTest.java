@@ -12,6 +12,7 @@ import feedshift.runtime.Pacer;
 import feedshift.simhost.SimWorld;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +170,19 @@ class ListStoreTest {
     Snapshot snapshot = pinned.snapshot();
     Map<CellKey, String> scanned = new LinkedHashMap<>();
     Model.USED.forEach(table -> snapshot.scan(table, Model.collect(table, scanned), Pacer.NONE));
-    assertThat(List.copyOf(scanned.entrySet()))
+    // Rows may come in any order, but a row's cells come together and in order.
+    Map<List<Long>, List<Map.Entry<CellKey, String>>> byRow = new LinkedHashMap<>();
+    for (var cell : scanned.entrySet()) {
+      List<Long> row = List.of((long) cell.getKey().table(), cell.getKey().row());
+      byRow.computeIfAbsent(row, _ -> new ArrayList<>()).add(cell);
+    }
+    assertThat(byRow.values().stream().flatMap(List::stream).toList())
+        .isEqualTo(List.copyOf(scanned.entrySet()));
+    assertThat(
+            byRow.values().stream()
+                .sorted(Comparator.comparing(cells -> cells.getFirst().getKey()))
+                .flatMap(List::stream)
+                .toList())
         .isEqualTo(List.copyOf(pinned.expected().entrySet()));
     if (!pointReads) {
       return;

@@ -2,6 +2,7 @@ package feedshift.store;
 
 import feedshift.core.ControlApi;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
@@ -23,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 /** Pins the cuts that the plan wants verified, and digests the copies at them in the background. */
 final class Digester {
   private static final long[] NO_DIGEST = {};
+  private static final double LEAST_LIST_PACE = 0.7;
 
   private final Host host;
   private final Loop loop;
   private final Layout layout;
   private final LogClient log;
   private final Throttle throttle;
+  private final boolean takesTurns;
   private final Step.Owner failures;
   private final Runnable onDigest;
   private final Map<Integer, Check> checks = new TreeMap<>();
@@ -39,7 +42,9 @@ final class Digester {
     loop = node.loop();
     layout = node.layout();
     this.log = log;
-    this.throttle = throttle;
+    // A list copy cannot fold while it is pinned, so a slow digest would harm its reads the more.
+    takesTurns = node.role() == Role.LIST;
+    this.throttle = takesTurns ? throttle.atLeast(LEAST_LIST_PACE) : throttle;
     this.failures = failures;
     this.onDigest = onDigest;
     host.serve(
@@ -67,8 +72,12 @@ final class Digester {
     for (Copy copy : copies) {
       long cut = plans.apply(copy.shard).verifyCut();
       if (cut > 0 && copy.appliedCut() >= cut && !checks.containsKey(copy.shard)) {
-        Check check = new Check(copy, cut);
-        checks.put(copy.shard, check);
+        checks.put(copy.shard, new Check(copy, cut));
+      }
+    }
+    for (Check check : checks.values()) {
+      if (!check.isStarted
+          && !(takesTurns && checks.values().stream().anyMatch(any -> any.isReading))) {
         check.start();
       }
     }
@@ -124,6 +133,7 @@ final class Digester {
     final long[] positions;
     @Nullable Snapshot snapshot;
     @Nullable Digest digest;
+    boolean isStarted;
     boolean isReading;
     volatile boolean isDropped;
 
@@ -141,6 +151,7 @@ final class Digester {
     }
 
     void start() {
+      isStarted = true;
       Digest missed = new Digest(NO_DIGEST, 0);
       if (snapshot == null) {
         digest = missed;

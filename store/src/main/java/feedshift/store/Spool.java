@@ -2,10 +2,11 @@ package feedshift.store;
 
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.views.ShardAdvance;
 import feedshift.views.changes.Slice;
 import feedshift.views.sort.ScratchFile;
 import feedshift.views.sort.Workspace;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -52,24 +53,26 @@ final class Spool implements AutoCloseable {
     return bytes.get() > mostBytes;
   }
 
-  /** Hands over a shard's slices, each good only during its call, and frees their space here. */
-  void drain(int index, Consumer<Slice> out) {
-    shards[index].drain(out);
+  /** A shard's slices. Closing them frees their space here. */
+  Shard of(int index) {
+    return shards[index];
   }
 
   @Override
   public void close() {
     for (Shard shard : shards) {
-      shard.discard();
+      shard.close();
     }
   }
 
-  private final class Shard {
-    private final ArrayDeque<byte[]> slices = new ArrayDeque<>();
+  final class Shard implements ShardAdvance.Slices, AutoCloseable {
+    private final List<byte[]> slices = new ArrayList<>();
     private ByteWriter pending = new ByteWriter(0);
     private @Nullable ScratchFile file;
+    private long added;
 
     synchronized void add(byte[] slice, boolean overflows) {
+      added += slice.length;
       if (!overflows) {
         slices.add(slice);
       } else if (pending.putSized(slice).size()
@@ -82,10 +85,14 @@ final class Spool implements AutoCloseable {
       }
     }
 
-    synchronized void drain(Consumer<Slice> out) {
-      while (!slices.isEmpty()) {
-        out.accept(new Slice(slices.remove()));
-      }
+    @Override
+    public synchronized long bytes() {
+      return added;
+    }
+
+    @Override
+    public synchronized void forEach(Consumer<Slice> out) {
+      slices.forEach(slice -> out.accept(new Slice(slice)));
       byte[] buffer = {};
       for (int block = 0; file != null && block < file.blocks(); block++) {
         buffer = buffer.length < file.length(block) ? new byte[2 * file.length(block)] : buffer;
@@ -93,7 +100,6 @@ final class Spool implements AutoCloseable {
         split(buffer, file.length(block), out);
       }
       split(pending.array(), pending.size(), out);
-      discard();
     }
 
     private static void split(byte[] block, int length, Consumer<Slice> out) {
@@ -103,7 +109,8 @@ final class Spool implements AutoCloseable {
       }
     }
 
-    synchronized void discard() {
+    @Override
+    public synchronized void close() {
       slices.clear();
       pending = new ByteWriter(0);
       if (file != null) {

@@ -274,16 +274,12 @@ final class Step {
           long began = host.nanoTime();
           copy.store.forgetBefore(copy.oldestStoreVersion());
           ShardAdvance.Result result;
-          try (ShardAdvance advance =
-              new ShardAdvance(
-                  copy.store,
-                  layout.sharding(),
-                  copy.shard,
-                  sorted,
-                  manner.limits(),
-                  new Workspace(manner.buildBytes(), manner.scratch(), pacer))) {
-            spool.drain(index, advance::add);
-            result = advance.build();
+          try (Spool.Shard slices = spool.of(index)) {
+            Workspace space = new Workspace(manner.buildBytes(), manner.scratch(), pacer);
+            result =
+                new ShardAdvance(
+                        copy.store, layout.sharding(), copy.shard, sorted, manner.limits(), space)
+                    .build(slices);
           }
           copy.store.appendTogether(result.runs(), Mark.encode(reached, copy.owner));
           if (manner.isReplay()) {

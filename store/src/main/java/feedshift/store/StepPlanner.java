@@ -91,7 +91,7 @@ final class StepPlanner {
 
   /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */
   private @Nullable Throttle throttleFor(int roundsDone) {
-    return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.machineOnly() : null;
+    return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.atLeast(1) : null;
   }
 
   private int allThreads() {

@@ -36,6 +36,7 @@ public final class StoreRole {
   private final Loop loop;
   private final Role role;
   private final boolean isOnlyRow;
+  private final boolean hasOwnMachine;
   private final Duration slack;
   private final Duration turn;
   private final LeaderFinder control;
@@ -61,6 +62,9 @@ public final class StoreRole {
     this.host = host;
     this.role = role;
     isOnlyRow = layout.node(host.node()).roles().equals(List.of(Role.ROW));
+    String machine = layout.node(host.node()).host();
+    hasOwnMachine =
+        layout.config().nodes().stream().filter(other -> other.host().equals(machine)).count() == 1;
     slack = Duration.ofMillis(layout.slackMillis());
     turn = new Peers(layout, host.node()).turn();
     loop = host.newLoop(role.toString());
@@ -146,8 +150,10 @@ public final class StoreRole {
     reads.retryWaiting();
     Cut newest = cuts.newest();
     if (isOnlyRow && newest != null) {
-      host.setStandby(
-          wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role));
+      boolean isOnStandby =
+          wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role);
+      host.setStandby(isOnStandby);
+      throttle.setHarmless(isOnStandby && hasOwnMachine);
     }
     isReady =
         plan != null

@@ -4,7 +4,6 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Holds background work to the share of time that control allows and the machine has room for. */
 final class Throttle {
@@ -13,34 +12,43 @@ final class Throttle {
   /** Time spent waiting for a core or a disk is no reason to rest longer. */
   private static final long MOST_COUNTED_NANOS = 10_000_000;
 
+  /** What all the views of one throttle share. */
+  private static final class Orders {
+    volatile double pace = 1;
+    volatile boolean mindsMachine;
+    volatile boolean isHarmless;
+  }
+
   private final Host host;
-  private final @Nullable Throttle whole;
-  private volatile double pace = 1;
-  private volatile boolean mindsMachine;
+  private final Orders orders;
+  private final double leastPace;
 
   Throttle(Host host) {
-    this(host, null);
+    this(host, new Orders(), 0);
   }
 
-  private Throttle(Host host, @Nullable Throttle whole) {
+  private Throttle(Host host, Orders orders, double leastPace) {
     this.host = host;
-    this.whole = whole;
+    this.orders = orders;
+    this.leastPace = leastPace;
   }
 
-  /** A view that leaves control's pace out, and so slows work only on a shared machine. */
-  Throttle machineOnly() {
-    return new Throttle(host, this);
+  /**
+   * A view in which control's pace has a floor. A shared machine can still slow the work further.
+   */
+  Throttle atLeast(double pace) {
+    return new Throttle(host, orders, pace);
   }
 
   void setPace(double pace, boolean mindsMachine) {
-    this.pace = pace;
-    this.mindsMachine = mindsMachine;
+    orders.pace = pace;
+    orders.mindsMachine = mindsMachine;
   }
 
   /** The part of its time that background work may take now, above 0 and up to 1. */
   double share() {
-    boolean minds = whole == null ? mindsMachine : whole.mindsMachine;
-    return Math.min(pace, minds ? host.roomForBackground() : 1);
+    double pace = Math.max(orders.pace, leastPace);
+    return Math.min(pace, orders.mindsMachine ? host.roomForBackground() : 1);
   }
 
   /** How long to rest after working this long. */
@@ -48,7 +56,15 @@ final class Throttle {
     return (long) (workNanos * (1 / share() - 1));
   }
 
-  /** A pacer for one task on one thread. */
+  /**
+   * Says whether the node has a machine to itself and serves no reads. Its own computing and
+   * writing then harm nobody, and only what it asks of the log is paced.
+   */
+  void setHarmless(boolean isHarmless) {
+    orders.isHarmless = isHarmless;
+  }
+
+  /** A pacer for one task on one thread, which uses only this node's processors and disk. */
   Pacer pacer(BooleanSupplier cancelled) {
     Pacer canceller = unpaced(cancelled);
     return new Pacer() {
@@ -59,7 +75,7 @@ final class Throttle {
         canceller.step();
         long worked = host.nanoTime() - resumed;
         if (worked >= LEAST_REST_NANOS) {
-          long rest = restAfter(Math.min(worked, MOST_COUNTED_NANOS));
+          long rest = orders.isHarmless ? 0 : restAfter(Math.min(worked, MOST_COUNTED_NANOS));
           if (rest > 0) {
             host.rest(rest);
           }

@@ -1,8 +1,7 @@
 package feedshift.store;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.Counters;
 import feedshift.core.Event;
@@ -39,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -145,7 +145,11 @@ class DerivationTest {
         List.of(events.stream().map(event -> new Logged(event, true)).toList(), List.of());
     ViewsRig rig =
         new ViewsRig(
-            host, Sharding.unsplit(1), streams, _ -> ViewsRig.rowStore(host, "s", Tables.all(), 0), new SplittableRandom(1));
+            host,
+            Sharding.unsplit(1),
+            streams,
+            _ -> ViewsRig.rowStore(host, "s", Tables.all(), 0),
+            new SplittableRandom(1));
     Disk rows = host.disk().folder("s");
     Disk scratch = host.disk().folder("scratch");
     Pacer failing =
@@ -154,8 +158,14 @@ class DerivationTest {
             throw new CancellationException();
           }
         };
-    List<Place> stops = LongStream.rangeClosed(1, 10).mapToObj(stop -> new Place(100 * stop, 0)).toList();
-    assertThatThrownBy(() -> rig.advance(0, stops, new FanOutLimits(1, 1, 0, 0), new Workspace(64, new Scratch(scratch), failing)))
+    List<Place> stops =
+        LongStream.rangeClosed(1, 10).mapToObj(stop -> new Place(100 * stop, 0)).toList();
+    assertThatThrownBy(() ->
+            rig.advance(
+                0,
+                stops,
+                new FanOutLimits(1, 1, 0, 0),
+                new Workspace(64, new Scratch(scratch), failing)))
         .isInstanceOf(CancellationException.class);
     world.runFor(Duration.ofSeconds(1));
     assertThat(rows.list()).noneMatch(name -> name.endsWith(".rows"));

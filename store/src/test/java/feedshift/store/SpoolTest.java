@@ -29,14 +29,15 @@ class SpoolTest {
     assertThat(folder.list()).hasSize(1);
     assertThat(spool.isFull()).isFalse();
     List<Integer> seen = new ArrayList<>();
-    spool.drain(
-        0,
-        slice -> {
+    spool
+        .of(0)
+        .forEach(slice -> {
           assertThat(slice.bytes()[slice.offset() + slice.length() - 1])
               .isEqualTo((byte) slice.length());
           seen.add(slice.length());
         });
     assertThat(seen).isEqualTo(IntStream.rangeClosed(1, 100).boxed().toList());
+    spool.of(0).close();
     assertThat(folder.list()).isEmpty();
   }
 
@@ -55,7 +56,7 @@ class SpoolTest {
     try (DiskFile file = folder.open(folder.list().getFirst())) {
       file.write(50, new byte[1], 0, 1);
     }
-    assertThatThrownBy(() -> spool.drain(0, _ -> {})).isInstanceOf(DamagedData.class);
+    assertThatThrownBy(() -> spool.of(0).forEach(_ -> {})).isInstanceOf(DamagedData.class);
   }
 
   private void add(int length) {

@@ -113,9 +113,9 @@ final class ViewsRig {
   /** Advances a shard in one step that fetches up to each stop in turn. Returns the runs' bytes. */
   long advance(int shard, List<Place> stops, FanOutLimits limits, Workspace space) {
     boolean isFromStart = reached[shard].equals(START);
-    List<Slice> slices = new ArrayList<>();
     LongSet followees = new LongOpenHashSet();
-    try (PostTableBuilder changes = new PostTableBuilder(space);
+    try (Spool spool = new Spool(1, space, Long.MAX_VALUE);
+        PostTableBuilder changes = new PostTableBuilder(space);
         PostTableBuilder earlier = new PostTableBuilder(space);
         Snapshot records = directory.pin(directory.version())) {
       PostDirectory posts = new PostDirectory(records);
@@ -124,8 +124,8 @@ final class ViewsRig {
         forEach(reached[shard], stop, writer::add);
         ChangeSet set = writer.finish();
         changes.add(set.headers());
-        slices.add(new Slice(set.shards()[shard]));
-        ByteReader follows = slices.getLast().read(Slice.Section.FOLLOWS);
+        spool.add(List.of(set.shards()[shard]));
+        ByteReader follows = new Slice(set.shards()[shard]).read(Slice.Section.FOLLOWS);
         for (FollowChange change = new FollowChange(); change.next(follows); ) {
           followees.add(change.followee);
         }
@@ -143,17 +143,12 @@ final class ViewsRig {
       earlier.add(EarlierPosts.list(posts, query, sharding));
       Store store = stores[shard];
       try (PostTable changed = changes.finish(Pacer.NONE);
-          PostTable all = earlier.finish(Pacer.NONE);
-          ShardAdvance advance =
-              new ShardAdvance(
-                  store,
-                  sharding,
-                  shard,
-                  new StepPosts(changed, isFromStart ? null : all),
-                  limits,
-                  space)) {
-        slices.forEach(advance::add);
-        List<Run> runs = advance.build().runs();
+          PostTable all = earlier.finish(Pacer.NONE)) {
+        StepPosts delivered = new StepPosts(changed, isFromStart ? null : all);
+        List<Run> runs =
+            new ShardAdvance(store, sharding, shard, delivered, limits, space)
+                .build(spool.of(0))
+                .runs();
         long bytes = runs.stream().mapToLong(Run::bytes).sum();
         store.appendTogether(runs, new byte[] {1});
         store.forgetBefore(store.version() - 2);

@@ -14,13 +14,22 @@ import feedshift.views.posts.PostBodies;
 import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The second half of the derivation, which runs on a store node: it turns one shard's changes in a
  * range into the runs that take the shard from the range's start to its end. One cut and a whole
  * backfill go through the same code, and a backfill of any size fits its workspace.
+ *
+ * @param store stands at the range's start
  */
-public final class ShardAdvance implements AutoCloseable {
+public record ShardAdvance(
+    Store store,
+    Sharding sharding,
+    int shard,
+    StepPosts posts,
+    FanOutLimits limits,
+    Workspace space) {
   /**
    * The outcome.
    *
@@ -28,71 +37,62 @@ public final class ShardAdvance implements AutoCloseable {
    */
   public record Result(List<Run> runs, ChangedFeeds changedFeeds) {}
 
+  /** The shard's slices of the range, in any order. A slice is good only during its call. */
+  public interface Slices {
+    long bytes();
+
+    void forEach(Consumer<Slice> visitor);
+  }
+
   /** The page cache is taken to hold this many times a workspace. */
   private static final int WORKSPACES_IN_PAGE_CACHE = 8;
 
-  private final Store store;
-  private final Workspace space;
-  private final boolean holdsFeeds;
-  private final FeedAdvance feeds;
-  private final PostBodies bodies = new PostBodies();
-  private final CounterAdvance counters;
-  private final List<Run> runs = new ArrayList<>();
-  private long sliceBytes;
-
-  /** Takes a store that stands at the range's start. */
-  public ShardAdvance(
-      Store store,
-      Sharding sharding,
-      int shard,
-      StepPosts posts,
-      FanOutLimits limits,
-      Workspace space) {
-    this.store = store;
-    this.space = space;
-    holdsFeeds = sharding.holdsFeeds(shard);
-    feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2));
-    counters = new CounterAdvance(sharding, space.part(4));
-  }
-
-  /** Adds one of the shard's slices of the range, in any order. Its bytes are not kept. */
-  public void add(Slice slice) {
-    sliceBytes += slice.length();
-    feeds.add(slice);
-    bodies.add(slice);
-    counters.add(slice);
-    if (space.part(2).isExceededBy(bodies.bytes())) {
-      try (RunBuilder run = store.newRun(Long.MAX_VALUE, space.pacer())) {
-        bodies.write(run.table(PostBodies.TABLE), space.pacer());
-        runs.add(run.finish());
-      }
-    }
-    space.pacer().step();
-  }
-
-  /** Builds the runs, which the caller appends. */
-  public Result build() {
-    long expectedBytes = sliceBytes + (holdsFeeds ? feeds.expectedBytes() : 0);
-    long mostPostBytes =
-        space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
+  /** Builds the runs, which the caller appends. If it fails, it leaves none behind. */
+  public Result build(Slices slices) {
+    List<Run> runs = new ArrayList<>();
+    long feedBytes = sharding.holdsFeeds(shard) ? FeedAdvance.expectedBytes(posts, sharding) : 0;
+    long expectedBytes = 2 * slices.bytes() + feedBytes;
     try (RunBuilder run = store.newRun(expectedBytes, space.pacer())) {
-      ChangedFeeds changed =
-          holdsFeeds ? feeds.write(store, run, mostPostBytes, runs::add) : ChangedFeeds.NONE;
-      feeds.close();
-      bodies.write(run.table(PostBodies.TABLE), space.pacer());
-      counters.write(run);
+      ChangedFeeds changed = writeFeedsAndBodies(slices, run, runs);
+      // In a pass of their own the counters have all the memory, and are mostly summed in it.
+      try (CounterAdvance counters = new CounterAdvance(sharding, space)) {
+        slices.forEach(slice -> {
+          counters.add(slice);
+          space.pacer().step();
+        });
+        counters.write(run);
+      }
       // The runs add up alike in any order. The largest goes lowest, where merges seldom reach.
       runs.addFirst(run.finish());
-      Result result = new Result(List.copyOf(runs), changed);
-      runs.clear();
-      return result;
+      return new Result(runs, changed);
+    } catch (RuntimeException e) {
+      runs.forEach(store::discard);
+      throw e;
     }
   }
 
-  @Override
-  public void close() {
-    runs.forEach(store::discard);
-    feeds.close();
-    counters.close();
+  private ChangedFeeds writeFeedsAndBodies(Slices slices, RunBuilder run, List<Run> moreRuns) {
+    PostBodies bodies = new PostBodies();
+    try (FeedAdvance feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2))) {
+      slices.forEach(slice -> {
+        feeds.add(slice);
+        bodies.add(slice);
+        if (space.part(2).isExceededBy(bodies.bytes())) {
+          try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
+            bodies.write(part.table(PostBodies.TABLE), space.pacer());
+            moreRuns.add(part.finish());
+          }
+        }
+        space.pacer().step();
+      });
+      long mostPostBytes =
+          space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
+      ChangedFeeds changed =
+          sharding.holdsFeeds(shard)
+              ? feeds.write(store, run, mostPostBytes, moreRuns::add)
+              : ChangedFeeds.NONE;
+      bodies.write(run.table(PostBodies.TABLE), space.pacer());
+      return changed;
+    }
   }
 }

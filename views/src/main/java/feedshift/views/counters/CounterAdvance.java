@@ -22,6 +22,7 @@ public final class CounterAdvance implements AutoCloseable {
   private static final int FIRST_COUNT = 2;
 
   private final Sharding sharding;
+  private final Workspace space;
   private final CounterSums[] sums = new CounterSums[SUBJECTS.length];
 
   /** A tag, a restaurant, and its counts. */
@@ -31,8 +32,9 @@ public final class CounterAdvance implements AutoCloseable {
 
   public CounterAdvance(Sharding sharding, Workspace space) {
     this.sharding = sharding;
-    Arrays.setAll(sums, subject -> new CounterSums(SUBJECTS[subject], space.part(2)));
-    byTag = new RecordSorter(FIRST_COUNT + Subject.RESTAURANT.slots(), 2, space.part(4));
+    this.space = space;
+    Arrays.setAll(sums, subject -> new CounterSums(SUBJECTS[subject], space.part(4)));
+    byTag = new RecordSorter(FIRST_COUNT + Subject.RESTAURANT.slots(), 2, space.part(8));
   }
 
   public void add(Slice slice) {
@@ -43,10 +45,16 @@ public final class CounterAdvance implements AutoCloseable {
             change.follower, 0, Counters.actorSlot(change.type()), 1);
       }
     }
+    long bytes = 0;
+    CounterSums largest = sums[0];
     for (Subject subject : SUBJECTS) {
       CounterSums subjects = sums[subject.ordinal()];
       CounterChanges.read(subject, slice.read(Slice.Section.counting(subject)), subjects);
-      subjects.keepWithinMemory();
+      bytes += subjects.bytes();
+      largest = subjects.bytes() > largest.bytes() ? subjects : largest;
+    }
+    if (space.isExceededBy(bytes)) {
+      largest.drain();
     }
   }
 

@@ -20,15 +20,13 @@ final class CounterSums implements CounterChanges.Sink, AutoCloseable {
     void visit(long key, long post, long[] counts);
   }
 
-  private final Workspace tallySpace;
   private final RecordSorter sums;
 
   /** Changes come slot by slot, and one slot's sums take few enough pages to be found quickly. */
   private final @Nullable Tally[] slots;
 
   CounterSums(Counters.Subject subject, Workspace space) {
-    tallySpace = space.part(2);
-    sums = new RecordSorter(4, 2, space.part(2));
+    sums = new RecordSorter(4, 2, space);
     slots = new Tally[subject.slots()];
   }
 
@@ -42,18 +40,17 @@ final class CounterSums implements CounterChanges.Sink, AutoCloseable {
     tally.raise(key, post, times);
   }
 
-  /** Hands the sums to the sorter if they have outgrown their memory. */
-  void keepWithinMemory() {
+  /** The memory that the sums in the making take. */
+  long bytes() {
     long bytes = 0;
     for (Tally tally : slots) {
       bytes += tally == null ? 0 : tally.bytes();
     }
-    if (tallySpace.isExceededBy(bytes)) {
-      drain();
-    }
+    return bytes;
   }
 
-  private void drain() {
+  /** Hands the sums so far to the sorter, and frees their memory. */
+  void drain() {
     for (int slot = 0; slot < slots.length; slot++) {
       Tally tally = slots[slot];
       slots[slot] = null;

@@ -18,6 +18,8 @@ public final class FeedAdvance implements AutoCloseable {
   /** What a home feed entry takes, on the low side. */
   private static final int ENTRY_BYTES = 16;
 
+  private static final int USUAL_FOLLOWERS = 32;
+
   private final Sharding sharding;
   private final int shard;
   private final StepPosts posts;
@@ -49,9 +51,9 @@ public final class FeedAdvance implements AutoCloseable {
     restaurants.add(slice.read(Slice.Section.RESTAURANT_POSTS));
   }
 
-  /** Roughly what the home feeds will take, for a usual fan-out. */
-  public long expectedBytes() {
-    return ENTRY_BYTES * (4 * followEvents + 32 * posts.changes().size() / sharding.feedShards());
+  /** Roughly what one shard's home feeds will take, for a usual fan-out. */
+  public static long expectedBytes(StepPosts posts, Sharding sharding) {
+    return ENTRY_BYTES * USUAL_FOLLOWERS * posts.changes().size() / sharding.feedShards();
   }
 
   /**
@@ -77,7 +79,7 @@ public final class FeedAdvance implements AutoCloseable {
       for (long partStart = 0; fanOut.joinBatch(); space.pacer().step()) {
         if (fanOut.postBytesPassed() - partStart > mostPostBytes) {
           partStart = fanOut.postBytesPassed();
-          try (RunBuilder part = store.newRun(expectedBytes(), space.pacer())) {
+          try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
             writeHomeFeeds(part);
             moreRuns.accept(part.finish());
           }

@@ -10,6 +10,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
+| [lineage-and-refill](lineage-and-refill.md) | data carries its identity, a short data center stops, and the other refills it |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
 | [whole-backups](whole-backups.md) | exports ask both logs, and carry their proof of being whole in white space |
 | [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |

@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import java.util.TreeSet;
+import java.util.Set;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
@@ -39,7 +41,8 @@ final class Nemesis {
     EMPTY_DISK,
     OLD_DISK,
     FULL_DISK,
-    DAMAGE
+    DAMAGE,
+    FOREIGN_FOLDER
   }
 
   private static final long UNLIMITED = 1L << 40;
@@ -52,6 +55,13 @@ final class Nemesis {
   private final List<Fault> faults = new ArrayList<>();
   private final Map<Integer, SimDisk.Snapshot> oldDisks = new HashMap<>();
   private final int longestGapMillis;
+
+  /** Where foreign folders come from, if the run has them. */
+  private List<Folders> donors = List.of();
+
+  /** The nodes that refuse their folders until an operator empties them. */
+  private final Set<Integer> refusing = new TreeSet<>();
+
   private boolean isAlone;
   private boolean stopped;
 
@@ -69,12 +79,15 @@ final class Nemesis {
   }
 
   void start() {
+    if (donors.isEmpty() && faults.contains(Fault.FOREIGN_FOLDER)) {
+      donors = List.of(Folders.of(cluster), Folders.ofNamesake(cluster, 20));
+    }
     later(
         random.nextInt(longestGapMillis),
         () -> {
           Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
           int backedUp = pick(cluster.nodes(dc));
-          if (faults.contains(Fault.OLD_DISK) && random.nextBoolean()) {
+          if (faults.contains(Fault.OLD_DISK) && !refusing.contains(backedUp) && random.nextBoolean()) {
             oldDisks.put(backedUp, world.disk(backedUp).snapshot());
           }
           inject(faults.get(random.nextInt(faults.size())), pick(cluster.nodes(dc)));
@@ -98,6 +111,7 @@ final class Nemesis {
     world.heal();
     cluster.resetDelays();
     mendArchive();
+    List.copyOf(refusing).forEach(this::empty);
     for (int node : cluster.all()) {
       world.disk(node).setCapacity(UNLIMITED);
       world.disk(node).cutPowerAfter(Long.MAX_VALUE);
@@ -128,6 +142,7 @@ final class Nemesis {
           case CLOCK_JUMP -> jumpClock(node);
           case EMPTY_DISK -> replaceDisk(node, SimDisk::wipe);
           case OLD_DISK -> restoreOldDisk(local);
+          case FOREIGN_FOLDER -> giveForeignFolder(node);
           case FULL_DISK -> fillDisks(sometimesAll(local, node));
           case DAMAGE -> damage(pick(local)) + damage(pick(local)) + damage(node);
         };
@@ -221,6 +236,47 @@ final class Nemesis {
     }
     int node = pick(backedUp);
     return replaceDisk(node, disk -> disk.restore(oldDisks.get(node)));
+  }
+
+  /** It is from the other data center, another partition or shard, or a cluster of the same file. */
+  private String giveForeignFolder(int node) {
+    int kind = random.nextInt(donors.size());
+    Folders donor = donors.get(kind);
+    Dc dc = cluster.layout.node(node).dc();
+    boolean isFromAbroad = random.nextBoolean();
+    String name = cluster.name(node);
+    String owner = isFromAbroad ? name.replace(dc.toString(), dc.other().toString()) : name;
+    List<String> folders = donor.within(owner, "rows(/shard-\\d+)?|control|log-\\d+(/\\w+)?");
+    if (folders.isEmpty()) {
+      return "";
+    }
+    String to = folders.get(random.nextInt(folders.size()));
+    List<String> alike = donor.within(owner, to.replaceAll("\\d+", "\\\\d+"));
+    String from = alike.get(random.nextInt(alike.size()));
+    boolean isOwn = kind == 0 && !isFromAbroad && from.equals(to);
+    if (isOwn || !dataLoss.allowsNewDisk(node)) {
+      return "";
+    }
+    takeDown(world::kill, node);
+    SimDisk disk = world.disk(node);
+    disk.setCapacity(UNLIMITED);
+    disk.cutPowerAfter(Long.MAX_VALUE);
+    donor.put(owner + "/" + from, cluster, node, to);
+    Folders.remove(cluster, node, "label");
+    if (!to.startsWith("rows")) {
+      refusing.add(node);
+      later(500 + random.nextInt(4000), () -> empty(node));
+    }
+    return names(node) + " " + to + " from " + (kind == 0 ? "" : "another cluster's ") + owner + "/" + from;
+  }
+
+  private void empty(int node) {
+    if (refusing.remove(node) && !cluster.isReady(node) && dataLoss.allowsNewDisk(node)) {
+      cluster.diary.note("empty " + cluster.name(node));
+      world.kill(node);
+      world.disk(node).wipe();
+      cluster.start(node);
+    }
   }
 
   private String fillDisks(int[] nodes) {

@@ -101,6 +101,9 @@ final class Trial {
         sufferStorm(nemesis, random);
       }
     }
+    if (drained == NONE && random.nextInt(8) == 0) {
+      Disaster.strike(this, random);
+    }
     operator.stopMeddling();
     clients.setRate(20);
     operator.reach("resume");

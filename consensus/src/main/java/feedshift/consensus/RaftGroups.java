@@ -78,7 +78,7 @@ public final class RaftGroups {
   }
 
   /** The lineage of this node's last refill, or 0. */
-  public long refillLineage() {
+  private long refillLineage() {
     try {
       RefillMarker found = refillMarker(host.disk()).read();
       return found == null ? 0 : found.lineage();

@@ -9,6 +9,7 @@ import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ControlApi;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.Role;
@@ -90,8 +91,7 @@ public final class ControlRole {
             new Retention.Snapshots(checkpoints::savedIndex),
             checkpoint.index(),
             new Follower());
-    warden =
-        new Warden(host, layout, loop, log, ledger, groups.refillLineage(), this::leadIfAllowed);
+    warden = new Warden(host, layout, loop, log, ledger, this::leadIfAllowed);
     built.complete(warden);
   }
 
@@ -294,7 +294,7 @@ public final class ControlRole {
 
     @Override
     public long newLineage() {
-      return loop.random().nextLong(1, Long.MAX_VALUE);
+      return DcState.drawLineage(loop.random(), false);
     }
 
     private Warden warden() {

@@ -44,7 +44,6 @@ final class Warden {
   private final Loop loop;
   private final ReplicatedLog log;
   private final Ledger ledger;
-  private final long refillLineage;
   private final Runnable onChange;
   private final Dc dc;
   private final int[] others;
@@ -66,20 +65,12 @@ final class Warden {
   private Refilling refilling;
 
   /** {@code onChange} runs whenever {@link #mayMakeCuts} may have changed. */
-  Warden(
-      Host host,
-      Layout layout,
-      Loop loop,
-      ReplicatedLog log,
-      Ledger ledger,
-      long refillLineage,
-      Runnable onChange) {
+  Warden(Host host, Layout layout, Loop loop, ReplicatedLog log, Ledger ledger, Runnable onChange) {
     this.host = host;
     this.layout = layout;
     this.loop = loop;
     this.log = log;
     this.ledger = ledger;
-    this.refillLineage = refillLineage;
     this.onChange = onChange;
     dc = layout.node(host.node()).dc();
     others = ControlRole.replicas(layout, dc.other());
@@ -139,7 +130,7 @@ final class Warden {
   }
 
   private Phase firstPhase() {
-    if (log.lineage() == refillLineage) {
+    if (DcState.isOfRefill(log.lineage())) {
       return Phase.REFILLING;
     }
     // Records without an origin were written before there were origins.

@@ -290,7 +290,10 @@ final class Replica implements ReplicatedLog.Listener {
     if (current != null) {
       current.control().report();
       current.appendWaiting();
-      if (!provenance.isHeldByControl()) {
+      if (provenance.isHeldByControl()) {
+        handedOverAt =
+            partition.host().nanoTime(); // control's silence is then no flaw of this node
+      } else {
         handOverIfUnfit(current.control());
       }
     }

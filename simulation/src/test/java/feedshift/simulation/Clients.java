@@ -99,9 +99,13 @@ final class Clients {
     settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
   }
 
-  /** Runs until the data centers have caught up after earlier faults, and a little longer. */
+  /** Idles until the data centers have caught up after earlier faults, and then runs a while. */
   void awaitSettled() {
-    world.runFor(FRESH.plusSeconds(1).plusNanos(Math.max(0, settledAt - world.nanoTime())));
+    int rate = callsPerSecond;
+    setRate(Math.min(rate, 10));
+    world.runFor(Duration.ofNanos(Math.max(0, settledAt - world.nanoTime())));
+    setRate(rate);
+    world.runFor(FRESH.plusSeconds(1));
   }
 
   /** Notes that a data center is about to be refilled, with nothing on its way to the other. */

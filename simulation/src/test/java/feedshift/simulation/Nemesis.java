@@ -1,7 +1,5 @@
 package feedshift.simulation;
 
-import java.util.TreeSet;
-import java.util.Set;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
@@ -14,7 +12,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -87,7 +87,9 @@ final class Nemesis {
         () -> {
           Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
           int backedUp = pick(cluster.nodes(dc));
-          if (faults.contains(Fault.OLD_DISK) && !refusing.contains(backedUp) && random.nextBoolean()) {
+          if (faults.contains(Fault.OLD_DISK)
+              && !refusing.contains(backedUp)
+              && random.nextBoolean()) {
             oldDisks.put(backedUp, world.disk(backedUp).snapshot());
           }
           inject(faults.get(random.nextInt(faults.size())), pick(cluster.nodes(dc)));
@@ -238,7 +240,9 @@ final class Nemesis {
     return replaceDisk(node, disk -> disk.restore(oldDisks.get(node)));
   }
 
-  /** It is from the other data center, another partition or shard, or a cluster of the same file. */
+  /**
+   * It is from the other data center, another partition or shard, or a cluster of the same file.
+   */
   private String giveForeignFolder(int node) {
     int kind = random.nextInt(donors.size());
     Folders donor = donors.get(kind);
@@ -267,7 +271,14 @@ final class Nemesis {
       refusing.add(node);
       later(500 + random.nextInt(4000), () -> empty(node));
     }
-    return names(node) + " " + to + " from " + (kind == 0 ? "" : "another cluster's ") + owner + "/" + from;
+    return names(node)
+        + " "
+        + to
+        + " from "
+        + (kind == 0 ? "" : "another cluster's ")
+        + owner
+        + "/"
+        + from;
   }
 
   private void empty(int node) {

@@ -72,14 +72,22 @@ Nearly every event is new, so a log leader mostly asks filters. Through the cach
 
 `bench peers --only engines --seed 7`, for each CPU-second, in three runs each. The first run of each includes compiling.
 
-| | 0.1.0 | the same rows through this cache, read key by key |
-| --- | --- | --- |
-| pages | 6,550, 8,000, 5,770 | 7,080, 7,020, 8,490 |
-| fan-out, millions of entries | 1.13, 1.86, 1.81 | 0.98, 1.25, 2.04 |
-| bulk load, millions of entries | 10, 39, 48 | 9, 40, 57 |
-| the same three against RocksDB | 4.6, 5.0, 2.6 | 4.3, 3.5, 2.9 |
+| | 0.1.0 | the same rows through this cache, read key by key | entries that stand alone, read in batches (5e68c7e) |
+| --- | --- | --- | --- |
+| pages | 6,550, 8,000, 5,770 | 7,080, 7,020, 8,490 | 6,450, 8,510, 10,900 |
+| fan-out, millions of entries | 1.13, 1.86, 1.81 | 0.98, 1.25, 2.04 | 1.47, 1.44, 2.18 |
+| bulk load, millions of entries | 10, 39, 48 | 9, 40, 57 | 16, 37, 32 |
+| the same three against RocksDB | 4.6, 5.0, 2.6 | 4.3, 3.5, 2.9 | 5.0, 4.2, 1.4 |
+| bytes for each entry | 11.2 | 11.3 | 26.6 |
 
-So leaving the heap cost little here, and cells gained little: that reader did not batch its keys, and its feeds went through the post directory.
+So leaving the heap cost little, but a page gained far less than I expected, and by no more than the runs differ. A profile puts over half
+of a page in the loops that first touch its buckets and entries: on this virtual machine those misses hardly overlap.
+
+## On real processes
+
+A local cluster of 4.5 GiB, whose log and row nodes have 192 MiB of heap and 64 of cache, imported 200,000 reviews of 3 KB after `finish`.
+No node died. From a tenth of them to all, a row node's disk went from 79 to 688 MiB and its resident memory from 340 to 346. A log node's went
+from 59 to 596, and from 288 to 357, with 65 and 64 MiB of live heap.
 
 ## Bodies are not compressed
 

@@ -39,7 +39,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [packed-changes](packed-changes.md) | changes are summed and packed, and relays keep several chunks in flight |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
-| [row-cache](row-cache.md) | whole segments are cached, and old posts get a run of their own |
+| [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |
+| [memory-budget](memory-budget.md) | one cache outside the heap holds summaries and merged cells, and cold reads overlap |
 
 ## Reads and the network
 

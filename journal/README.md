@@ -23,6 +23,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | --- | --- |
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
 | [cutover-guard](cutover-guard.md) | waves wait for their evidence, and control sends shards back by itself |
+| [split-shards](split-shards.md) | content has at most eight shards of its own, so a page's calls are bounded |
+| [not-waiting](not-waiting.md) | a move leaves slow copies behind, and separate builds take over from a lost list copy |
 | [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |
 
 ## The stores
@@ -62,6 +64,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |
 | [tokens](tokens.md) | tokens have names and scopes, and nodes hold only their hashes |
 | [live-page](live-page.md) | gateways keep the history that the dashboard plots, and a button sends what it showed |
+| [hubs](hubs.md) | hubs batch the gateways' calls, and store nodes take turns at the log |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
 
 ## Checking and measuring

@@ -15,6 +15,9 @@
  *       {@link Values} a {@link Gather} fetches.
  *   <li>Whom to ask: {@link StoreRoutes} gives a shard's {@link Route}, {@link Replicas} ranks its
  *       nodes, and a {@link HedgedCall} asks them.
+ *   <li>Hubs, in large clusters: {@link HubRole} runs a {@link CutBatcher}, an {@link AppendMerger}
+ *       and {@link SampleBatcher}s. A gateway picks its {@link Hubs} in {@link CutSource}, {@link
+ *       AppendLink} and {@link LogSampler}.
  *   <li>Clients' tokens: {@link Cursor} and {@link Session}, each in a {@link TokenFormat}.
  *   <li>Operators: {@link MigrationEndpoint} over the {@link StatusBoard}, {@link NodesEndpoint},
  *       {@link Export}, {@link AdminRelay}, and the dashboard's {@link WebFile}s.

@@ -8,7 +8,7 @@
  *   <li>Writing: the {@link Advancer} picks copies and a cut from the {@link CutHistory}, and the
  *       {@link StepPlanner} makes their {@link Step}. That fetches changes from the {@link
  *       LogClient} or the {@link Relays} into a {@link Spool} and a {@link PostCollector}, and
- *       appends one run to each copy.
+ *       appends one run to each copy. {@link Peers} says how it shares the log with other nodes.
  *   <li>Reading: {@link ReadService} answers from the {@link OpenShards}, each a {@link Version} at
  *       the cut. {@link ReadRehearsal} warms it up.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces

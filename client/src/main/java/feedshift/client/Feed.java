@@ -15,22 +15,33 @@ public final class Feed implements Iterable<Entry> {
   private final Session session;
   private final String path;
   private final int pageSize;
+  private final @Nullable String newerThan;
 
-  Feed(Session session, String path, int pageSize) {
+  Feed(Session session, String path, int pageSize, @Nullable String newerThan) {
     this.session = session;
     this.path = path;
     this.pageSize = pageSize;
+    this.newerThan = newerThan;
   }
 
   /** The same feed in pages of 1 to 200 entries. */
   public Feed pageSize(int entries) {
-    return new Feed(session, path, entries);
+    return new Feed(session, path, entries, newerThan);
+  }
+
+  /** The part of the feed above a {@link Page#top}, for a refresh. Null gives the whole feed. */
+  public Feed newerThan(@Nullable String top) {
+    return new Feed(session, path, pageSize, top);
   }
 
   /** The page at a cursor from {@link Page#next}, or the first page for null. */
   public Page page(@Nullable String cursor) {
-    String place = cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8);
+    String place = parameter("cursor", cursor) + parameter("newer_than", newerThan);
     return session.read(path, "limit=" + pageSize + place).expect(Page.class);
+  }
+
+  private static String parameter(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, UTF_8);
   }
 
   public Stream<Entry> stream() {

@@ -19,6 +19,8 @@ public final class Session {
   private static final int MAX_BYTES = 8 << 20;
   private static final int PAGE_SIZE = 50;
 
+  record Follows(boolean follows) {}
+
   private final Transport transport;
   private volatile String token;
   private volatile String viewerParameter = "";
@@ -76,15 +78,15 @@ public final class Session {
 
   /** The posts by a user and by everyone they follow. */
   public Feed homeFeed(long user) {
-    return new Feed(this, "/v1/users/" + user + "/feed", PAGE_SIZE);
+    return new Feed(this, "/v1/users/" + user + "/feed", PAGE_SIZE, null);
   }
 
   public Feed posts(long user) {
-    return new Feed(this, "/v1/users/" + user + "/posts", PAGE_SIZE);
+    return new Feed(this, "/v1/users/" + user + "/posts", PAGE_SIZE, null);
   }
 
   public Feed restaurantFeed(long restaurant) {
-    return new Feed(this, "/v1/restaurants/" + restaurant + "/feed", PAGE_SIZE);
+    return new Feed(this, "/v1/restaurants/" + restaurant + "/feed", PAGE_SIZE, null);
   }
 
   /** A post, unless it is unknown or deleted. */
@@ -93,6 +95,15 @@ public final class Session {
     return answer.status() == 404 || answer.status() == 410
         ? Optional.empty()
         : Optional.of(answer.expect(Entry.class));
+  }
+
+  public Rating rating(long restaurant) {
+    return read("/v1/restaurants/" + restaurant + "/rating", "").expect(Rating.class);
+  }
+
+  /** Whether a user now follows another. It includes that user's own writes. */
+  public boolean follows(long user, long other) {
+    return read("/v1/users/" + user + "/follows/" + other, "").expect(Follows.class).follows();
   }
 
   /** The counters of up to 500 subjects in all. */

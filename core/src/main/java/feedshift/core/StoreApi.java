@@ -69,6 +69,30 @@ public final class StoreApi {
   /** {@link FeedEntries}. */
   public record Referred(long[] entries) {}
 
+  /** Asks the shard of the restaurant's feed. */
+  public static final Method<RatingQuery, Rating> RATING =
+      Method.of(68, "rating", RatingQuery.class, Rating.class).asStoreRead();
+
+  public record RatingQuery(long cut, int epoch, long restaurant) {}
+
+  /** The number of undeleted reviews, and the sum of their ratings. */
+  public record Rating(long reviews, long stars) {}
+
+  /** Asks the shard of the follower's feed. */
+  public static final Method<FollowsQuery, Follows> FOLLOWS =
+      Method.of(69, "follows", FollowsQuery.class, Follows.class).asStoreRead();
+
+  public record FollowsQuery(long cut, int epoch, long follower, long followee) {}
+
+  /** A pair's deciding event, as {@link FollowState} has it. */
+  public record Follows(long stamp, long id) {
+    /** Whether the follower follows once a further event of the pair is added. */
+    public boolean holdsAfter(@Nullable OwnFollow own) {
+      return FollowState.follows(
+          own != null && FollowState.beats(own.stamp(), own.id(), stamp, id) ? own.stamp() : stamp);
+    }
+  }
+
   /** Everything that a read needs from one node, in one batch. */
   public static final Method<GatherQuery, Gathered> GATHER =
       Method.of(61, "gather", GatherQuery.class, Gathered.class).asStoreRead();

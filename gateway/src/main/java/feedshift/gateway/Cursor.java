@@ -11,8 +11,8 @@ final class Cursor {
         out -> out.putVarLong(key.time()).putVarLong(key.id()).putVarLong(key.author()));
   }
 
-  static FeedKey decode(String token) {
+  static FeedKey decode(String parameter, String token) {
     return TokenFormat.CURSOR.open(
-        token, in -> new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong()));
+        parameter, token, (_, in) -> new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong()));
   }
 }

@@ -146,6 +146,8 @@ public final class Gateway {
         Kind.PAGE,
         call -> page(call, FeedKind.RESTAURANT, "restaurant"));
     add("GET", "/v1/users/*/posts/*", Kind.POST, call -> read(call, new Query.Post(call.post())));
+    add("GET", "/v1/restaurants/*/rating", Kind.COUNTERS, call -> read(call, new Query.Rating(call.id(0, "restaurant"))));
+    add("GET", "/v1/users/*/follows/*", Kind.COUNTERS, this::follows);
     add(
         "GET",
         "/v1/counters",
@@ -342,6 +344,13 @@ public final class Gateway {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);
     }
     reads.start(call.exchange, page, kind == FeedKind.HOME ? page.subject() : viewer, call.isEager);
+  }
+
+  /** As for a home feed, the viewer is the user in the path, whoever a valid parameter names. */
+  private void follows(Call call) {
+    Query.Follows pair = new Query.Follows(call.id(0, "user"), call.id(1, "other"));
+    long _ = call.parameters.viewer();
+    reads.start(call.exchange, pair, pair.follower(), call.isEager);
   }
 
   private void read(Call call, Query query) {

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A viewer's saved writes that a cut does not hold yet, and their effect on a read. */
@@ -71,11 +72,15 @@ final class Overlay {
 
   /** For a home feed, its owner's deciding follow or unfollow of each user, by their ids. */
   List<StoreApi.OwnFollow> followsIn(Query.Page page) {
+    return page.kind() == FeedKind.HOME ? List.copyOf(followsBy(page.subject()).values()) : List.of();
+  }
+
+  /** A user's deciding follow or unfollow among the writes, for each followee. */
+  SortedMap<Long, StoreApi.OwnFollow> followsBy(long follower) {
     TreeMap<Long, StoreApi.OwnFollow> byFollowee = new TreeMap<>();
     for (EventView event : events) {
       boolean isFollow = event.type() == EventType.FOLLOW;
-      if (page.kind() == FeedKind.HOME
-          && page.subject() == event.actor()
+      if (follower == event.actor()
           && (isFollow || event.type() == EventType.UNFOLLOW)) {
         byFollowee.merge(
             event.subject(),
@@ -85,7 +90,7 @@ final class Overlay {
                 FollowState.beats(next.stamp(), next.id(), held.stamp(), held.id()) ? next : held);
       }
     }
-    return List.copyOf(byFollowee.values());
+    return byFollowee;
   }
 
   /** The author and id of each post that the writes delete. */
@@ -141,7 +146,7 @@ final class Overlay {
       if (event.type().isPost()
           && page.subject()
               == (page.kind() == FeedKind.RESTAURANT ? event.subject() : event.actor())
-          && (page.after() == null || key.compareTo(page.after()) > 0)
+          && page.spans(key)
           && !deletes(key)) {
         long[] own = new long[FeedEntries.WIDTH];
         int tag = RestaurantTag.of(event.subject(), sharding);
@@ -163,6 +168,16 @@ final class Overlay {
         if (values.indexOfPost(event.actor(), event.id()) < 0) {
           values.addPost(event.actor(), event.id());
         }
+      }
+    }
+  }
+
+  /** Adds each post that the writes make or delete to the keys. */
+  void addPostedAndDeletedTo(Values values) {
+    for (EventView event : events) {
+      if ((event.type().isPost() || event.type() == EventType.DELETE)
+          && values.indexOfPost(event.actor(), PostState.postId(event)) < 0) {
+        values.addPost(event.actor(), PostState.postId(event));
       }
     }
   }

@@ -86,8 +86,11 @@ final class PageAnswer implements Answer {
       EventJson.writeEntry(json, post(i), values, i, authors[i]);
     }
     if (i == shown) {
-      json.endArray()
-          .name("next")
+      json.endArray();
+      if (shown > 0) {
+        json.name("top").string(Cursor.encode(key(0)));
+      }
+      json.name("next")
           .string(FeedEntries.count(entries) > shown ? Cursor.encode(key(shown - 1)) : null)
           .endObject();
     }

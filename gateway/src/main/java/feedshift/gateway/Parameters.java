@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   static final List<String> NONE = List.of();
   static final List<String> READ = List.of("viewer");
-  static final List<String> PAGE = List.of("limit", "cursor", "viewer", "gather");
+  static final List<String> PAGE = List.of("limit", "cursor", "newer_than", "viewer", "gather");
   static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer");
   static final List<String> ADMIN = List.of("dc");
 
@@ -68,7 +69,6 @@ final class Parameters {
     if (limit < 1 || limit > MAX_LIMIT) {
       throw Problem.invalid("limit", "must be an integer from 1 to " + MAX_LIMIT);
     }
-    String cursor = single("cursor");
     String gather = single("gather");
     boolean unbatched = gather != null;
     if (gather != null && !gather.equals("unbatched")) {
@@ -80,9 +80,15 @@ final class Parameters {
     return new Query.Page(
         kind,
         subject,
-        cursor == null || cursor.isEmpty() ? null : Cursor.decode(cursor),
+        place("cursor"),
+        place("newer_than"),
         (int) limit,
         unbatched);
+  }
+
+  private @Nullable FeedKey place(String name) {
+    String token = single(name);
+    return token == null || token.isEmpty() ? null : Cursor.decode(name, token);
   }
 
   Query.Counts counts() {

@@ -18,15 +18,27 @@ sealed interface Query {
   /**
    * A page of a feed.
    *
+   * @param before the feed ends before this place
    * @param unbatched gathers key by key, to measure what batching saves
    */
-  record Page(FeedKind kind, long subject, @Nullable FeedKey after, int limit, boolean unbatched)
+  record Page(FeedKind kind, long subject, @Nullable FeedKey after, @Nullable FeedKey before, int limit, boolean unbatched)
       implements Query {
+    /** Whether a place lies in the part of the feed that the page is taken from. */
+    boolean spans(FeedKey key) {
+      return (after == null || key.compareTo(after) > 0) && (before == null || key.compareTo(before) < 0);
+    }
+
     @Override
     public int slots() {
       return Math.ceilDiv(limit, Parameters.DEFAULT_LIMIT);
     }
   }
+
+  /** A restaurant's rating. */
+  record Rating(long restaurant) implements Query {}
+
+  /** Whether one user follows another. */
+  record Follows(long follower, long followee) implements Query {}
 
   /** One post. */
   record Post(PostId post) implements Query {}

@@ -1,5 +1,7 @@
 package feedshift.gateway;
 
+import feedshift.core.StoreApi;
+import java.util.function.IntFunction;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
@@ -234,7 +236,37 @@ final class ReadAttempt implements VisibleCuts.Reader {
                   });
       case Query.Post post -> gather(new PostAnswer(post.post()), at, overlay);
       case Query.Counts counts -> gather(new CountsAnswer(counts), at, overlay);
+      case Query.Rating(long restaurant) ->
+          lookUp(
+              reads.ratings,
+              restaurant,
+              at,
+              epoch -> new StoreApi.RatingQuery(at.number(), epoch, restaurant),
+              rating -> gather(new RatingAnswer(restaurant, rating, overlay), at, overlay));
+      case Query.Follows(long follower, long followee) ->
+          lookUp(
+              reads.follows,
+              follower,
+              at,
+              epoch -> new StoreApi.FollowsQuery(at.number(), epoch, follower, followee),
+              stored -> show(new FollowsAnswer(stored.holdsAfter(overlay.followsBy(follower).get(followee))), at, overlay));
     }
+  }
+
+  /** Asks the shard of a subject's feed. The query is made from that shard's epoch. */
+  private <Q, R> void lookUp(Replicas<Q, R> replicas, long subject, Cut at, IntFunction<Q> query, Consumer<R> onAnswer) {
+    int shard = node.layout().sharding().feedsOf(subject);
+    reads.askStore(
+        replicas,
+        shard,
+        at,
+        turn,
+        query.apply(at.epochs()[shard]),
+        answer -> {
+          read.times.waitedFor(Stage.ROW);
+          onAnswer.accept(answer);
+        },
+        refusal -> abandon("this read", refusal));
   }
 
   private void gather(Answer answer, Cut at, Overlay overlay) {
@@ -259,7 +291,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
       read.detour("large_gather");
       reads.largeGathers.fetch(
           read, answer.values(), at, () -> complete(answer, at, overlay), this::gatherFailed);
-    } else if (!overlay.layOverPosts(answer.values())) {
+    } else if (!answer.take(overlay)) {
       neededHomePosition = overlay.homePosition();
       waitFor("the viewer's latest post");
     } else {
@@ -269,7 +301,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   /** A single post has no tag, and a tag that many restaurants share does not find them all. */
   private void gatherMissingRestaurants(Answer answer, Cut at, Overlay overlay) {
-    Values missing = answer.values().missingRestaurants();
+    Values missing = answer.missingKeys();
     if (missing == null) {
       show(answer, at, overlay);
       return;

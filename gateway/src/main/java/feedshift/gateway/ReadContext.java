@@ -24,6 +24,8 @@ final class ReadContext {
   final Replicas<StoreApi.FeedQuery, StoreApi.FeedRow> feeds;
   final Replicas<StoreApi.GatherQuery, StoreApi.Gathered> gathers;
   final Replicas<StoreApi.ReferencesQuery, StoreApi.Referred> references;
+  final Replicas<StoreApi.RatingQuery, StoreApi.Rating> ratings;
+  final Replicas<StoreApi.FollowsQuery, StoreApi.Follows> follows;
   final List<Route> partitions;
   final ReadAdmission admission;
   final LargeGathers largeGathers = new LargeGathers(this);
@@ -43,6 +45,8 @@ final class ReadContext {
     feeds = new Replicas<>(node, loop, timer, Detour.FEED);
     gathers = new Replicas<>(node, loop, timer, Detour.GATHER);
     references = new Replicas<>(node, loop, timer, Detour.REFERENCES);
+    ratings = new Replicas<>(node, loop, timer, Detour.RATING);
+    follows = new Replicas<>(node, loop, timer, Detour.FOLLOWS);
     partitions =
         IntStream.range(0, node.layout().partitions())
             .mapToObj(p -> new Route(node.layout().logReplicas(node.dc(), p)))

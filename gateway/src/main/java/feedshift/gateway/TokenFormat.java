@@ -42,6 +42,11 @@ enum TokenFormat {
 
   /** The same for content that depends on the version. */
   <T> T open(String token, BiFunction<Integer, ByteReader, T> content) {
+    return open(field, token, content);
+  }
+
+  /** The same for a token that came under another name. */
+  <T> T open(String name, String token, BiFunction<Integer, ByteReader, T> content) {
     try {
       byte[] bytes = Base64.getUrlDecoder().decode(token);
       int end = bytes.length - Integer.BYTES;
@@ -49,23 +54,23 @@ enum TokenFormat {
           || bytes[0] != ordinal()
           || Bytes.getInt(bytes, end) != Bytes.checksum(bytes, 0, end)
           || !ENCODER.encodeToString(bytes).equals(token)) {
-        throw garbage();
+        throw garbage(name);
       }
       if (bytes[1] < 1 || bytes[1] > newestVersion) {
-        throw Problem.invalid(field, "comes from a newer release");
+        throw Problem.invalid(name, "comes from a newer release");
       }
       ByteReader in = new ByteReader(bytes, 2, end - 2);
       T value = content.apply((int) bytes[1], in);
       if (in.hasRemaining()) {
-        throw garbage();
+        throw garbage(name);
       }
       return value;
     } catch (IllegalArgumentException | DamagedData e) {
-      throw garbage();
+      throw garbage(name);
     }
   }
 
-  private Problem garbage() {
-    return Problem.invalid(field, "is not one that this cluster gave out: send it back unchanged");
+  private static Problem garbage(String name) {
+    return Problem.invalid(name, "is not one that this cluster gave out: send it back unchanged");
   }
 }

@@ -24,8 +24,8 @@ class TokensTest {
       FeedKey key = new FeedKey(number(), number(), number());
       String cursor = Cursor.encode(key);
       assertThat(cursor).matches("[A-Za-z0-9_-]+");
-      assertThat(Cursor.decode(cursor)).isEqualTo(key);
-      assertThatThrownBy(() -> Cursor.decode(damage(cursor))).isInstanceOf(Problem.class);
+      assertThat(Cursor.decode("cursor", cursor)).isEqualTo(key);
+      assertThatThrownBy(() -> Cursor.decode("cursor", damage(cursor))).isInstanceOf(Problem.class);
       assertThatThrownBy(() -> Session.decode(LAYOUT, cursor)).isInstanceOf(Problem.class);
     }
   }
@@ -70,7 +70,7 @@ class TokensTest {
 
   @Test
   void aNewerTokenIsRefusedByItsVersion() {
-    assertThatThrownBy(() -> Cursor.decode(newer(Cursor.encode(new FeedKey(1, 2, 3)))))
+    assertThatThrownBy(() -> Cursor.decode("cursor", newer(Cursor.encode(new FeedKey(1, 2, 3)))))
         .hasMessage("cursor comes from a newer release");
     assertThatThrownBy(() -> Session.decode(LAYOUT, newer(new Session(LAYOUT).encode())))
         .hasMessage("Feedshift-Session comes from a newer release");

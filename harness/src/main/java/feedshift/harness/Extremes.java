@@ -1,6 +1,7 @@
 package feedshift.harness;
 
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,6 +29,12 @@ record Extremes(int posts, int factor) {
 
   static final long READER = 5;
   static final long FAN = 6;
+
+  /** A user with many followers, and a restaurant with a review by each of them. */
+  static final long POPULAR = 7;
+
+  static final long FIRST_ADMIRER = 100;
+  static final int ADMIRERS_RATING = 4;
   static final int FEW_POSTS = 200;
   static final long EPOCH = 1_600_000_000_000L;
 
@@ -38,6 +45,19 @@ record Extremes(int posts, int factor) {
 
   int postsOf(long author) {
     return author == PROLIFIC || author == TIED ? posts : FEW_POSTS;
+  }
+
+  int admirers() {
+    return posts / 10;
+  }
+
+  /** Request bodies with each admirer's follow and review. */
+  Stream<String> admiration() {
+    String review = "\"restaurant\":%d,\"rating\":%d,\"text\":\"good\"".formatted(POPULAR, ADMIRERS_RATING);
+    return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
+        .mapToObj(user -> event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR) + event(user, 2, EPOCH, "review", review))
+        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .map(lines -> String.join("", lines));
   }
 
   /** Request bodies with every post, out of order. */

@@ -50,6 +50,7 @@ final class TimedCalls {
   }
 
   void load() {
+    data.admiration().forEachOrdered(this::save);
     data.history().forEachOrdered(this::save);
     change("follow", QUIET);
   }
@@ -109,6 +110,26 @@ final class TimedCalls {
     timePage(store + "200 long texts", wordy + "?", WORDY, FEW_POSTS, LARGEST_PAGE);
     timeGet(store + "one long post", wordy + "/7", entry -> data.checkEntry(entry, WORDY, 7));
     timeCounters(store);
+    timeRefreshRatingAndFollow(store);
+  }
+
+  private void timeRefreshRatingAndFollow(String store) {
+    String posts = "/v1/users/" + PROLIFIC + "/posts?";
+    String tenth = get(posts + "limit=10").json().path("next").asString();
+    String top = get(posts + "cursor=" + tenth).json().path("top").asString();
+    timeGet(store + "refresh with 10 new posts", posts + "newer_than=" + top, page -> data.checkPage(page, PROLIFIC, data.posts(), 10));
+    timeGet(
+        store + "the popular restaurant's rating",
+        "/v1/restaurants/" + Extremes.POPULAR + "/rating",
+        rating -> {
+          expect(rating.path("reviews").asLong(-1), data.admirers(), "reviews");
+          expect(rating.path("stars").asLong(-1), (long) Extremes.ADMIRERS_RATING * data.admirers(), "stars");
+        });
+    long lastAdmirer = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    timeGet(
+        store + "whether one follows the popular user",
+        "/v1/users/" + lastAdmirer + "/follows/" + Extremes.POPULAR,
+        answer -> expect(answer.path("follows").asBoolean(false) ? 1 : 0, 1, "follows"));
   }
 
   void timeWritesAndStatus() {

@@ -69,8 +69,10 @@ record StoredCluster(NavigableMap<String, byte[]> files) {
   }
 
   /** A problem's wording may change, so only its status is kept. */
+  /** It leaves out a page's {@code top}, which the first release did not give. */
   static String answerLine(String path, Http.Reply reply) {
-    return path + "\t" + reply.status() + "\t" + (reply.status() == 200 ? reply.text() : "");
+    String body = reply.status() == 200 ? reply.text().replaceFirst("],\"top\":\"[\\w-]+\"", "]") : "";
+    return path + "\t" + reply.status() + "\t" + body;
   }
 
   String text(String name) {

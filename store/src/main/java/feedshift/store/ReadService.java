@@ -1,5 +1,8 @@
 package feedshift.store;
 
+import feedshift.engine.Snapshot;
+import feedshift.views.feeds.RatingCell;
+import java.util.function.Function;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
@@ -45,6 +48,8 @@ final class ReadService {
     disk = new DiskQueue(host);
     own = EnumSet.of(node.role());
     serve(StoreApi.FEED, StoreApi.GATHER, own, _ -> true);
+    host.serve(StoreApi.RATING, (_, query) -> answer(() -> rating(query)));
+    host.serve(StoreApi.FOLLOWS, (_, query) -> answer(() -> follows(query)));
     host.serve(StoreApi.REFERENCES, (_, query) -> answer(() -> references(query)));
     serve(
         StoreApi.REHEARSE_FEED,
@@ -130,6 +135,24 @@ final class ReadService {
         validThrough = later.cut().number();
       }
       return new StoreApi.FeedRow(validThrough, reader.entries(), reader.references());
+    }
+  }
+
+  private StoreApi.Rating rating(StoreApi.RatingQuery query) {
+    return lookUp(query.cut(), query.epoch(), query.restaurant(), snapshot -> RatingCell.read(snapshot, query.restaurant()));
+  }
+
+  private StoreApi.Follows follows(StoreApi.FollowsQuery query) {
+    return lookUp(query.cut(), query.epoch(), query.follower(), snapshot -> FeedReader.follows(snapshot, query.follower(), query.followee()));
+  }
+
+  /** Reads from the shard of a subject's feed. */
+  private <R> R lookUp(long cut, int epoch, long subject, Function<Snapshot, R> read) {
+    try (OpenShards shards = new OpenShards(copies, own, barred, cut)) {
+      Opened shard = shards.open(sharding.feedsOf(subject), epoch);
+      List<R> found = new ArrayList<>(1);
+      shards.read(shard, () -> found.add(read.apply(shard.snapshot())));
+      return found.getFirst();
     }
   }
 

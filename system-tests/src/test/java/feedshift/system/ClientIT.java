@@ -11,6 +11,7 @@ import feedshift.client.Event;
 import feedshift.client.Feedshift;
 import feedshift.client.PostId;
 import feedshift.client.RefusedException;
+import feedshift.client.Rating;
 import feedshift.client.Session;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,6 +39,23 @@ class ClientIT {
                 List.of(cluster.east().url(), cluster.gateway("east", 2).url()), cluster.appToken())
             .fallbacks(List.of(cluster.west().url()))
             .build();
+  }
+
+  @Test
+  void refreshesAFeedAndReadsARatingAndAFollow() {
+    long other = newId();
+    Session session = client.session().viewer(user);
+    assertThat(session.rating(restaurant).average()).isEmpty();
+    assertThat(session.posts(user).page(null).top()).isNull();
+    session.save(by(user, 1).review(restaurant, 4, "good"));
+    String top = session.posts(user).page(null).top();
+    session.save(List.of(by(user, 2).review(restaurant, 5, "better"), by(user, 3).checkin(restaurant, null), by(user, 4).follow(other)));
+
+    assertThat(session.posts(user).newerThan(top).pageSize(1).stream().map(Entry::id)).containsExactly(3L, 2L);
+    assertThat(session.rating(restaurant)).isEqualTo(new Rating(2, 9));
+    assertThat(session.rating(restaurant).average()).hasValue(4.5);
+    assertThat(session.follows(user, other)).isTrue();
+    assertThat(session.follows(other, user)).isFalse();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 
@@ -118,29 +119,34 @@ public final class Checker {
 
   private void checkRead(Read read) {
     Place top = read.cursor.isEmpty() ? Place.TOP : cursors.get(read.resource + " " + read.cursor);
-    if (top == null) {
+    Place floor = read.newerThan.isEmpty() ? Place.BOTTOM : cursors.get(read.resource + " " + read.newerThan);
+    if (top == null || floor == null) {
       return; // the page that gave the cursor was malformed, and is reported
     }
     if (read.isPage) {
-      checkPage(read, top);
+      checkPage(read, top, floor);
     }
-    states.check(read, top);
+    states.check(read, new Span(top, floor));
     if (read.exchange.call().isFinal()) {
       match(read, top);
     }
   }
 
-  private void checkPage(Read page, Place top) {
+  private void checkPage(Read page, Place top, Place floor) {
     Exchange exchange = page.exchange;
     List<Place> places = page.entries.stream().map(Place::of).toList();
     if (!page.next.isEmpty() && !places.isEmpty()) {
       cursors.put(page.resource + " " + page.next, places.getLast());
     }
+    if (!places.isEmpty()) {
+      cursors.put(page.resource + " " + page.top, places.getFirst());
+    }
     boolean ordered =
+        (places.isEmpty() || places.getLast().isAbove(floor)) &&
         IntStream.range(0, places.size())
             .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
     score.check(
-        Promise.FEED_ORDER, exchange, ordered, () -> "below " + top + " it gives " + places);
+        Promise.FEED_ORDER, exchange, ordered, () -> "between " + top + " and " + floor + " it gives " + places);
     if (places.stream().map(Place::identity).distinct().count() < places.size()) {
       score.broken(Promise.RIGHT_ENTRIES, exchange, "a post appears twice in " + places);
     }
@@ -167,7 +173,8 @@ public final class Checker {
     boolean same =
         other.reply().status() == read.exchange.reply().status()
             && first.entries.equals(read.entries)
-            && first.counters.equals(read.counters);
+            && first.counters.equals(read.counters)
+ && Objects.equals(first.fact, read.fact);
     score.check(
         Promise.SAME_IN_THE_END, read.exchange, same, () -> "differs from " + other.summary());
   }

@@ -1,6 +1,7 @@
 package feedshift.harness.history;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,14 +23,17 @@ final class Claims {
     this.bounds = bounds;
   }
 
-  /** {@code top} is the place that the read's cursor marks. */
-  static List<Claim> of(Ledger ledger, Read read, Place top, Presence.Known bounds) {
+  static List<Claim> of(Ledger ledger, Read read, Span span, Presence.Known bounds) {
     Claims all = new Claims(ledger, read, bounds);
     read.entries.forEach(all::shown);
     if (read.isPage) {
-      all.leftOut(top);
+      all.leftOut(span);
     } else if (read.post != null && read.entries.isEmpty()) {
       all.gone(read.post, read.exchange.reply().status());
+    } else if (read.fact instanceof Read.Rating rating) {
+      all.rated(rating);
+    } else if (read.fact instanceof Read.Follows pair) {
+      all.following(pair);
     }
     read.counters.forEach((key, values) -> all.counted(key, values.iterator().next()));
     return all.claims;
@@ -64,14 +68,15 @@ final class Claims {
   }
 
   /** Every post in the page's span that it does not show needs a reason. */
-  private void leftOut(Place top) {
+  private void leftOut(Span span) {
+    Place top = span.cursor();
     Set<Place> shown = read.entries.stream().map(Place::of).collect(Collectors.toSet());
     Place last = read.entries.isEmpty() ? top : Place.of(read.entries.getLast());
     for (Fate post : ledger.postsBelow(top)) {
       if (!read.covers(post.event) || !bounds.maybeIn(post)) {
         continue;
       }
-      if (!read.next.isEmpty() && last.isAbove(post.event.place())) {
+      if ((!read.next.isEmpty() && last.isAbove(post.event.place())) || !post.event.place().isAbove(span.newerThan())) {
         break;
       }
       if (!shown.contains(post.event.place())) {
@@ -91,7 +96,7 @@ final class Claims {
               () -> "has a next cursor at the feed's end",
               List.of(),
               state ->
-                  below.stream()
+                  below.stream().takeWhile(post -> post.event.place().isAbove(span.newerThan()))
                       .anyMatch(post -> read.covers(post.event) && maybePresent(post, state))));
     }
   }
@@ -108,6 +113,59 @@ final class Claims {
                 status == 404
                     ? state.maybeAllOut(versions)
                     : state.maybeAnyIn(versions) && state.maybeAnyIn(ledger.deletes(post))));
+  }
+
+  private void following(Read.Follows pair) {
+    List<Fate> events = ledger.follows(read.owner, pair.other());
+    claims.add(
+        new Claim(
+            Promise.RIGHT_ENTRIES,
+            () -> "gives " + pair.follows(),
+            events,
+            state ->
+                state.maybeFirstIs(
+                    events, event -> (event.type() == Event.Type.FOLLOW) == pair.follows(), !pair.follows())));
+  }
+
+  /** Reviews that the bounds decide are counted once, so that the solver tries only the others. */
+  private void rated(Read.Rating rating) {
+    List<Fate> open = new ArrayList<>();
+    List<Fate> certain = new ArrayList<>();
+    for (Fate review : ledger.countedIn(new CounterKey("restaurants", Long.toString(read.owner), "reviews"))) {
+      if (maybePresent(review, bounds)) {
+        (maybeAbsent(review, bounds) ? open : certain).add(review);
+      }
+    }
+    open.sort(Comparator.comparingInt(review -> review.event.rating()));
+    long reviews = rating.reviews() - certain.size();
+    long stars = rating.stars() - stars(certain);
+    claims.add(
+        new Claim(
+            Promise.RIGHT_ENTRIES,
+            () -> "gives %s, where %d reviews with %d stars are certain and %d are open".formatted(rating, certain.size(), stars(certain), open.size()),
+            open.stream().flatMap(review -> deciding(review.event.identity()).stream()).toList(),
+            state -> maybeAddUp(open, reviews, stars, state)));
+  }
+
+  /** Whether so many of the reviews, which rise by rating, may be present with so many stars. */
+  private boolean maybeAddUp(List<Fate> candidates, long reviews, long stars, Presence.Known state) {
+    List<Fate> open = new ArrayList<>();
+    List<Fate> present = new ArrayList<>();
+    for (Fate review : candidates) {
+      if (maybePresent(review, state)) {
+        (maybeAbsent(review, state) ? open : present).add(review);
+      }
+    }
+    long more = reviews - present.size();
+    long rest = stars - stars(present);
+    return more >= 0
+        && more <= open.size()
+        && rest >= stars(open.subList(0, (int) more))
+        && rest <= stars(open.reversed().subList(0, (int) more));
+  }
+
+  private static long stars(List<Fate> reviews) {
+    return reviews.stream().mapToLong(review -> review.event.rating()).sum();
   }
 
   private void counted(CounterKey key, long value) {

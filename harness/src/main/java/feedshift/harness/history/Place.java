@@ -6,6 +6,7 @@ import tools.jackson.databind.JsonNode;
 /** A place in a feed's order. The greater comes first in the feed. */
 record Place(long time, long id, long author) implements Comparable<Place> {
   static final Place TOP = new Place(Long.MAX_VALUE, 0, 0);
+  static final Place BOTTOM = new Place(Long.MIN_VALUE, 0, 0);
 
   private static final Comparator<Place> ORDER =
       Comparator.comparingLong(Place::time)

@@ -13,9 +13,16 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** An answered read of a page, a post or counters, taken apart. Throws if it is malformed. */
+/** An answered read of a page, a post, counters, a rating or a follow, taken apart. Throws if it is malformed. */
 final class Read {
   private static final int DEFAULT_LIMIT = 50;
+
+  /** An answer that is neither entries nor counters. */
+  sealed interface Fact {}
+
+  record Rating(long reviews, long stars) implements Fact {}
+
+  record Follows(long other, boolean follows) implements Fact {}
 
   final Exchange exchange;
 
@@ -30,6 +37,7 @@ final class Read {
 
   final int limit;
   final String cursor;
+  final String newerThan;
   final boolean isPage;
   final boolean isHome;
   final boolean isRestaurant;
@@ -42,6 +50,11 @@ final class Read {
   /** The cursor for the next page, or empty. */
   final String next;
 
+  /** The token for the first entry's place, or empty. */
+  final String top;
+
+  final @Nullable Fact fact;
+
   /** Each counter in the answer with its values, which are several if entries disagree. */
   final Map<CounterKey, Set<Long>> counters = new LinkedHashMap<>();
 
@@ -53,17 +66,22 @@ final class Read {
     List<String> parts = List.of(resource.substring("/v1/".length()).split("/", -1));
     owner = parts.size() > 1 ? Long.parseLong(parts.get(1)) : -1;
     boolean isCounters = parts.getLast().equals("counters");
-    isPage = parts.size() == 3 && !isCounters;
+    boolean isRating = parts.getLast().equals("rating");
+    boolean isFollows = parts.contains("follows");
+    isPage = parts.size() == 3 && !isCounters && !isRating;
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
-    viewer = isHome ? owner : Long.parseLong(query.getOrDefault("viewer", "-1"));
+    viewer = isHome || isFollows ? owner : Long.parseLong(query.getOrDefault("viewer", "-1"));
     limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;
     cursor = query.getOrDefault("cursor", "");
-    post = parts.size() == 4 ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+    newerThan = query.getOrDefault("newer_than", "");
+    post = parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
 
     int status = exchange.reply().status();
     if (post != null && (status == 404 || status == 410)) {
       next = "";
+      top = "";
+      fact = null;
       return;
     }
     if (status != 200) {
@@ -71,6 +89,16 @@ final class Read {
     }
     JsonNode body = exchange.reply().json();
     next = isPage && !body.required("next").isNull() ? body.required("next").stringValue() : "";
+    top = isPage && !body.required("entries").isEmpty() ? body.required("top").stringValue() : "";
+    if (isRating) {
+      fact = new Rating(body.required("reviews").longValue(), body.required("stars").longValue());
+      return;
+    }
+    if (isFollows) {
+      fact = new Follows(Long.parseLong(parts.get(3)), body.required("follows").booleanValue());
+      return;
+    }
+    fact = null;
     if (isPage) {
       body.required("entries").forEach(this::addEntry);
     } else if (post != null) {

@@ -36,26 +36,26 @@ final class StateCheck {
     return user == null ? new HashSet<>() : sessions.computeIfAbsent(user, _ -> new HashSet<>());
   }
 
-  void check(Read read, Place top) {
+  void check(Read read, Span span) {
     tally(read);
     Bounds bounds = new Bounds(read, sessionOf(read.exchange), Bounds.UNTIMED);
-    List<Claim> claims = Claims.of(ledger, read, top, bounds);
+    List<Claim> claims = Claims.of(ledger, read, span, bounds);
     Solver solver = ordered(bounds);
     Optional<String> contradiction = solver.solve(claims);
     boolean rising = checkCounters(read);
     if (contradiction.isPresent()) {
-      blame(read, top, contradiction.get());
+      blame(read, span, contradiction.get());
     } else if (rising) {
-      checkFreshness(bounds, top);
+      checkFreshness(bounds, span);
       learn(read, claims, solver);
     }
   }
 
   /** Nothing is learnt from deadlines, or one late event would make later answers look wrong. */
-  private void checkFreshness(Bounds untimed, Place top) {
-    contradiction(untimed.and(Promise.FRESH_ABROAD), top)
+  private void checkFreshness(Bounds untimed, Span span) {
+    contradiction(untimed.and(Promise.FRESH_ABROAD), span)
         .ifPresent(stale -> {
-          Optional<String> atHome = contradiction(untimed.and(Promise.FRESH_AT_HOME), top);
+          Optional<String> atHome = contradiction(untimed.and(Promise.FRESH_AT_HOME), span);
           score.broken(
               atHome.isPresent() ? Promise.FRESH_AT_HOME : Promise.FRESH_ABROAD,
               untimed.read().exchange,
@@ -63,8 +63,8 @@ final class StateCheck {
         });
   }
 
-  private Optional<String> contradiction(Bounds bounds, Place top) {
-    return ordered(bounds).solve(Claims.of(ledger, bounds.read(), top, bounds));
+  private Optional<String> contradiction(Bounds bounds, Span span) {
+    return ordered(bounds).solve(Claims.of(ledger, bounds.read(), span, bounds));
   }
 
   private static Solver ordered(Bounds bounds) {
@@ -85,7 +85,7 @@ final class StateCheck {
     }
     tallyIf(call.isFinal(), Promise.NEVER_LOST);
     tallyIf(!read.counters.isEmpty(), Promise.EXACTLY_ONCE);
-    tallyIf(read.isPage || read.post != null, Promise.RIGHT_ENTRIES);
+    tallyIf(read.isPage || read.post != null || read.fact != null, Promise.RIGHT_ENTRIES);
     tallyIf(read.viewer >= 0, Promise.OWN_WRITES);
     tallyIf(call.session() != null, Promise.SESSION);
   }
@@ -123,12 +123,12 @@ final class StateCheck {
   }
 
   /** Adds one promise at a time, to find the first that the answer cannot keep. */
-  private void blame(Read read, Place top, String contradiction) {
+  private void blame(Read read, Span span, String contradiction) {
     Exchange exchange = read.exchange;
     for (int count = 0; count <= Bounds.UNTIMED.size(); count++) {
       Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED.subList(0, count));
       Solver solver = new Solver(bounds, (_, _) -> false);
-      for (Claim claim : Claims.of(ledger, read, top, bounds)) {
+      for (Claim claim : Claims.of(ledger, read, span, bounds)) {
         if (!claim.canHold().test(bounds)) {
           boolean ownFault = count == 0 || claim.about() == Promise.FULL_PAGES;
           Promise promise = ownFault ? claim.about() : Bounds.UNTIMED.get(count - 1);
@@ -144,7 +144,7 @@ final class StateCheck {
     }
     Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED);
     Optional<String> torn =
-        new Solver(bounds, (_, _) -> false).solve(Claims.of(ledger, read, top, bounds));
+        new Solver(bounds, (_, _) -> false).solve(Claims.of(ledger, read, span, bounds));
     score.broken(
         torn.isPresent() ? Promise.ONE_SNAPSHOT : Promise.NEVER_REORDERED,
         exchange,

@@ -78,6 +78,9 @@ public final class Traffic {
     }
     if (!call.isWrite()) {
       FinalReads.nextPage(exchange).ifPresent(this::keepNextPage);
+      if (oneIn(3)) {
+        FinalReads.refresh(exchange).ifPresent(this::keepNextPage);
+      }
       return;
     }
     writesOut--;
@@ -177,8 +180,12 @@ public final class Traffic {
       path = "/v1/users/" + event.actor() + "/counters";
     } else if (dice == 4) {
       path = allCounters();
+    } else if (event.type().namesUser() && dice < 8) {
+      return "/v1/users/" + (viewer >= 0 ? viewer : event.actor()) + "/follows/" + event.target();
     } else if (event.type().namesUser()) {
       path = "/v1/counters?users=" + event.actor() + "," + event.target();
+    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE) && oneIn(3)) {
+      path = "/v1/restaurants/" + world.restaurantOf(event.post()) + "/rating";
     } else if (dice < 7) {
       path = event.post().path() + (oneIn(4) ? "/counters" : "");
     } else if (dice < 9 && event.type().isPost()) {

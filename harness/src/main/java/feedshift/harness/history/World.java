@@ -53,6 +53,8 @@ final class World {
   /** For each author, a post that other events name although it is not sent yet. */
   private final Map<Long, Identity> announced = new HashMap<>();
 
+  private final Map<Identity, Long> restaurants = new HashMap<>();
+
   private int texts;
   private boolean hasSpell;
 
@@ -81,6 +83,9 @@ final class World {
               new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
         };
     events.add(event);
+    if (type.isPost()) {
+      restaurants.put(event.identity(), event.target());
+    }
     return event;
   }
 
@@ -101,6 +106,11 @@ final class World {
         post.rating(),
         text(),
         post.url());
+  }
+
+  /** The restaurant of a post, or any if the post is not sent yet. */
+  long restaurantOf(Identity post) {
+    return restaurants.getOrDefault(post, any(RESTAURANTS));
   }
 
   boolean isEmpty() {

@@ -34,6 +34,7 @@ class CheckerTest {
   private static final int WEST = 1;
   private static final String POSTS = "/v1/users/1/posts";
   private static final String HOME = "/v1/users/2/feed";
+  private static final String RATING = "/v1/restaurants/7/rating";
   private static final String COUNTERS = "/v1/users/1/counters";
 
   private static final Event P = new Event(1, 10, 1000, Event.Type.CHECKIN, 7, 0, 0, "p", "");
@@ -384,6 +385,64 @@ class CheckerTest {
     save(EAST, P);
     export("", "a", P, RIVAL);
     expect(WHOLE_EXPORTS);
+  }
+
+  @Test
+  void aRatingThatFallsWithADelete() {
+    Event delete = new Event(3, 11, 2000, Event.Type.DELETE, 3, 10, 0, "", "");
+    save(EAST, OTHERS, P);
+    read(EAST, RATING, OTHERS, P);
+    save(EAST, delete);
+    read(EAST, RATING, OTHERS, P);
+    read(EAST, RATING, OTHERS, P, delete);
+    expect();
+
+    read(EAST, RATING, OTHERS, P);
+    expect(NEVER_BACKWARD, RIGHT_ENTRIES);
+  }
+
+  @Test
+  void aRatingWithTheWrongStars() {
+    save(EAST, OTHERS);
+    add(Call.get(EAST, RATING), reply(200, "{\"reviews\":1,\"stars\":4}"));
+    expect(RIGHT_ENTRIES);
+  }
+
+  @Test
+  void aRatingWithoutTheViewersReview() {
+    save(EAST, OTHERS);
+    read(EAST, RATING + "?viewer=3");
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aFollowThatOutlivesItsUnfollow() {
+    save(EAST, FOLLOW);
+    read(EAST, "/v1/users/2/follows/1", FOLLOW);
+    save(EAST, UNFOLLOW);
+    read(EAST, "/v1/users/2/follows/1", FOLLOW);
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aRefreshThatRepeatsItsTop() {
+    save(EAST, Q);
+    read(EAST, POSTS, Q);
+    add(Call.get(EAST, POSTS + "?newer_than=" + ModelCluster.token(Q)), ModelCluster.read(POSTS, List.of(Q), "s"));
+    expect(FEED_ORDER);
+  }
+
+  @Test
+  void aRefreshThatMissesANewerPost() {
+    String refresh = POSTS + "?viewer=1&newer_than=" + ModelCluster.token(Q);
+    save(EAST, Q);
+    read(EAST, POSTS, Q);
+    read(EAST, refresh, Q);
+    expect();
+
+    save(EAST, P);
+    read(EAST, refresh, Q);
+    expect(OWN_WRITES);
   }
 
   private void export(String query, String position, Event... events) {

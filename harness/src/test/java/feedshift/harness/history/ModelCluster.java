@@ -42,7 +42,7 @@ final class ModelCluster {
     }
     long viewer =
         Long.parseLong(
-            call.path().matches("/v1/users/\\d+/feed.*")
+            call.path().matches("/v1/users/\\d+/(feed|follows).*")
                 ? call.path().split("/", -1)[3]
                 : parameter(call.path(), "viewer", "-1"));
     List<Event> visible =
@@ -130,6 +130,12 @@ final class ModelCluster {
           parts.length == 5
               ? counters(counts, "posts", parts[1] + ":" + parts[3])
               : counters(counts, parts[0], parts[1]);
+    } else if (parts[2].equals("rating")) {
+      List<Event> reviews =
+          feed(parts, Place.TOP, Place.BOTTOM, events).stream().filter(post -> post.type() == Event.Type.REVIEW).toList();
+      body.put("reviews", reviews.size()).put("stars", reviews.stream().mapToInt(Event::rating).sum());
+    } else if (parts[2].equals("follows")) {
+      body.put("follows", follows(Long.parseLong(parts[1]), events).getOrDefault(Long.parseLong(parts[3]), false));
     } else if (parts.length == 4) {
       Identity identity = new Identity(Long.parseLong(parts[1]), Long.parseLong(parts[3]));
       Event post = posts(events).get(identity);
@@ -139,25 +145,44 @@ final class ModelCluster {
       body = entry(post, events, counts);
     } else {
       int limit = Integer.parseInt(parameter(path, "limit", "50"));
-      List<Event> feed = feed(parts, parameter(path, "cursor", Long.MAX_VALUE + "_0_0"), events);
+      List<Event> feed = feed(parts, place(path, "cursor", Place.TOP), place(path, "newer_than", Place.BOTTOM), events);
       ArrayNode entries = body.putArray("entries");
       feed.stream().limit(limit).forEach(post -> entries.add(entry(post, events, counts)));
       Event last = feed.size() > limit ? feed.get(limit - 1) : null;
-      body.put("next", last == null ? null : last.time() + "_" + last.id() + "_" + last.actor());
+      body.put("next", last == null ? null : token(last));
+      if (!feed.isEmpty()) {
+        body.put("top", token(feed.getFirst()));
+      }
     }
     return reply(200, body.toString(), session);
   }
 
-  private static List<Event> feed(String[] parts, String cursor, List<Event> events) {
-    long owner = Long.parseLong(parts[1]);
-    long[] top = Arrays.stream(cursor.split("_")).mapToLong(Long::parseLong).toArray();
-    Map<Long, Boolean> follows = new HashMap<>(Map.of(owner, true));
-    if (parts[2].equals("feed")) {
-      events.stream()
-          .filter(event -> event.type().namesUser() && event.actor() == owner)
-          .sorted(Comparator.comparing(Event::place))
-          .forEach(event -> follows.put(event.target(), event.type() == Event.Type.FOLLOW));
+  static String token(Event post) {
+    return post.time() + "_" + post.id() + "_" + post.actor();
+  }
+
+  private static Place place(String path, String name, Place otherwise) {
+    String token = parameter(path, name, "");
+    if (token.isEmpty()) {
+      return otherwise;
     }
+    long[] parts = Arrays.stream(token.split("_")).mapToLong(Long::parseLong).toArray();
+    return new Place(parts[0], parts[1], parts[2]);
+  }
+
+  private static Map<Long, Boolean> follows(long owner, List<Event> events) {
+    Map<Long, Boolean> follows = new HashMap<>();
+    events.stream()
+        .filter(event -> event.type().namesUser() && event.actor() == owner)
+        .sorted(Comparator.comparing(Event::place))
+        .forEach(event -> follows.put(event.target(), event.type() == Event.Type.FOLLOW));
+    return follows;
+  }
+
+  private static List<Event> feed(String[] parts, Place top, Place floor, List<Event> events) {
+    long owner = Long.parseLong(parts[1]);
+    Map<Long, Boolean> follows = follows(owner, parts[2].equals("feed") ? events : List.of());
+    follows.put(owner, true);
     Set<Identity> deleted = deleted(events);
     return posts(events).values().stream()
         .filter(post ->
@@ -166,7 +191,7 @@ final class ModelCluster {
                 : follows.getOrDefault(post.actor(), false))
         .filter(post ->
             !deleted.contains(post.identity())
-                && new Place(top[0], top[1], top[2]).isAbove(post.place()))
+                && top.isAbove(post.place()) && post.place().isAbove(floor))
         .sorted(Comparator.comparing(Event::place).reversed())
         .toList();
   }

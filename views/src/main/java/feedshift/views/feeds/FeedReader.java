@@ -132,17 +132,22 @@ public final class FeedReader {
     return count == FeedEntries.count(read) ? read : Arrays.copyOf(read, count * FeedEntries.WIDTH);
   }
 
+  /** Reads a pair's deciding event from the follower's shard. */
+  public static StoreApi.Follows follows(Snapshot snapshot, long follower, long followee) {
+    ByteReader cell = snapshot.get(FeedTables.FOLLOWS, followee, follower);
+    return cell == null
+        ? new StoreApi.Follows(FollowState.NEVER, 0)
+        : new StoreApi.Follows(cell.getVarLong(), cell.getLong());
+  }
+
   /** The markers that the follows would bring, had the shard applied them. */
   private static ByteReader markersOf(
       Snapshot snapshot, long user, List<StoreApi.OwnFollow> follows) {
     Markers markers = new Markers();
     for (StoreApi.OwnFollow follow : follows) {
-      ByteReader cell = snapshot.get(FeedTables.FOLLOWS, follow.followee(), user);
-      long stamp = cell == null ? FollowState.NEVER : cell.getVarLong();
-      long id = cell == null ? 0 : cell.getLong();
-      boolean isFollow = FollowState.follows(follow.stamp());
-      if (isFollow != FollowState.follows(stamp)
-          && FollowState.beats(follow.stamp(), follow.id(), stamp, id)) {
+      StoreApi.Follows stored = follows(snapshot, user, follow.followee());
+      boolean isFollow = stored.holdsAfter(follow);
+      if (isFollow != FollowState.follows(stored.stamp())) {
         markers.add(follow.followee(), isFollow ? Markers.SHARED - 1 : 0, true);
       }
     }

@@ -1,5 +1,7 @@
 package feedshift.views.feeds;
 
+import feedshift.core.StoreApi;
+import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 
@@ -9,6 +11,13 @@ public final class RatingCell {
 
   static ByteWriter write(long reviews, long stars, ByteWriter out) {
     return out.putSignedVarLong(reviews).putSignedVarLong(stars);
+  }
+
+  public static StoreApi.Rating read(Snapshot snapshot, long restaurant) {
+    ByteReader cell = snapshot.get(FeedTables.RATINGS, restaurant, 0);
+    return cell == null
+        ? new StoreApi.Rating(0, 0)
+        : new StoreApi.Rating(cell.getSignedVarLong(), cell.getSignedVarLong());
   }
 
   /** Whether it says the same as no cell at all. */

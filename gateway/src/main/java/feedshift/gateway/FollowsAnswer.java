@@ -1,0 +1,13 @@
+package feedshift.gateway;
+
+/** Whether one user follows another. It needs no keys gathered. */
+record FollowsAnswer(boolean follows, Values values) implements Answer {
+  FollowsAnswer(boolean follows) {
+    this(follows, new Values(0, false));
+  }
+
+  @Override
+  public Response toResponse(JsonOut json) {
+    return Response.json(200, json.beginObject().name("follows").bool(follows).endObject());
+  }
+}

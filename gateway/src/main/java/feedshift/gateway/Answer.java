@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 interface Answer {
   Values values();
 
-  /** Applies the viewer's own writes to the gathered posts, as {@link Overlay#layOverPosts} does. */
+  /**
+   * Applies the viewer's own writes to the gathered posts, as {@link Overlay#layOverPosts} does.
+   */
   default boolean take(Overlay overlay) {
     return overlay.layOverPosts(values());
   }

@@ -13,6 +13,8 @@ final class Cursor {
 
   static FeedKey decode(String parameter, String token) {
     return TokenFormat.CURSOR.open(
-        parameter, token, (_, in) -> new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong()));
+        parameter,
+        token,
+        (_, in) -> new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong()));
   }
 }

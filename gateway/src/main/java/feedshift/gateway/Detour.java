@@ -33,8 +33,10 @@ final class Detour<Q, R> {
       kind(97, StoreApi.GATHER, HedgedCall.TIMEOUT);
   static final Kind<StoreApi.ReferencesQuery, StoreApi.Referred> REFERENCES =
       kind(122, StoreApi.REFERENCES, HedgedCall.TIMEOUT);
-  static final Kind<StoreApi.RatingQuery, StoreApi.Rating> RATING = kind(128, StoreApi.RATING, HedgedCall.TIMEOUT);
-  static final Kind<StoreApi.FollowsQuery, StoreApi.Follows> FOLLOWS = kind(129, StoreApi.FOLLOWS, HedgedCall.TIMEOUT);
+  static final Kind<StoreApi.RatingQuery, StoreApi.Rating> RATING =
+      kind(128, StoreApi.RATING, HedgedCall.TIMEOUT);
+  static final Kind<StoreApi.FollowsQuery, StoreApi.Follows> FOLLOWS =
+      kind(129, StoreApi.FOLLOWS, HedgedCall.TIMEOUT);
   static final Kind<LogApi.Append, LogApi.Appended> APPEND =
       kind(98, LogApi.APPEND, PartitionWriter.PATIENCE);
 

@@ -146,7 +146,11 @@ public final class Gateway {
         Kind.PAGE,
         call -> page(call, FeedKind.RESTAURANT, "restaurant"));
     add("GET", "/v1/users/*/posts/*", Kind.POST, call -> read(call, new Query.Post(call.post())));
-    add("GET", "/v1/restaurants/*/rating", Kind.COUNTERS, call -> read(call, new Query.Rating(call.id(0, "restaurant"))));
+    add(
+        "GET",
+        "/v1/restaurants/*/rating",
+        Kind.COUNTERS,
+        call -> read(call, new Query.Rating(call.id(0, "restaurant"))));
     add("GET", "/v1/users/*/follows/*", Kind.COUNTERS, this::follows);
     add(
         "GET",

@@ -72,7 +72,9 @@ final class Overlay {
 
   /** For a home feed, its owner's deciding follow or unfollow of each user, by their ids. */
   List<StoreApi.OwnFollow> followsIn(Query.Page page) {
-    return page.kind() == FeedKind.HOME ? List.copyOf(followsBy(page.subject()).values()) : List.of();
+    return page.kind() == FeedKind.HOME
+        ? List.copyOf(followsBy(page.subject()).values())
+        : List.of();
   }
 
   /** A user's deciding follow or unfollow among the writes, for each followee. */
@@ -80,8 +82,7 @@ final class Overlay {
     TreeMap<Long, StoreApi.OwnFollow> byFollowee = new TreeMap<>();
     for (EventView event : events) {
       boolean isFollow = event.type() == EventType.FOLLOW;
-      if (follower == event.actor()
-          && (isFollow || event.type() == EventType.UNFOLLOW)) {
+      if (follower == event.actor() && (isFollow || event.type() == EventType.UNFOLLOW)) {
         byFollowee.merge(
             event.subject(),
             new StoreApi.OwnFollow(

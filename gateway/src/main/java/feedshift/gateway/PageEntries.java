@@ -102,6 +102,7 @@ final class PageEntries {
 
   /** One entry more than the page tells whether the feed goes on. */
   private StoreApi.Stretch stretch() {
-    return new StoreApi.Stretch(page.after(), page.before(), page.limit() + 1, overlay.deletedPosts());
+    return new StoreApi.Stretch(
+        page.after(), page.before(), page.limit() + 1, overlay.deletedPosts());
   }
 }

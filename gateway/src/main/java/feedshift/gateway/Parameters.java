@@ -78,12 +78,7 @@ final class Parameters {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
     return new Query.Page(
-        kind,
-        subject,
-        place("cursor"),
-        place("newer_than"),
-        (int) limit,
-        unbatched);
+        kind, subject, place("cursor"), place("newer_than"), (int) limit, unbatched);
   }
 
   private @Nullable FeedKey place(String name) {

@@ -21,11 +21,18 @@ sealed interface Query {
    * @param before the feed ends before this place
    * @param unbatched gathers key by key, to measure what batching saves
    */
-  record Page(FeedKind kind, long subject, @Nullable FeedKey after, @Nullable FeedKey before, int limit, boolean unbatched)
+  record Page(
+      FeedKind kind,
+      long subject,
+      @Nullable FeedKey after,
+      @Nullable FeedKey before,
+      int limit,
+      boolean unbatched)
       implements Query {
     /** Whether a place lies in the part of the feed that the page is taken from. */
     boolean spans(FeedKey key) {
-      return (after == null || key.compareTo(after) > 0) && (before == null || key.compareTo(before) < 0);
+      return (after == null || key.compareTo(after) > 0)
+          && (before == null || key.compareTo(before) < 0);
     }
 
     @Override

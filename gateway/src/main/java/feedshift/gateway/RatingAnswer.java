@@ -54,6 +54,7 @@ final class RatingAnswer implements Answer {
   @Override
   public Response toResponse(JsonOut json) {
     return Response.json(
-        200, json.beginObject().name("reviews").number(reviews).name("stars").number(stars).endObject());
+        200,
+        json.beginObject().name("reviews").number(reviews).name("stars").number(stars).endObject());
   }
 }

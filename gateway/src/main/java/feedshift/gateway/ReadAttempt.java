@@ -1,17 +1,17 @@
 package feedshift.gateway;
 
-import feedshift.core.StoreApi;
-import java.util.function.IntFunction;
 import feedshift.core.Cut;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrites;
+import feedshift.core.StoreApi;
 import feedshift.core.StoreApi.FeedRow;
 import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.runtime.Refused;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,12 +249,18 @@ final class ReadAttempt implements VisibleCuts.Reader {
               follower,
               at,
               epoch -> new StoreApi.FollowsQuery(at.number(), epoch, follower, followee),
-              stored -> show(new FollowsAnswer(stored.holdsAfter(overlay.followsBy(follower).get(followee))), at, overlay));
+              stored ->
+                  show(
+                      new FollowsAnswer(
+                          stored.holdsAfter(overlay.followsBy(follower).get(followee))),
+                      at,
+                      overlay));
     }
   }
 
   /** Asks the shard of a subject's feed. The query is made from that shard's epoch. */
-  private <Q, R> void lookUp(Replicas<Q, R> replicas, long subject, Cut at, IntFunction<Q> query, Consumer<R> onAnswer) {
+  private <Q, R> void lookUp(
+      Replicas<Q, R> replicas, long subject, Cut at, IntFunction<Q> query, Consumer<R> onAnswer) {
     int shard = node.layout().sharding().feedsOf(subject);
     reads.askStore(
         replicas,

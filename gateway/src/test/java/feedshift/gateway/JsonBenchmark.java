@@ -69,7 +69,10 @@ final class JsonBenchmark {
         () -> {
           PageAnswer page =
               new PageAnswer(
-                  new Query.Page(FeedKind.HOME, 1, null, null, 50, false), row, 0, Cut.first(LAYOUT));
+                  new Query.Page(FeedKind.HOME, 1, null, null, 50, false),
+                  row,
+                  0,
+                  Cut.first(LAYOUT));
           Values values = page.values();
           List.of(values.posts, values.users, values.restaurants)
               .forEach(column -> column.fill(all, counters));

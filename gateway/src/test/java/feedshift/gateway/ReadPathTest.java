@@ -49,8 +49,9 @@ class ReadPathTest {
                 {'entries':[{'id':'9','author':'42','time':1600000000009,'type':'review','restaurant':'7',
                   'rating':5,'text':'a\\'\\n\\u0001\u00e9','counters':{'post':{'likes':1,'unlikes':0},
                   'author':{'reviews':1,'photos':0,'checkins':0},
-                  'restaurant':{'reviews':1,'photos':0,'checkins':0}}}],'next':null}\
-                """));
+                  'restaurant':{'reviews':1,'photos':0,'checkins':0}}}],'top':'%s','next':null}\
+                """
+                    .formatted(Cursor.encode(new FeedKey(1600000000009L, 9, 42)))));
     assertThat(page.headers())
         .containsEntry("Feedshift-Store", "list")
         .containsEntry("Feedshift-Epoch", "1")

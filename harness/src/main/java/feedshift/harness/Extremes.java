@@ -53,9 +53,12 @@ record Extremes(int posts, int factor) {
 
   /** Request bodies with each admirer's follow and review. */
   Stream<String> admiration() {
-    String review = "\"restaurant\":%d,\"rating\":%d,\"text\":\"good\"".formatted(POPULAR, ADMIRERS_RATING);
+    String review =
+        "\"restaurant\":%d,\"rating\":%d,\"text\":\"good\"".formatted(POPULAR, ADMIRERS_RATING);
     return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
-        .mapToObj(user -> event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR) + event(user, 2, EPOCH, "review", review))
+        .mapToObj(user ->
+            event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
+                + event(user, 2, EPOCH, "review", review))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }

@@ -117,13 +117,19 @@ final class TimedCalls {
     String posts = "/v1/users/" + PROLIFIC + "/posts?";
     String tenth = get(posts + "limit=10").json().path("next").asString();
     String top = get(posts + "cursor=" + tenth).json().path("top").asString();
-    timeGet(store + "refresh with 10 new posts", posts + "newer_than=" + top, page -> data.checkPage(page, PROLIFIC, data.posts(), 10));
+    timeGet(
+        store + "refresh with 10 new posts",
+        posts + "newer_than=" + top,
+        page -> data.checkPage(page, PROLIFIC, data.posts(), 10));
     timeGet(
         store + "the popular restaurant's rating",
         "/v1/restaurants/" + Extremes.POPULAR + "/rating",
         rating -> {
           expect(rating.path("reviews").asLong(-1), data.admirers(), "reviews");
-          expect(rating.path("stars").asLong(-1), (long) Extremes.ADMIRERS_RATING * data.admirers(), "stars");
+          expect(
+              rating.path("stars").asLong(-1),
+              (long) Extremes.ADMIRERS_RATING * data.admirers(),
+              "stars");
         });
     long lastAdmirer = Extremes.FIRST_ADMIRER + data.admirers() - 1;
     timeGet(

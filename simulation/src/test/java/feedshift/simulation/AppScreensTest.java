@@ -22,7 +22,12 @@ class AppScreensTest {
         onRows,
         s -> {
           assertThat(rating(s, EAST, "")).containsExactly(0L, 0L);
-          s.app.save(EAST, review(1, 1, 7, 5), review(1, 2, 7, 2), review(1, 3, 8, 4), s.app.checkin(1, 4, 7));
+          s.app.save(
+              EAST,
+              review(1, 1, 7, 5),
+              review(1, 2, 7, 2),
+              review(1, 3, 8, 4),
+              s.app.checkin(1, 4, 7));
           assertThat(rating(s, EAST, "?viewer=1")).containsExactly(2L, 7L);
           s.app.save(Dc.WEST, review(2, 1, 7, 3));
           s.inBothOnceFresh(dc -> assertThat(rating(s, dc, "")).containsExactly(3L, 10L));
@@ -77,14 +82,24 @@ class AppScreensTest {
           s.app.save(EAST, review(1, 10, 7, 5), review(1, 20, 7, 5));
           String top = s.app.get(EAST, "/v1/users/1/feed").json().get("top").asString();
           String refresh = "?limit=2&viewer=1&newer_than=" + top;
-          assertThat(s.app.get(EAST, "/v1/users/1/feed" + refresh).text()).isEqualTo("{\"entries\":[],\"next\":null}");
+          assertThat(s.app.get(EAST, "/v1/users/1/feed" + refresh).text())
+              .isEqualTo("{\"entries\":[],\"next\":null}");
 
-          s.app.save(EAST, review(1, 15, 7, 5), review(1, 21, 7, 5), review(1, 22, 7, 5), review(1, 23, 7, 5));
+          s.app.save(
+              EAST,
+              review(1, 15, 7, 5),
+              review(1, 21, 7, 5),
+              review(1, 22, 7, 5),
+              review(1, 23, 7, 5));
           Consumer<Dc> check =
               dc -> {
-                for (String feed : List.of("/v1/users/1/feed", "/v1/users/1/posts", "/v1/restaurants/7/feed")) {
+                for (String feed :
+                    List.of("/v1/users/1/feed", "/v1/users/1/posts", "/v1/restaurants/7/feed")) {
                   JsonNode first = s.app.get(dc, feed + refresh).json();
-                  JsonNode last = s.app.get(dc, feed + refresh + "&cursor=" + first.get("next").asString()).json();
+                  JsonNode last =
+                      s.app
+                          .get(dc, feed + refresh + "&cursor=" + first.get("next").asString())
+                          .json();
                   assertThat(first.findValuesAsString("id")).containsExactly("23", "22");
                   assertThat(last.findValuesAsString("id")).containsExactly("21");
                   assertThat(last.get("next").isNull()).isTrue();
@@ -117,15 +132,24 @@ class AppScreensTest {
   }
 
   private static boolean follows(Scenario s, Dc dc, long user, long other) {
-    return s.app.get(dc, "/v1/users/" + user + "/follows/" + other).json().get("follows").booleanValue();
+    return s.app
+        .get(dc, "/v1/users/" + user + "/follows/" + other)
+        .json()
+        .get("follows")
+        .booleanValue();
   }
 
   private static String review(long actor, long id, long restaurant, int rating) {
-    return event(actor, id, "review", "\"restaurant\":%d,\"rating\":%d,\"text\":\"t\"".formatted(restaurant, rating));
+    return event(
+        actor,
+        id,
+        "review",
+        "\"restaurant\":%d,\"rating\":%d,\"text\":\"t\"".formatted(restaurant, rating));
   }
 
   /** Its time rises with its id. */
   private static String event(long actor, long id, String type, String fields) {
-    return "{\"actor\":%d,\"id\":%d,\"time\":%d,\"type\":\"%s\",%s}".formatted(actor, id, TIME + id, type, fields);
+    return "{\"actor\":%d,\"id\":%d,\"time\":%d,\"type\":\"%s\",%s}"
+        .formatted(actor, id, TIME + id, type, fields);
   }
 }

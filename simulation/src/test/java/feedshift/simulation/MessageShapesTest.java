@@ -37,6 +37,21 @@ class MessageShapesTest {
         .containsExactlyElementsOf(Files.readAllLines(RECORDED.resolve("version-1.txt")));
   }
 
+  /** Before a release, {@code -Dmessages.record} records today's shapes. */
+  @Test
+  void releasedMessagesHaveAtMostGainedFields() throws IOException {
+    Path file = RECORDED.resolve("version-2.txt");
+    List<String> today = MessageShapes.of(METHODS);
+    if (Boolean.getBoolean("messages.record")) {
+      Files.write(file, today);
+    }
+    assertThat(Files.readAllLines(file))
+        .isNotEmpty()
+        .filteredOn(released -> today.stream().noneMatch(line -> line.startsWith(released)))
+        .as("shapes that were changed or removed; docs/formats/wire.md says what may change")
+        .isEmpty();
+  }
+
   @Test
   void noTwoCallsShareAnId() {
     assertThat(METHODS.stream().map(field -> MessageShapes.method(field).id()))

@@ -68,10 +68,13 @@ record StoredCluster(NavigableMap<String, byte[]> files) {
     }
   }
 
-  /** A problem's wording may change, so only its status is kept. */
-  /** It leaves out a page's {@code top}, which the first release did not give. */
+  /**
+   * A problem's wording may change, so only its status is kept. It leaves out a page's {@code top},
+   * which the first release did not give.
+   */
   static String answerLine(String path, Http.Reply reply) {
-    String body = reply.status() == 200 ? reply.text().replaceFirst("],\"top\":\"[\\w-]+\"", "]") : "";
+    String body =
+        reply.status() == 200 ? reply.text().replaceFirst("],\"top\":\"[\\w-]+\"", "]") : "";
     return path + "\t" + reply.status() + "\t" + body;
   }
 

@@ -1,11 +1,9 @@
 package feedshift.store;
 
-import feedshift.engine.Snapshot;
-import feedshift.views.feeds.RatingCell;
-import java.util.function.Function;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
+import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
@@ -13,6 +11,7 @@ import feedshift.runtime.Refused;
 import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
 import feedshift.views.feeds.FeedReader;
+import feedshift.views.feeds.RatingCell;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -139,11 +139,19 @@ final class ReadService {
   }
 
   private StoreApi.Rating rating(StoreApi.RatingQuery query) {
-    return lookUp(query.cut(), query.epoch(), query.restaurant(), snapshot -> RatingCell.read(snapshot, query.restaurant()));
+    return lookUp(
+        query.cut(),
+        query.epoch(),
+        query.restaurant(),
+        snapshot -> RatingCell.read(snapshot, query.restaurant()));
   }
 
   private StoreApi.Follows follows(StoreApi.FollowsQuery query) {
-    return lookUp(query.cut(), query.epoch(), query.follower(), snapshot -> FeedReader.follows(snapshot, query.follower(), query.followee()));
+    return lookUp(
+        query.cut(),
+        query.epoch(),
+        query.follower(),
+        snapshot -> FeedReader.follows(snapshot, query.follower(), query.followee()));
   }
 
   /** Reads from the shard of a subject's feed. */

@@ -10,8 +10,8 @@ import feedshift.client.Entry;
 import feedshift.client.Event;
 import feedshift.client.Feedshift;
 import feedshift.client.PostId;
-import feedshift.client.RefusedException;
 import feedshift.client.Rating;
+import feedshift.client.RefusedException;
 import feedshift.client.Session;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,9 +49,14 @@ class ClientIT {
     assertThat(session.posts(user).page(null).top()).isNull();
     session.save(by(user, 1).review(restaurant, 4, "good"));
     String top = session.posts(user).page(null).top();
-    session.save(List.of(by(user, 2).review(restaurant, 5, "better"), by(user, 3).checkin(restaurant, null), by(user, 4).follow(other)));
+    session.save(
+        List.of(
+            by(user, 2).review(restaurant, 5, "better"),
+            by(user, 3).checkin(restaurant, null),
+            by(user, 4).follow(other)));
 
-    assertThat(session.posts(user).newerThan(top).pageSize(1).stream().map(Entry::id)).containsExactly(3L, 2L);
+    assertThat(session.posts(user).newerThan(top).pageSize(1).stream().map(Entry::id))
+        .containsExactly(3L, 2L);
     assertThat(session.rating(restaurant)).isEqualTo(new Rating(2, 9));
     assertThat(session.rating(restaurant).average()).hasValue(4.5);
     assertThat(session.follows(user, other)).isTrue();

@@ -119,7 +119,8 @@ public final class Checker {
 
   private void checkRead(Read read) {
     Place top = read.cursor.isEmpty() ? Place.TOP : cursors.get(read.resource + " " + read.cursor);
-    Place floor = read.newerThan.isEmpty() ? Place.BOTTOM : cursors.get(read.resource + " " + read.newerThan);
+    Place floor =
+        read.newerThan.isEmpty() ? Place.BOTTOM : cursors.get(read.resource + " " + read.newerThan);
     if (top == null || floor == null) {
       return; // the page that gave the cursor was malformed, and is reported
     }
@@ -142,11 +143,14 @@ public final class Checker {
       cursors.put(page.resource + " " + page.top, places.getFirst());
     }
     boolean ordered =
-        (places.isEmpty() || places.getLast().isAbove(floor)) &&
-        IntStream.range(0, places.size())
-            .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
+        (places.isEmpty() || places.getLast().isAbove(floor))
+            && IntStream.range(0, places.size())
+                .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
     score.check(
-        Promise.FEED_ORDER, exchange, ordered, () -> "between " + top + " and " + floor + " it gives " + places);
+        Promise.FEED_ORDER,
+        exchange,
+        ordered,
+        () -> "between " + top + " and " + floor + " it gives " + places);
     if (places.stream().map(Place::identity).distinct().count() < places.size()) {
       score.broken(Promise.RIGHT_ENTRIES, exchange, "a post appears twice in " + places);
     }
@@ -174,7 +178,7 @@ public final class Checker {
         other.reply().status() == read.exchange.reply().status()
             && first.entries.equals(read.entries)
             && first.counters.equals(read.counters)
- && Objects.equals(first.fact, read.fact);
+            && Objects.equals(first.fact, read.fact);
     score.check(
         Promise.SAME_IN_THE_END, read.exchange, same, () -> "differs from " + other.summary());
   }

@@ -76,7 +76,8 @@ final class Claims {
       if (!read.covers(post.event) || !bounds.maybeIn(post)) {
         continue;
       }
-      if ((!read.next.isEmpty() && last.isAbove(post.event.place())) || !post.event.place().isAbove(span.newerThan())) {
+      if ((!read.next.isEmpty() && last.isAbove(post.event.place()))
+          || !post.event.place().isAbove(span.newerThan())) {
         break;
       }
       if (!shown.contains(post.event.place())) {
@@ -96,7 +97,8 @@ final class Claims {
               () -> "has a next cursor at the feed's end",
               List.of(),
               state ->
-                  below.stream().takeWhile(post -> post.event.place().isAbove(span.newerThan()))
+                  below.stream()
+                      .takeWhile(post -> post.event.place().isAbove(span.newerThan()))
                       .anyMatch(post -> read.covers(post.event) && maybePresent(post, state))));
     }
   }
@@ -124,14 +126,17 @@ final class Claims {
             events,
             state ->
                 state.maybeFirstIs(
-                    events, event -> (event.type() == Event.Type.FOLLOW) == pair.follows(), !pair.follows())));
+                    events,
+                    event -> (event.type() == Event.Type.FOLLOW) == pair.follows(),
+                    !pair.follows())));
   }
 
   /** Reviews that the bounds decide are counted once, so that the solver tries only the others. */
   private void rated(Read.Rating rating) {
     List<Fate> open = new ArrayList<>();
     List<Fate> certain = new ArrayList<>();
-    for (Fate review : ledger.countedIn(new CounterKey("restaurants", Long.toString(read.owner), "reviews"))) {
+    for (Fate review :
+        ledger.countedIn(new CounterKey("restaurants", Long.toString(read.owner), "reviews"))) {
       if (maybePresent(review, bounds)) {
         (maybeAbsent(review, bounds) ? open : certain).add(review);
       }
@@ -142,13 +147,16 @@ final class Claims {
     claims.add(
         new Claim(
             Promise.RIGHT_ENTRIES,
-            () -> "gives %s, where %d reviews with %d stars are certain and %d are open".formatted(rating, certain.size(), stars(certain), open.size()),
+            () ->
+                "gives %s, where %d reviews with %d stars are certain and %d are open"
+                    .formatted(rating, certain.size(), stars(certain), open.size()),
             open.stream().flatMap(review -> deciding(review.event.identity()).stream()).toList(),
             state -> maybeAddUp(open, reviews, stars, state)));
   }
 
   /** Whether so many of the reviews, which rise by rating, may be present with so many stars. */
-  private boolean maybeAddUp(List<Fate> candidates, long reviews, long stars, Presence.Known state) {
+  private boolean maybeAddUp(
+      List<Fate> candidates, long reviews, long stars, Presence.Known state) {
     List<Fate> open = new ArrayList<>();
     List<Fate> present = new ArrayList<>();
     for (Fate review : candidates) {

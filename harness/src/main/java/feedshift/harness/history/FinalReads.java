@@ -8,7 +8,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 
-/** Reads every feed to its end, every post, every counter and rating, some follows and an export, in both data centers. */
+/**
+ * Reads every feed to its end, every post, every counter and rating, some follows and an export, in
+ * both data centers.
+ */
 public final class FinalReads {
   static final String ALL_USERS_AND_RESTAURANTS =
       "/v1/counters?users=" + join(World.USERS) + "&restaurants=" + join(World.RESTAURANTS);
@@ -23,7 +26,11 @@ public final class FinalReads {
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
       add("/v1/users/" + user + "/posts?limit=200");
-      add("/v1/users/" + user + "/follows/" + World.USERS.get((World.USERS.indexOf(user) + 1) % World.USERS.size()));
+      add(
+          "/v1/users/"
+              + user
+              + "/follows/"
+              + World.USERS.get((World.USERS.indexOf(user) + 1) % World.USERS.size()));
     }
     World.RESTAURANTS.forEach(
         restaurant -> add("/v1/restaurants/" + restaurant + "/feed?limit=200"));
@@ -70,7 +77,9 @@ public final class FinalReads {
     return pathFrom(exchange, "top", "newer_than");
   }
 
-  /** Gives a parameter the value of a field of the answer. A cursor is always the last parameter. */
+  /**
+   * Gives a parameter the value of a field of the answer. A cursor is always the last parameter.
+   */
   private static Optional<String> pathFrom(Exchange exchange, String field, String parameter) {
     if (exchange.reply().status() != 200 || exchange.call().isExport()) {
       return Optional.empty();
@@ -83,7 +92,8 @@ public final class FinalReads {
           .path(field)
           .stringValueOpt()
           .map(cursor ->
-              Traffic.with(path, parameter + "=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8)));
+              Traffic.with(
+                  path, parameter + "=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8)));
     } catch (JacksonException _) {
       return Optional.empty(); // the checker reports it
     }

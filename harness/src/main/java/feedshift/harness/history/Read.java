@@ -13,7 +13,10 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** An answered read of a page, a post, counters, a rating or a follow, taken apart. Throws if it is malformed. */
+/**
+ * An answered read of a page, a post, counters, a rating or a follow, taken apart. Throws if it is
+ * malformed.
+ */
 final class Read {
   private static final int DEFAULT_LIMIT = 50;
 
@@ -75,7 +78,8 @@ final class Read {
     limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;
     cursor = query.getOrDefault("cursor", "");
     newerThan = query.getOrDefault("newer_than", "");
-    post = parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+    post =
+        parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
 
     int status = exchange.reply().status();
     if (post != null && (status == 404 || status == 410)) {

@@ -184,7 +184,8 @@ public final class Traffic {
       return "/v1/users/" + (viewer >= 0 ? viewer : event.actor()) + "/follows/" + event.target();
     } else if (event.type().namesUser()) {
       path = "/v1/counters?users=" + event.actor() + "," + event.target();
-    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE) && oneIn(3)) {
+    } else if ((event.type() == Event.Type.REVIEW || event.type() == Event.Type.DELETE)
+        && oneIn(3)) {
       path = "/v1/restaurants/" + world.restaurantOf(event.post()) + "/rating";
     } else if (dice < 7) {
       path = event.post().path() + (oneIn(4) ? "/counters" : "");

@@ -428,7 +428,9 @@ class CheckerTest {
   void aRefreshThatRepeatsItsTop() {
     save(EAST, Q);
     read(EAST, POSTS, Q);
-    add(Call.get(EAST, POSTS + "?newer_than=" + ModelCluster.token(Q)), ModelCluster.read(POSTS, List.of(Q), "s"));
+    add(
+        Call.get(EAST, POSTS + "?newer_than=" + ModelCluster.token(Q)),
+        ModelCluster.read(POSTS, List.of(Q), "s"));
     expect(FEED_ORDER);
   }
 

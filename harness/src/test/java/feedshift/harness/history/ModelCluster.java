@@ -132,10 +132,15 @@ final class ModelCluster {
               : counters(counts, parts[0], parts[1]);
     } else if (parts[2].equals("rating")) {
       List<Event> reviews =
-          feed(parts, Place.TOP, Place.BOTTOM, events).stream().filter(post -> post.type() == Event.Type.REVIEW).toList();
-      body.put("reviews", reviews.size()).put("stars", reviews.stream().mapToInt(Event::rating).sum());
+          feed(parts, Place.TOP, Place.BOTTOM, events).stream()
+              .filter(post -> post.type() == Event.Type.REVIEW)
+              .toList();
+      body.put("reviews", reviews.size())
+          .put("stars", reviews.stream().mapToInt(Event::rating).sum());
     } else if (parts[2].equals("follows")) {
-      body.put("follows", follows(Long.parseLong(parts[1]), events).getOrDefault(Long.parseLong(parts[3]), false));
+      body.put(
+          "follows",
+          follows(Long.parseLong(parts[1]), events).getOrDefault(Long.parseLong(parts[3]), false));
     } else if (parts.length == 4) {
       Identity identity = new Identity(Long.parseLong(parts[1]), Long.parseLong(parts[3]));
       Event post = posts(events).get(identity);
@@ -145,7 +150,12 @@ final class ModelCluster {
       body = entry(post, events, counts);
     } else {
       int limit = Integer.parseInt(parameter(path, "limit", "50"));
-      List<Event> feed = feed(parts, place(path, "cursor", Place.TOP), place(path, "newer_than", Place.BOTTOM), events);
+      List<Event> feed =
+          feed(
+              parts,
+              place(path, "cursor", Place.TOP),
+              place(path, "newer_than", Place.BOTTOM),
+              events);
       ArrayNode entries = body.putArray("entries");
       feed.stream().limit(limit).forEach(post -> entries.add(entry(post, events, counts)));
       Event last = feed.size() > limit ? feed.get(limit - 1) : null;
@@ -191,7 +201,8 @@ final class ModelCluster {
                 : follows.getOrDefault(post.actor(), false))
         .filter(post ->
             !deleted.contains(post.identity())
-                && top.isAbove(post.place()) && post.place().isAbove(floor))
+                && top.isAbove(post.place())
+                && post.place().isAbove(floor))
         .sorted(Comparator.comparing(Event::place).reversed())
         .toList();
   }

@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
@@ -83,7 +84,8 @@ public final class RealHost implements Host, AutoCloseable {
     background =
         threads.pool(
             "background",
-            Math.max(1, cores - 1),
+            // Until it serves, a row node has nothing to keep a core free for.
+            layout.node(node).roles().equals(List.of(Role.ROW)) ? cores : Math.max(1, cores - 1),
             () -> backgroundPriority.enroll(Linux.threadId()));
     transport.traffic().register(metrics);
     transport.encryption().register(metrics);

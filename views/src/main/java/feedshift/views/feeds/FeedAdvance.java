@@ -31,6 +31,9 @@ public final class FeedAdvance implements AutoCloseable {
   private final ChangedFeeds changed = new ChangedFeeds();
   private long followEvents;
 
+  /** Where the posts begin whose home feeds are yet to be written. */
+  private long partStart;
+
   public FeedAdvance(
       Sharding sharding, int shard, StepPosts posts, FanOutLimits limits, Workspace space) {
     this.sharding = sharding;
@@ -76,11 +79,10 @@ public final class FeedAdvance implements AutoCloseable {
               limits.mostFollowers(),
               run.table(FeedTables.FOLLOWS),
               outbox);
-      for (long partStart = 0; fanOut.joinBatch(); space.pacer().step()) {
+      for (; fanOut.joinBatch(); space.pacer().step()) {
         if (fanOut.postBytesPassed() - partStart > mostPostBytes) {
-          partStart = fanOut.postBytesPassed();
           try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
-            writeHomeFeeds(part);
+            writeHomeFeeds(part, fanOut.postBytesPassed());
             moreRuns.accept(part.finish());
           }
         }
@@ -89,14 +91,16 @@ public final class FeedAdvance implements AutoCloseable {
     follows.close();
     outbox.shared.write(
         Long.MAX_VALUE, run.table(FeedTables.SHARED_POSTS), changed.of(FeedTables.SHARED_POSTS));
-    writeHomeFeeds(run);
+    writeHomeFeeds(run, Long.MAX_VALUE);
     outbox.userPosts.write(
         Long.MAX_VALUE, run.table(FeedTables.USER_POSTS), changed.of(FeedTables.USER_POSTS));
     restaurants.write(run, changed.of(FeedTables.RESTAURANT));
     return changed;
   }
 
-  private void writeHomeFeeds(RunBuilder run) {
+  private void writeHomeFeeds(RunBuilder run, long partEnd) {
+    posts.changes().load(partStart, partEnd);
+    partStart = partEnd;
     long events = followEvents + posts.changes().size() / sharding.feedShards();
     long budget = limits.baseEntries() + events * limits.entriesPerEvent();
     int most = outbox.cost.mostPerDelivery(budget, limits.mostPerAuthor());

@@ -23,6 +23,9 @@ public final class PostTable implements AutoCloseable {
 
   static final int SLOT_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
+  /** Linux reads no more than its read-ahead for one request, and this is the usual setting. */
+  private static final int LOAD_BYTES = 128 << 10;
+
   private static final int TIME_BITS = 48;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
   private static final int TAG_MASK = (1 << RestaurantTag.BITS) - 1;
@@ -75,10 +78,22 @@ public final class PostTable implements AutoCloseable {
     return slots.get(LONG, at) + slots.get(LONG, ahead);
   }
 
+  /**
+   * Brings a stretch of a mapped table into memory with a few large reads. The spool's and the
+   * runs' writes push it out of the page cache, and it would come back one page at a time.
+   */
+  void load(long fromByte, long toByte) {
+    long end = Math.min(toByte, slots.byteSize());
+    for (long at = fromByte; slots.isMapped() && at < end; at += LOAD_BYTES) {
+      slots.asSlice(at, Math.min(LOAD_BYTES, end - at)).load();
+    }
+  }
+
   /** Walks the authors in the order of their ids. */
   final class Authors {
     private final Header head = new Header();
     private long slot;
+    private long loadedUntil;
 
     Authors() {
       readHead();
@@ -116,6 +131,10 @@ public final class PostTable implements AutoCloseable {
     }
 
     private void readHead() {
+      if (slot * SLOT_BYTES >= loadedUntil) {
+        loadedUntil = slot * SLOT_BYTES + LOAD_BYTES;
+        load(slot * SLOT_BYTES, loadedUntil);
+      }
       if (hasAuthor()) {
         read(slot, head);
       }

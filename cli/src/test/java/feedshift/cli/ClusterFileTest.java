@@ -81,6 +81,13 @@ class ClusterFileTest {
           "name" : "n1"     | "name" : "n0"            | two nodes are named n0
           "host" : "n1"     | "host" : "n0"            | n0 and n1 both use port 7400 on n0
           "host" : "n1",    | ''                       | node n1: host is missing
+          "secret" | "recent_identities":5, "secret" | recent_identities must be from 100000
+          "secret" | "archive":{"east":{"folder":"/a"}}, "secret" | archive.east.local_mb must be from 16
+          "secret" | "archive":{"west":{"local_mb":99,"folder":"a"}}, "secret" | archive.west.folder must be an absolute
+          "secret" | "archive":{"east":{"local_mb":99,"bucket":"b"}}, "secret" | archive.east needs a folder, or else endpoint
+          "secret" | "archive":{"east":{"local_mb":99,"folder":"/a","bucket":"b"}}, "secret" | not both
+          "secret" | "archive":{"folder":"/a"}, "secret" | unknown field archive.folder
+          "secret" | "archive":{"east":{"local_mb":99,"endpoint":"s3:9000","region":"r","bucket":"b","access_key":"a","secret_key":"s"}}, "secret" | archive.east.endpoint must be a URL
           http://           | ftp://                   | a gateway needs a url
           """)
   void namesWhatIsWrong(String right, String wrong, String message) throws IOException {

@@ -12,6 +12,7 @@ import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimObjectStore.State;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,30 @@ class ArchiveScenariosTest {
                       .lines()
                       .filter(line -> line.contains("\"author\":\"" + AUTHOR)))
               .hasSize(LIKES);
+          assertThat(s.app.answer(WEST, App.write(likes)).text())
+              .contains("\"duplicates\":" + LIKES);
+        });
+  }
+
+  @Test
+  void aLostDataCenterIsRefilledFromTheOthersArchive() {
+    play(
+        -3,
+        s -> {
+          s.runMillis(4000);
+          s.clients.losing(
+              WEST,
+              () -> {},
+              () -> {
+                int[] nodes = s.cluster.nodes(WEST);
+                s.cluster.kill(nodes);
+                Arrays.stream(nodes).forEach(node -> s.world.disk(node).wipe());
+                s.cluster.start(nodes);
+                s.runMillis(2000);
+                s.cluster.refill(WEST);
+              });
+          s.runMillis(4000);
+          s.operator.reach("start", "moved");
           assertThat(s.app.answer(WEST, App.write(likes)).text())
               .contains("\"duplicates\":" + LIKES);
         });

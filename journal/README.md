@@ -56,6 +56,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
+| [upgrades](upgrades.md) | records carry their lengths, and 0.1.0 is spoken to only across data centers |
 | [tls](tls.md) | mutual TLS by default, and what it costs |
 | [small-machines](small-machines.md) | background work gets fair turns on busy cores |
 | [sharing-cores](sharing-cores.md) | a move leaves cores idle, and only a node that serves nothing uses the idle priority |

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.engine.cache.ReadCache;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.BitSet;
@@ -142,6 +144,21 @@ class ColdReadTest {
       assertThat(ColdRead.fromMemory(() -> sumOf(snapshot, 1000))).isEqualTo(1000 * FILES);
       assertThatThrownBy(() -> ColdRead.fromMemory(() -> snapshot.row(ROWS, row(5))))
           .isInstanceOf(ColdRead.class);
+    }
+  }
+
+  @Test
+  void damageNeverEntersTheCache() {
+    SimDisk files = world.disk(0);
+    files.files().stream()
+        .filter(file -> file.endsWith(".rows"))
+        .forEach(file -> files.damage(file, 100, (int) files.size(file) / 2));
+    store.cache(new Store.Cache(List.of(CELLS), List.of(), Long.MAX_VALUE));
+    world.runFor(Duration.ofSeconds(1));
+    try (Snapshot snapshot = store.read(0)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> sumOf(snapshot, 100)).isInstanceOf(DamagedData.class);
+      }
     }
   }
 

@@ -69,14 +69,16 @@ final class Model {
             .isNull();
       } else if (Chunk.count(cell) > 0) {
         for (Chunk entry = new Chunk().open(cell); entry.next(); ) {
-          String shown = entry.time + " " + entry.author + " " + entry.isRemoval;
+          String shown = entry.time + " " + entry.author + " " + entry.tag + " " + entry.isRemoval;
           assertThat(into.put(entryKey(row, (int) entry.id), shown)).isNull();
         }
       }
     };
   }
 
-  /** A post is a number. Higher ones are newer, and each three have one time. */
+  /**
+   * A post is a number, which is also its tag. Higher ones are newer, and each three have one time.
+   */
   private static long time(int post) {
     return 1L + post / 3;
   }
@@ -93,8 +95,9 @@ final class Model {
   Map<CellKey, String> cells() {
     TreeMap<CellKey, String> cells = new TreeMap<>();
     feeds.forEach((row, feed) ->
-        feed.forEach(
-            post -> cells.put(entryKey(row, post), time(post) + " " + author(post) + " false")));
+        feed.forEach(post ->
+            cells.put(
+                entryKey(row, post), time(post) + " " + author(post) + " " + post + " false")));
     numbers.forEach((key, number) -> cells.put(key, HexFormat.of().formatHex(encode(key, number))));
     return cells;
   }
@@ -139,7 +142,7 @@ final class Model {
         if (!isRemoval) {
           feed.add(post);
         }
-        writer.add(time(post), post, author(post), 0, isRemoval);
+        writer.add(time(post), post, author(post), post, isRemoval);
       }
       writer.finish();
     }

@@ -251,7 +251,10 @@ public final class SimWorld {
   }
 
   void crashed(SimHost host, Throwable cause) {
-    if (host.isAlive()) {
+    if (host.isAlive() && cause instanceof SimDisk.PowerCut) {
+      // A future has caught it on its way to runOn.
+      powerLoss(host.node());
+    } else if (host.isAlive()) {
       kill(host.node());
       // Not called in place, where the crashing code could catch the test's failure.
       agenda.addFirst(() -> onCrash.accept(host.node(), cause));

@@ -102,6 +102,17 @@ class SimWorldTest {
   }
 
   @Test
+  void aPowerCutInsideAFutureIsNoCrash() {
+    Host host = world.host(1);
+    world.disk(1).cutPowerAfter(0);
+    var _ =
+        CompletableFuture.runAsync(() -> host.disk().open("first"), host.workers())
+            .whenComplete((_, failure) -> host.crash(failure.getCause()));
+    world.runFor(SECOND);
+    assertThat(world.isUp(1)).isFalse();
+  }
+
+  @Test
   void aClockJumpMovesOneWallClockOnly() {
     long before = world.host(0).nanoTime();
     world.jumpClock(0, Duration.ofSeconds(-5));

@@ -341,6 +341,40 @@ class RecoveryScenariosTest {
         });
   }
 
+  /** No row copy is left to fall back on, so all are replayed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyRowCopyIsDamagedWhileItServes(boolean isFoundByReads) {
+    int posts = 20_000;
+    Scenario.play(
+        12,
+        LARGE_HEAP,
+        s -> {
+          App app = s.app;
+          app.save(EAST, app.follow(READER, 1, AUTHOR));
+          app.save(EAST, App.each(0, posts, id -> app.checkin(AUTHOR, 2 * id, App.RESTAURANT)));
+          s.operator.reach("start", "moved");
+          s.runMillis(31_000); // until the copies are in files
+          s.clients.excusing(() -> {
+            for (int node : s.east(Role.ROW)) {
+              SimDisk disk = s.world.disk(node);
+              disk.files().stream()
+                  .filter(file -> file.matches("rows/shard-.*rows") && disk.size(file) > 10_000)
+                  .forEach(file -> disk.damage(file, 100, (int) disk.size(file) * 9 / 10));
+            }
+            if (isFoundByReads) {
+              assertThat(app.feed(EAST, READERS_FEED)).hasSize(posts);
+            }
+            app.save(
+                EAST, App.each(0, posts, id -> app.checkin(AUTHOR, 2 * id + 1, App.RESTAURANT)));
+            s.runMillis(3000);
+            s.inBothOnceFresh(dc -> assertThat(app.feed(dc, READERS_FEED)).hasSize(2 * posts));
+          });
+          s.operator.verify(EAST);
+          assertThat(s.cluster.diary.text()).contains("will be replayed from the log");
+        });
+  }
+
   /** Appends zeros, random bytes, or the start of a real record, by {@code kind}. */
   private static void tearNewestSegments(Scenario s, SimDisk disk, int kind) {
     for (int partition = 0; partition < s.cluster.layout.partitions(); partition++) {

@@ -2,6 +2,7 @@ package feedshift.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.Dc;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.FeedKey;
@@ -102,6 +103,16 @@ class HeavyEventsTest {
     add(2, EventType.FOLLOW, AUTHOR, 0);
     bytesOfLastStep();
     assertThat(rig.feed(FeedKind.HOME, 2, 50)).containsExactly(new FeedKey(EPOCH + 2, 2, AUTHOR));
+  }
+
+  @Test
+  void repeatedDeletesOfOnePostLeaveOneRecord() {
+    add(AUTHOR, EventType.CHECKIN, 7, 0);
+    endStep();
+    IntStream.range(0, 1000).forEach(_ -> add(AUTHOR, EventType.DELETE, AUTHOR, 0));
+    bytesOfLastStep();
+    assertThat(rig.feed(FeedKind.POSTS, AUTHOR, 50)).isEmpty();
+    assertThat(rig.eventsWithSiblings(Dc.EAST)).containsExactlyInAnyOrder(0L, 1L);
   }
 
   private void add(long actor, EventType type, long subject, long post) {

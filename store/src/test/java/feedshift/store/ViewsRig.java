@@ -1,5 +1,7 @@
 package feedshift.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import feedshift.core.Dc;
 import feedshift.core.Event;
 import feedshift.core.EventView;
@@ -8,6 +10,7 @@ import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
+import feedshift.core.RestaurantTag;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.engine.RowStore;
@@ -41,10 +44,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** One partition's log and directory with a copy of each shard, driven without a network. */
@@ -61,6 +65,9 @@ final class ViewsRig {
   private final Store[] stores;
   private final Place[] reached;
 
+  /** The tags that an entry may have. Rivals with one time share an entry. */
+  private final Map<FeedKey, List<Integer>> tags = new HashMap<>();
+
   /** Takes the east's stream and the west's. The directory learns them in random pieces. */
   ViewsRig(
       Host host,
@@ -71,6 +78,14 @@ final class ViewsRig {
     this.sharding = sharding;
     this.streams = streams;
     end = new Place(streams.get(0).size(), streams.get(1).size());
+    streams.stream()
+        .flatMap(List::stream)
+        .map(Logged::event)
+        .filter(event -> event.type().isPost())
+        .forEach(post ->
+            tags.computeIfAbsent(
+                    new FeedKey(post.time(), post.id(), post.actor()), _ -> new ArrayList<>())
+                .add(RestaurantTag.of(post.subject(), sharding)));
     stores = new Store[sharding.count()];
     Arrays.setAll(stores, opener);
     reached = new Place[stores.length];
@@ -173,6 +188,13 @@ final class ViewsRig {
     }
   }
 
+  /** The offsets of a stream's events that share a post with another event in the directory. */
+  List<Long> eventsWithSiblings(Dc stream) {
+    try (Snapshot records = directory.pin(directory.version())) {
+      return List.copyOf(new PostDirectory(records).siblings(stream, START, end).keySet());
+    }
+  }
+
   Snapshot newest(int shard) {
     return stores[shard].pin(stores[shard].version());
   }
@@ -220,7 +242,10 @@ final class ViewsRig {
         }
       }
       long[] page = FeedEntries.merge(row.entries(), referred.entries(), limit);
-      IntStream.range(0, FeedEntries.count(page)).forEach(i -> feed.add(FeedEntries.key(page, i)));
+      for (int i = 0; i < FeedEntries.count(page); i++) {
+        feed.add(FeedEntries.key(page, i));
+        assertThat(tags.get(feed.getLast())).contains(FeedEntries.tag(page, i));
+      }
       if (FeedEntries.count(page) < limit) {
         return feed;
       }

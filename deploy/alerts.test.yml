@@ -222,3 +222,16 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftCertificateEnding", severity="ticket"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftCertificateAboutToEnd", severity="page"}'}
+
+  - name: a list node is nearly full
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'feedshift_control_list_fullness{dc="east"}', values: 0.65x40}
+      - {series: 'feedshift_control_list_fullness{dc="west"}', values: 0.5x40}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreFilling", severity="ticket", dc="east"}'}

@@ -187,12 +187,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps over 85% of its heap in use."
           runbook: docs/runbook.md#a-heap-is-full
-      - alert: FeedshiftPostsRunningOut
-        expr: max by (dc) (feedshift_control_posts) > 1.6e9
+      - alert: FeedshiftListStoreFilling
+        expr: max by (dc) (feedshift_control_list_fullness) > 0.6
         labels: {severity: ticket}
         annotations:
-          summary: "The stores in {{ $labels.dc }} hold 80% of the two billion posts that they can."
-          runbook: docs/runbook.md#the-cluster-holds-two-billion-posts
+          summary: "A list node in {{ $labels.dc }} is nearly full, and posts and follows will be refused."
+          runbook: docs/runbook.md#the-list-store-is-full
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

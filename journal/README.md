@@ -48,6 +48,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 
 | entry | decision |
 | --- | --- |
+| [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
+| [flow-control](flow-control.md) | one price list for the stores' time |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |

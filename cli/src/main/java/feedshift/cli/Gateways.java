@@ -103,6 +103,8 @@ final class Gateways {
   private <T> T call(String path, @Nullable String contentType, byte[] body, Reader<T> reader)
       throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
+    // A cluster that only asks a request to slow down is working through it.
+    Deadline throttling = Deadline.after(patience.multipliedBy(10));
     int untrusted = 0;
     for (int attempt = 1, gateway = preferred.get();
         ;
@@ -131,6 +133,9 @@ final class Gateways {
         }
         restMillis = Math.clamp(1000 * connection.getHeaderFieldLong("Retry-After", 1), 50, 10_000);
         trouble = status + " " + detail(answer.json());
+        if (status == 429 && !throttling.hasPassed()) {
+          deadline = Deadline.after(patience);
+        }
       } catch (IOException e) {
         boolean isUntrusted = e.getCause() instanceof CertificateException;
         untrusted += isUntrusted ? 1 : 0;

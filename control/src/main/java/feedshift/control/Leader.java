@@ -21,8 +21,10 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,7 @@ final class Leader {
   private boolean decisionDue;
   private boolean raiseDue;
   private boolean resigned;
-  private String lastWarning = "";
+  private final Set<String> warnings = new HashSet<>();
   private long warnedAt;
 
   Leader(
@@ -162,10 +164,11 @@ final class Leader {
     metrics.showListFullness(memory.fullness());
     tellRemote(PeerApi.ROOM, new PeerApi.Room(memory.noRoomHere()));
     String warning = memory.warning();
-    if (!warning.isEmpty()
-        && (!warning.equals(lastWarning) || now() - warnedAt > WARNING_GAP_MILLIS)) {
+    if (now() - warnedAt > WARNING_GAP_MILLIS) {
+      warnings.clear();
+    }
+    if (!warning.isEmpty() && warnings.add(warning)) {
       LOG.warn("{}", warning);
-      lastWarning = warning;
       warnedAt = now();
     }
   }

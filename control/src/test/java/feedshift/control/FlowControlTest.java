@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.control.FlowModel.Side;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
+import feedshift.control.flow.ListMemory;
 import feedshift.core.FlowApi;
 import feedshift.core.FlowApi.Load;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +123,21 @@ class FlowControlTest {
 
     flow.step(200, 2000, 0, 0);
     assertThat(flow.writeGate().largestLiveNanos()).isZero();
+  }
+
+  @Test
+  void anImportSlowsBeforeItOverfillsAListNode() {
+    var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
+    long free = east.flow.paceBulk(held).nanosPerUnit()[0];
+    ListMemory memory = east.flow.listMemory();
+
+    for (double fullness : new double[] {0.52, 0.55, 0.58, 0.61}) {
+      memory.update(List.of(new ListMemory.Node("list", fullness, true)));
+    }
+    assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isGreaterThan(40 * free);
+
+    memory.update(List.of(new ListMemory.Node("list", 0.61, true)));
+    assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
   }
 
   @Test

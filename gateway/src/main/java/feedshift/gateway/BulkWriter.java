@@ -33,7 +33,7 @@ final class BulkWriter {
   /** A request is answered before its client gives up, and the client sends it again. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
 
-  private static final long LONGEST_REQUEST_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long LONGEST_REQUEST_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Host host;
   private final Loop loop;

@@ -118,7 +118,9 @@ final class PartitionWriter {
 
   private boolean hasRoom() {
     if (!needsDetour()) {
-      return flights.size() < MAX_IN_FLIGHT;
+      // A gateway has only a few slices of bulk writes out, and they take no live write's place.
+      return waiting.element().isBulk
+          || flights.stream().filter(flight -> !flight.isBulk()).count() < MAX_IN_FLIGHT;
     }
     return flights.size() < MAX_WITH_OVERTAKEN
         && flights.stream().filter(flight -> !flight.isOvertaken).count() < MAX_IN_FLIGHT;
@@ -126,7 +128,7 @@ final class PartitionWriter {
 
   /**
    * Tries the detour each time that the silence has doubled. An import is left alone, since the
-   * leader holds it back on purpose.
+   * leader may take long to look its old identities up.
    */
   private void testLink() {
     Flight last = flights.getLast();
@@ -173,6 +175,7 @@ final class PartitionWriter {
       Flight flight = new Flight();
       ByteWriter events = new ByteWriter();
       boolean isRestore = waiting.element().isRestore;
+      boolean isBulk = waiting.element().isBulk;
       do {
         Write write = waiting.remove();
         write.attempts++;
@@ -180,6 +183,7 @@ final class PartitionWriter {
         events.put(write.part.events().array(), 0, write.part.events().size());
       } while (!waiting.isEmpty()
           && waiting.element().isRestore == isRestore
+          && waiting.element().isBulk == isBulk
           && events.size() + waiting.element().part.events().size() <= MERGED_BYTES);
       flights.add(flight);
       lastAskedNanos = flight.sentNanos;
@@ -288,7 +292,7 @@ final class PartitionWriter {
     boolean isOvertaken;
 
     boolean isBulk() {
-      return writes.stream().anyMatch(write -> write.isBulk);
+      return writes.getFirst().isBulk;
     }
 
     @Override

@@ -13,6 +13,8 @@
  *       from {@link VisibleCuts}, checks its {@link Freshness}, and lays the viewer's {@link
  *       Overlay} over it. An {@link Answer}, such as {@link PageAnswer}, names the keys whose
  *       {@link Values} a {@link Gather} fetches.
+ *   <li>Limits: {@link HttpConnections} bounds what connections hold, {@link ReadAdmission} the
+ *       reads at work, and {@link LargeGathers} large pages. {@link BulkWriter} paces imports.
  *   <li>Whom to ask: {@link StoreRoutes} gives a shard's {@link Route}, {@link Replicas} ranks its
  *       nodes, and a {@link HedgedCall} asks them.
  *   <li>Hubs, in large clusters: {@link HubRole} runs a {@link CutBatcher}, an {@link AppendMerger}

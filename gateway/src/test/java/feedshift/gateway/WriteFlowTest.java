@@ -37,10 +37,9 @@ class WriteFlowTest {
 
   @Test
   void aBulkWriteThatTakesTooLongGets429AndGetsFurtherWhenSentAgain() {
-    cluster.bulkNanosPerUnit = 30 * MILLI;
+    cluster.bulkNanosPerUnit = 12 * MILLI;
 
     var first = start(1, 1000);
-    sim.world.runFor(Duration.ofSeconds(15));
     assertThat(sim.await(first).status()).isEqualTo(429);
     int saved = savedBy(1).size();
     Reply again = sim.await(start(1, 1000));

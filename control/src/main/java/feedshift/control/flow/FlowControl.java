@@ -255,6 +255,9 @@ public final class FlowControl {
   }
 
   private long bulkPressure() {
+    if (listMemory.isAboutToFill()) {
+      return BULK_STOP_LAG;
+    }
     return Math.max(addedLag + mirrorWait, isRecent(remoteLagAt) ? remoteLag : 0);
   }
 

@@ -16,6 +16,8 @@ public final class ListMemory {
   /** Once its shards have moved, a node's copies still grow until they are freed. */
   static final double FULL_ONCE_MOVED = 0.75;
 
+  private static final int PERIODS_AHEAD = 4;
+
   /** The other side's word stands through a short partition, whose backlog it will have to take. */
   private static final long HEEDED_MILLIS = 60_000;
 
@@ -29,6 +31,8 @@ public final class ListMemory {
 
   private final Dc dc;
   private double fullness;
+  private double servingFullness;
+  private double growthPerPeriod;
   private String noRoomHere = "";
   private String noRoomAbroad = "";
   private long heardAt;
@@ -37,7 +41,14 @@ public final class ListMemory {
     this.dc = dc;
   }
 
+  /** Call once in each {@link BackgroundPace#PERIOD}. */
   public void update(List<Node> nodes) {
+    double serving =
+        nodes.stream().filter(Node::serves).mapToDouble(Node::fullness).max().orElse(0);
+    // A fall, or the first report, says nothing about how fast it fills.
+    double growth = servingFullness == 0 ? 0 : Math.max(0, serving - servingFullness);
+    growthPerPeriod += (growth - growthPerPeriod) / 2;
+    servingFullness = serving;
     fullness = nodes.stream().mapToDouble(Node::fullness).max().orElse(0);
     noRoomHere =
         nodes.stream()
@@ -57,6 +68,11 @@ public final class ListMemory {
   /** The share of its heap that the fullest node's data takes. */
   public double fullness() {
     return fullness;
+  }
+
+  /** Whether it will be full before writes that are let through now have arrived. */
+  boolean isAboutToFill() {
+    return servingFullness + PERIODS_AHEAD * growthPerPeriod >= FULL;
   }
 
   /** Why this data center has no room, or empty. */

@@ -1,0 +1,46 @@
+# One flow control
+
+## The problem
+
+Release 0.1.0 acted on store lag in the log's leader, in the cut planner and in the backfill's throttle, counting bytes, events and
+milliseconds. An import of check-ins by users with 100 followers each was saved in 2 s and stalled both data centers for over 10. Its pace had
+been learned on the follows before it, and lag showed the difference only once the events were acknowledged.
+
+## The design
+
+Control prices three kinds of event in the stores' time, and lowers a price only while work of that kind is held back and the stores
+keep up. An unused price returns to its cautious start. Gateways slice and pace bulk writes, so the log has no flow control and
+a live write never queues behind a held one. Log leaders report what mirrored events consist of, so a backlog is priced the same way.
+
+Stores report nothing new for this. Counting their entries would miss the cost of a cold disk or a slow core, and lag
+has both.
+
+## What failed
+
+We tuned it on a model of two data centers, which is now `FlowControlTest`. The figures are the longest time from an
+event's acknowledgement until it is applied on both sides, and the share of the stores' time that the import gets.
+
+| version | 40 µs a post | the other side five times slower | 1,000 µs a post |
+| --- | --- | --- | --- |
+| a target lag of 300 ms, one speed of learning | 2.3 s | 4.1 s | |
+| 150 ms over the machine's own lag, its recent peak, and slow learning near the limit | 0.9 s, 90% | 2.1 s, 88% | 5.1 s, 87% |
+| 120 ms, and a slow start | 0.9 s, 89% | 1.1 s, 88% | 6.7 s, 79% |
+| the slow start also backs off | 0.9 s, 89% | 1.1 s, 88% | 0.8 s, 89% |
+
+Lag is the age of the oldest unapplied cut, so it shows half of a backlog that grows at twice the stores' speed, and falls to
+nothing between two large cuts. That is why the first target was too high.
+
+A price is still an average. An import that turns at full speed from authors without followers to authors with many overshoots,
+and only the bound on a step limits that.
+
+## A full list store
+
+On a real cluster the first version stopped an import at 77% of the list node's heap, not 70%: half a second of writes
+was on its way. Bulk writes now slow when a second's growth would fill the node. The copies' own count of bytes was within 6% of the live heap.
+
+## The backfill
+
+The old rule needed two bad periods of 250 ms running, each with several slow acknowledgements. A disk that stalls once a second never meets
+the first condition, and light traffic never the second. Slow acknowledgements beyond one in a hundred now add up to a debt, and the
+pace cannot rise until it is paid. The floor went from 10% to 3%. `BackgroundPaceTest` has both cases. The price is a slower move on a machine whose stalls
+begin with the move for another reason.

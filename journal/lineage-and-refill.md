@@ -55,4 +55,6 @@ fault keeps from hearing of a refill can cause one needless 409.
 My first refill on real processes never ended. After a start, a leader appended nothing until control had confirmed
 its log, and control makes no cuts until the refill is done. Only home writes wait for that now.
 
-I did not measure a refill at scale. Each partition copies one answer of up to 6 MiB a round trip.
+A refill of a million events took 17 s from the command to ready, on eight processes with TLS on one very busy machine, in one
+run. The survivor answered all 105 reads that were made meanwhile. I did not measure one at scale. Each partition copies one answer
+of up to 6 MiB a round trip.

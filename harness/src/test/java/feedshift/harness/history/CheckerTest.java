@@ -447,6 +447,47 @@ class CheckerTest {
     expect(OWN_WRITES);
   }
 
+  @Test
+  void aLossExcusesItsOwnSidesLastWrites() {
+    save(WEST, P);
+    lose(WEST);
+    finalRead(EAST, COUNTERS);
+    finalRead(WEST, COUNTERS);
+    expect();
+  }
+
+  @Test
+  void aLossExcusesNoEarlierWrite() {
+    save(WEST, P);
+    pass(4);
+    lose(WEST);
+    finalRead(EAST, COUNTERS);
+    finalRead(WEST, COUNTERS);
+    expect(NEVER_LOST);
+  }
+
+  @Test
+  void aLossExcusesNothingOnTheOtherSide() {
+    save(EAST, P);
+    add(write(EAST, Q), reply(503, ""));
+    lose(WEST);
+    finalRead(EAST, COUNTERS);
+    finalRead(WEST, COUNTERS);
+    expect(NEVER_LOST, WRITES_TAKEN);
+  }
+
+  @Test
+  void aSessionThatLostNothingIsRefused() {
+    lose(WEST);
+    add(Call.get(EAST, COUNTERS).inSession(1, "s"), reply(409, "{}"));
+    expect(WELL_FORMED);
+  }
+
+  private void lose(int dc) {
+    faults.add(new Fault("loss", Fault.Reach.LOSS, now, now, dc));
+    pass(20);
+  }
+
   private void export(String query, String position, Event... events) {
     add(Call.get(EAST, Call.EXPORT_PATH + query), ModelCluster.export(position, List.of(events)));
   }

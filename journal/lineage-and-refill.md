@@ -20,6 +20,10 @@ with every home event recorded as mirrored. The index now also has an empty file
 A foreign log is never wiped by the node. Two replicas with the same foreign folder would outvote the real one, so the
 minority only stays out, and control's lineage keeps the majority from answering. Derived data is rebuilt.
 
+One seed in 700 then found a way round all of this. A replica that was rightly kept out of Raft still told control how long its log
+was, and control made a cut of events that did not exist. My scripted test had missed it, since its foreign log was the shorter one.
+A replica now reports nothing until it is proven.
+
 ## Who stops
 
 The other data center is the only witness that outlives all of a side's disks, but a witness can be the impostor. In

@@ -30,6 +30,7 @@ final class ControlLink {
   private final Loop loop;
   private final RecentEntries recent;
   private final Witnesses witnesses;
+  private final Provenance provenance;
   private final LeaderFinder control;
   private final long gapNanos;
 
@@ -48,11 +49,17 @@ final class ControlLink {
 
   private boolean stopped;
 
-  ControlLink(Partition partition, Loop loop, RecentEntries recent, Witnesses witnesses) {
+  ControlLink(
+      Partition partition,
+      Loop loop,
+      RecentEntries recent,
+      Witnesses witnesses,
+      Provenance provenance) {
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
     this.witnesses = witnesses;
+    this.provenance = provenance;
     int[] controlNodes = partition.layout().nodes(partition.home(), Role.CONTROL);
     Arrays.stream(controlNodes).forEach(loop::keepWarm);
     control = new LeaderFinder(controlNodes);
@@ -93,6 +100,10 @@ final class ControlLink {
 
   /** Reports if there is news, or a heartbeat is due. */
   void report() {
+    // Control makes cuts of whatever it is told, so a foreign log's length must never reach it.
+    if (!provenance.isProven()) {
+      return;
+    }
     Place committed = recent.committed().place();
     if (busy || stopped || (committed.equals(reported) && now() - sentAt < HEARTBEAT_NANOS)) {
       return;

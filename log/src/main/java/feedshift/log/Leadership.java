@@ -87,6 +87,7 @@ final class Leadership {
       Inbox inbox,
       DiskReserve diskReserve,
       Witnesses witnesses,
+      Provenance provenance,
       boolean awaitsControl,
       BooleanSupplier mayMirror) {
     this.partition = partition;
@@ -101,7 +102,7 @@ final class Leadership {
     homeLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
 
-    control = new ControlLink(partition, loop, recent, witnesses);
+    control = new ControlLink(partition, loop, recent, witnesses, provenance);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror = new Mirror(partition, loop, tail, mayMirror, this::appendWaiting);
     mirror.pull();

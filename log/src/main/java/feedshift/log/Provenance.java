@@ -61,6 +61,10 @@ final class Provenance {
     return state == null ? 0 : state.lineage();
   }
 
+  boolean isProven() {
+    return provenState() != null;
+  }
+
   boolean isServing() {
     DcState state = provenState();
     return state != null && state.isServing();

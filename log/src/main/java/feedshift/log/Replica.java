@@ -88,7 +88,7 @@ final class Replica implements ReplicatedLog.Listener {
     diskReserve = new DiskReserve(host);
     diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);
     handedOverAt = host.nanoTime();
-    inquiry = new ControlLink(partition, loop, recent, witnesses);
+    inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
 
   void join(RaftGroups groups, int[] members) {
@@ -196,7 +196,7 @@ final class Replica implements ReplicatedLog.Listener {
     if (inquiry != null) {
       inquiry.stop();
     }
-    inquiry = new ControlLink(partition, loop, recent, witnesses);
+    inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
     inquiry.report();
   }
 
@@ -257,6 +257,7 @@ final class Replica implements ReplicatedLog.Listener {
               inbox,
               diskReserve,
               witnesses,
+              provenance,
               inquiry != null && !inquiry.hasReported(),
               () -> provenance.isLinked() || (isFilled && provenance.isRefilling()));
     }

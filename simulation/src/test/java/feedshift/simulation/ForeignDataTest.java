@@ -159,7 +159,8 @@ class ForeignDataTest {
     "false, east-log-0/log-1, log-0, belongs to group 1"
   })
   void aForeignLogIsRefused(boolean ofNamesake, String from, String to, String complaint) {
-    Folders foreign = foreignFolders(ofNamesake);
+    // It is longer than the real one, so that control would make cuts of events that do not exist.
+    Folders foreign = foreignFolders(ofNamesake, 2 * USERS * CHECK_INS);
     int node = cluster.nodes(EAST, to.equals("control") ? Role.CONTROL : Role.LOG)[0];
     cluster.kill(node);
     foreign.put(from, cluster, node, to);
@@ -232,10 +233,14 @@ class ForeignDataTest {
 
   /** Saves events and moves to the row store, and gives folders that the east's are not. */
   private Folders foreignFolders(boolean ofNamesake) {
+    return foreignFolders(ofNamesake, 100);
+  }
+
+  private Folders foreignFolders(boolean ofNamesake, int checkIns) {
     saveRound(EAST);
     saveRound(WEST);
     new Operator(cluster).reach("start", "moved");
-    return ofNamesake ? Folders.ofNamesake(cluster, 100) : Folders.of(cluster);
+    return ofNamesake ? Folders.ofNamesake(cluster, checkIns) : Folders.of(cluster);
   }
 
   private void assertRefusedUntilEmptied(int node, String complaint) {

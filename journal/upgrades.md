@@ -29,7 +29,7 @@ The shapes of the six calls were read from the classes of 2d98a11 by reflection,
 Each run started a local cluster of 2d98a11 under the fault run's traffic, at about 150 calls a second, with cursors and sessions that change sides. It stopped the
 west, started it on 0.2.0, ran mixed for 30 s, and did the same to the east. The history checker then checked every answer, and final reads of everything.
 Only the stopped side's outage was excused, so the mixed time had to meet the 3 s of freshness in both directions. The machine was
-overloaded by other work, with a load of about 80 on 32 cores.
+overloaded by other work, with a load of 80 to 120 on 32 cores.
 
 | state at the upgrade | build | west, east back in | answers checked | wrong | calls while mixed | of those, failed | calls to the other side during the outages | of those, failed |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -37,6 +37,11 @@ overloaded by other work, with a load of about 80 on 32 cores.
 | moved; rolled back afterwards | 5de25c5 | 23 s, 19 s | 20,387 | 0 | 4,251 | 0 | 2,584 | 0 |
 | finished, list nodes gone | 5de25c5 | 13 s, 12 s | 16,732 | 0 | 4,262 | 0 | 1,605 | 0 |
 | the same, row nodes 30 s late | 5de25c5 | 38 s, 37 s | 22,968 | 0 | 4,291 | 0 | 5,188 | 0 |
+| moved; rolled back afterwards | 6c49f3d | 23 s, 18 s | 20,684 | 0 | 4,292 | 0 | 2,522 | 0 |
+| finished, row nodes 30 s late | 6c49f3d | 46 s, 45 s | 25,067 | 0 | 4,523 | 0 | 6,112 | 12 |
+
+All twelve failed calls carried a session. Such a read gets 503 while what it has written or seen is only on the stopped side, and these runs did not send the
+traffic away before the stop, as the steps do.
 
 The late row nodes stand in for a long replay. The worry was that a side which takes writes but has no store would make no cuts, so that
 the other side's reads would fail for want of fresh events. They did not. These clusters held a few thousand events: the time to upgrade a large one was not measured,

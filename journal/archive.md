@@ -21,6 +21,25 @@ None of the alternatives below was built, so they have no figures.
 Control uses the same machinery without an archive: it deletes segments behind its checkpoint. A replica that is too far behind takes a peer's state and its last two entries,
 so Raft restarts from entries that it holds, as it always did.
 
+## Measured
+
+One run of ten minutes on a local cluster, with `bench --scale small --rate-factor 60 --rollback`: 11,300 events a second, `local_mb` 48 and `recent_identities` 100,000.
+The east used SeaweedFS and the west a folder. Both archives were away from second 105 to 151, an eastern log node was killed and emptied at 196, and the move began at about 280.
+
+| one western log node, at second | 60 | 151 | 166 | 308 | 580 |
+| --- | --- | --- | --- | --- | --- |
+| archived, MB | 32 | 74 | 129 | 254 | 476 |
+| local, MB | 37 | 78 | 37 | 44 | 63 |
+| of that, the log | 14 | 38 | 7 | 4 | 4 |
+| identities | 17 | 29 | 19 | 21 | 25 |
+| the post directory | 4 | 9 | 10 | 18 | 32 |
+| descriptors | 249 | 234 | 243 | 239 | 252 |
+| resident memory, MB | 625 | 632 | 633 | 643 | 647 |
+
+The log stayed small, but the node passed its limit from about second 380, because the post directory and the posts' identities never leave it. The emptied node was ready after 20 s. None of 7.1 million checks
+was wrong, and no read failed. Ten writes were refused, the first five of them at the kill, and 424 went unanswered, the first five of them in the warm-up. The machine's load average was over 100 on 32 cores,
+so the latencies say nothing: page p99 was 137 ms. The cost of a move from the archive, against one from local disks, has not been measured.
+
 ## What went wrong on the way
 
 - A gateway merges many requests into one append, and has two in flight. So one old event would have held fresh ones behind the archive. The leader now refuses such an append at once, and the

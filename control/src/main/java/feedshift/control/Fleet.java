@@ -334,7 +334,7 @@ final class Fleet {
     List<ListMemory.Node> nodes = new ArrayList<>();
     bytes.forEach((member, held) -> {
       if (layout.node(member.node).heapMb() > 0) {
-        double fullness = (double) held / member.heapBytes;
+        double fullness = ListMemory.fullness(held, member.heapBytes);
         nodes.add(
             new ListMemory.Node(layout.nameOf(member.node), fullness, serving.contains(member)));
       }

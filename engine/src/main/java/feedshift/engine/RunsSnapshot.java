@@ -62,6 +62,15 @@ public final class RunsSnapshot implements Snapshot {
   }
 
   @Override
+  public void expectAll(Table table, Pacer pacer) {
+    for (Run run : runs) {
+      if (run instanceof FileRun) {
+        Runs.scan(table, List.of(run), (_, _, _, _, _) -> {}, pacer);
+      }
+    }
+  }
+
+  @Override
   public void expect(Table table, long[] rows, int count) {
     Lookups lookups = new Lookups(count);
     for (int i = 0; i < count; i++) {

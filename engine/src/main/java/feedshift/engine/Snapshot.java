@@ -36,6 +36,9 @@ public interface Snapshot extends AutoCloseable {
    */
   default void expect(Table table, long[] rows, int count) {}
 
+  /** A hint that much of a table is about to be read, which a disk gives far sooner in order. */
+  default void expectAll(Table table, Pacer pacer) {}
+
   /**
    * Marks those of the first {@code count} keys that may exist, and starts their disk reads. The
    * others certainly do not. For keys that are mostly absent this is far cheaper than reading each.

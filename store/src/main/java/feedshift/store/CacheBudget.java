@@ -6,6 +6,9 @@ import feedshift.views.Tables;
 
 /** How a store node divides its heap. None of the parts grows with the data. */
 final class CacheBudget {
+  private static final long MOST_SPOOL_BYTES = 256 << 20;
+  private static final long MOST_SORTING_BYTES = 1 << 30;
+
   private CacheBudget() {}
 
   static long relayDuringReplay(Host host) {
@@ -18,12 +21,14 @@ final class CacheBudget {
 
   /** For the changes that a step has fetched, and as much again for the sort of its posts. */
   static long spool(Host host, boolean isReplay) {
-    return host.heapBytes() / (isReplay ? 12 : 32);
+    return Math.min(host.heapBytes() / (isReplay ? 12 : 32), MOST_SPOOL_BYTES);
   }
 
   /** For all the shards that a step builds at once. A list node's heap is mostly its data. */
   static long sorting(Host host, Role role, boolean isReplay) {
-    return host.heapBytes() / (isReplay && role == Role.ROW ? 3 : 8);
+    return isReplay && role == Role.ROW
+        ? host.heapBytes() / 3
+        : Math.min(host.heapBytes() / 8, MOST_SORTING_BYTES);
   }
 
   /** Has a live copy preload its share of half the node's cache. The rest is for cells. */

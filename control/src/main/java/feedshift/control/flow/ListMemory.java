@@ -13,6 +13,9 @@ public final class ListMemory {
 
   static final double FULL = 0.7;
 
+  /** A rebuild and the collector need no more than this beside the data, however large that is. */
+  private static final long MOST_RESERVED_BYTES = 2560L << 20;
+
   /** Once its shards have moved, a node's copies still grow until they are freed. */
   static final double FULL_ONCE_MOVED = 0.75;
 
@@ -36,6 +39,11 @@ public final class ListMemory {
   private String noRoomHere = "";
   private String noRoomAbroad = "";
   private long heardAt;
+
+  /** The share of a node's heap that its data takes, where a large heap counts as larger still. */
+  public static double fullness(long dataBytes, long heapBytes) {
+    return dataBytes / Math.max(heapBytes, (heapBytes - MOST_RESERVED_BYTES) / FULL);
+  }
 
   ListMemory(Dc dc) {
     this.dc = dc;

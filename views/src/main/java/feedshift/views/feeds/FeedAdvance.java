@@ -20,6 +20,11 @@ public final class FeedAdvance implements AutoCloseable {
 
   private static final int USUAL_FOLLOWERS = 32;
 
+  /** So many look-ups, and one for every so many bytes of a shard, reach most of its follows. */
+  private static final int MANY_LOOKUPS = 50_000;
+
+  private static final int STORE_BYTES_PER_LOOKUP = 16 << 10;
+
   private final Sharding sharding;
   private final int shard;
   private final StepPosts posts;
@@ -70,6 +75,10 @@ public final class FeedAdvance implements AutoCloseable {
       Store store, RunBuilder run, long mostPostBytes, Consumer<Run> moreRuns) {
     try (Snapshot before =
         posts.isFromStart() ? null : Objects.requireNonNull(store.pin(store.version()))) {
+      long lookups = posts.changes().size();
+      if (before != null && lookups > MANY_LOOKUPS && lookups * STORE_BYTES_PER_LOOKUP > store.bytes()) {
+        before.expectAll(FeedTables.FOLLOWS, space.pacer());
+      }
       FanOut fanOut =
           new FanOut(
               posts,

@@ -35,6 +35,13 @@ public final class FlowControl {
 
   private static final long BULK_STOP_LAG = 320;
   private static final long MIRROR_STOP_LAG = 350;
+
+  /**
+   * A cut is heard of before its events have crossed the link and been saved again. That takes a
+   * few round trips however idle the stores are, so only a longer wait is a backlog.
+   */
+  private static final long MIRROR_TRANSIT = 400;
+
   private static final long BATCH_STOP_LAG = 800;
   private static final long WRITE_STOP_LAG = 1500;
   private static final double LEAST_BULK_SHARE = 0.02;
@@ -217,7 +224,7 @@ public final class FlowControl {
 
   /** About how long the other side's cuts take to become readable here, or 0 if not for long. */
   public long trailing() {
-    return addedLag + mirrorWait < TARGET_LAG / 4 ? 0 : addedLag + mirrorWait;
+    return localPressure() < TARGET_LAG / 4 ? 0 : localPressure();
   }
 
   /** The other side has answered a call, so the link is up. */
@@ -258,7 +265,11 @@ public final class FlowControl {
     if (listMemory.isAboutToFill()) {
       return BULK_STOP_LAG;
     }
-    return Math.max(addedLag + mirrorWait, isRecent(remoteLagAt) ? remoteLag : 0);
+    return Math.max(localPressure(), isRecent(remoteLagAt) ? remoteLag : 0);
+  }
+
+  private long localPressure() {
+    return addedLag + Math.max(0, mirrorWait - MIRROR_TRANSIT) / 2;
   }
 
   private boolean isBulkHeld() {

@@ -60,15 +60,21 @@ public final class BackgroundPace {
   private double ackDebt;
 
   private boolean isInForce;
+  private boolean hasReports;
+  private int unusedPeriods;
 
   public void add(ControlApi.GatewayReport report) {
     pages.add(report.pages());
     acks.add(report.acks());
+    hasReports = true;
   }
 
   /** {@code yieldsTo} names more urgent work that is being held back, or is empty. */
   void endPeriod(Work work, boolean rowStoreServes, String yieldsTo) {
     String trouble = arePagesSlow(rowStoreServes) ? "page latency" : yieldsTo;
+    boolean isUnused = pages.count() == 0 && acks.count() == 0;
+    unusedPeriods = isUnused ? unusedPeriods + (hasReports ? 1 : 0) : 0;
+    hasReports = false;
     boolean quiet = trouble.isEmpty() && pages.isQuiet() && acks.isQuiet();
     quietPeriods = quiet ? quietPeriods + 1 : 0;
     if (!isInForce || !applies(work)) {
@@ -122,6 +128,11 @@ public final class BackgroundPace {
     heldBy = "a gentle start";
     badPeriods = 0;
     ackDebt = 0;
+  }
+
+  /** Whether the gateways have reported for a while, with no page and no live write. */
+  boolean isUnused() {
+    return unusedPeriods >= QUIET_PERIODS;
   }
 
   public double pace() {

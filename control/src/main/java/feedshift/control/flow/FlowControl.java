@@ -42,6 +42,9 @@ public final class FlowControl {
    */
   private static final long MIRROR_TRANSIT = 400;
 
+  /** With nobody to wait for them, the stores may trail further, and take larger steps. */
+  private static final long UNUSED_LAG_FACTOR = 4;
+
   private static final long BATCH_STOP_LAG = 800;
   private static final long WRITE_STOP_LAG = 1500;
   private static final double LEAST_BULK_SHARE = 0.02;
@@ -153,6 +156,9 @@ public final class FlowControl {
 
     isMirrorHeld = false;
     double share = share(addedLag, MIRROR_STOP_LAG, LEAST_MIRROR_SHARE);
+    // Each side learns its own costs. Without room to spare, the side that thinks them dearer
+    // would hold the other's import back while its own stores are idle.
+    share += Math.max(0, 1 - (double) addedLag / TARGET_LAG);
     mirrorNanos = Math.min(mirrorNanos, 0) + share * elapsed * NANOS_PER_MILLI;
     mirrorEvents = Math.min(mirrorEvents, 0) + MIRRORED_PER_HOME_EVENT * homeEvents;
   }
@@ -258,7 +264,7 @@ public final class FlowControl {
             addedLag > TARGET_LAG
                 ? Math.min(baseLag + BASE_RISE * elapsed, MOST_BASE_LAG)
                 : baseLag);
-    addedLag = (long) (peakLag - baseLag);
+    addedLag = (long) (peakLag - baseLag) / (background.isUnused() ? UNUSED_LAG_FACTOR : 1);
   }
 
   private long bulkPressure() {

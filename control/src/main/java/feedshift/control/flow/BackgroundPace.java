@@ -61,7 +61,7 @@ public final class BackgroundPace {
 
   private boolean isInForce;
   private boolean hasReports;
-  private int unusedPeriods;
+  private int unreadPeriods;
 
   public void add(ControlApi.GatewayReport report) {
     pages.add(report.pages());
@@ -72,8 +72,7 @@ public final class BackgroundPace {
   /** {@code yieldsTo} names more urgent work that is being held back, or is empty. */
   void endPeriod(Work work, boolean rowStoreServes, String yieldsTo) {
     String trouble = arePagesSlow(rowStoreServes) ? "page latency" : yieldsTo;
-    boolean isUnused = pages.count() == 0 && acks.count() == 0;
-    unusedPeriods = isUnused ? unusedPeriods + (hasReports ? 1 : 0) : 0;
+    unreadPeriods = pages.isQuiet() ? unreadPeriods + (hasReports ? 1 : 0) : 0;
     hasReports = false;
     boolean quiet = trouble.isEmpty() && pages.isQuiet() && acks.isQuiet();
     quietPeriods = quiet ? quietPeriods + 1 : 0;
@@ -130,9 +129,9 @@ public final class BackgroundPace {
     ackDebt = 0;
   }
 
-  /** Whether the gateways have reported for a while, with no page and no live write. */
-  boolean isUnused() {
-    return unusedPeriods >= QUIET_PERIODS;
+  /** Whether the gateways have reported for a while, with no page served. */
+  boolean isUnread() {
+    return unreadPeriods >= QUIET_PERIODS;
   }
 
   public double pace() {

@@ -42,8 +42,8 @@ public final class FlowControl {
    */
   private static final long MIRROR_TRANSIT = 400;
 
-  /** With nobody to wait for them, the stores may trail further, and take larger steps. */
-  private static final long UNUSED_LAG_FACTOR = 4;
+  /** While nobody reads pages, the stores may trail further, and take larger steps. */
+  private static final long UNREAD_LAG_FACTOR = 3;
 
   private static final long BATCH_STOP_LAG = 800;
   private static final long WRITE_STOP_LAG = 1500;
@@ -264,7 +264,7 @@ public final class FlowControl {
             addedLag > TARGET_LAG
                 ? Math.min(baseLag + BASE_RISE * elapsed, MOST_BASE_LAG)
                 : baseLag);
-    addedLag = (long) (peakLag - baseLag) / (background.isUnused() ? UNUSED_LAG_FACTOR : 1);
+    addedLag = (long) (peakLag - baseLag) / (background.isUnread() ? UNREAD_LAG_FACTOR : 1);
   }
 
   private long bulkPressure() {

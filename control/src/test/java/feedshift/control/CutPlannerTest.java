@@ -69,7 +69,9 @@ class CutPlannerTest {
     planner.next(1000, 0);
     planner.offer(List.of(new HomeCut(new long[] {5, 0})));
     planner.next(1750, 0);
-    assertThat(flow.trailing()).as("half of what 700 ms is over the time in transit").isEqualTo(150);
+    assertThat(flow.trailing())
+        .as("half of what 700 ms is over the time in transit")
+        .isEqualTo(150);
 
     planner.next(4000, 0);
     assertThat(flow.trailing()).as("a mirror that is stuck holds no import back").isZero();

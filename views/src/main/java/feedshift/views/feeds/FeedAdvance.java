@@ -76,7 +76,9 @@ public final class FeedAdvance implements AutoCloseable {
     try (Snapshot before =
         posts.isFromStart() ? null : Objects.requireNonNull(store.pin(store.version()))) {
       long lookups = posts.changes().size();
-      if (before != null && lookups > MANY_LOOKUPS && lookups * STORE_BYTES_PER_LOOKUP > store.bytes()) {
+      if (before != null
+          && lookups > MANY_LOOKUPS
+          && lookups * STORE_BYTES_PER_LOOKUP > store.bytes()) {
         before.expectAll(FeedTables.FOLLOWS, space.pacer());
       }
       FanOut fanOut =

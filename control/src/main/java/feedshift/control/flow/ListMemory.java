@@ -42,7 +42,7 @@ public final class ListMemory {
 
   /** The share of a node's heap that its data takes, where a large heap counts as larger still. */
   public static double fullness(long dataBytes, long heapBytes) {
-    return dataBytes / Math.max(heapBytes, (heapBytes - MOST_RESERVED_BYTES) / FULL);
+    return dataBytes / Math.max((double) heapBytes, (heapBytes - MOST_RESERVED_BYTES) / FULL);
   }
 
   ListMemory(Dc dc) {

@@ -30,6 +30,12 @@ event's acknowledgement until it is applied on both sides, and the share of the 
 Lag is the age of the oldest unapplied cut, so it shows half of a backlog that grows at twice the stores' speed, and falls to
 nothing between two large cuts. That is why the first target was too high.
 
+That model has no noise, and its mirror takes no time. On real machines the history then loaded at half of 0.1.0's rate, with idle
+stores, because the mirror's ordinary transit counted as a backlog. It no longer does.
+
+On a local cluster, 130,000 such check-ins took 20 s and failed no other call. Before, they were acknowledged in 2.8 s and 15 of another
+user's 151 writes got 429. The machine's load average was above 120 in both runs.
+
 A price is still an average. An import that turns at full speed from authors without followers to authors with many overshoots,
 and only the bound on a step limits that.
 
@@ -42,5 +48,6 @@ was on its way. Bulk writes now slow when a second's growth would fill the node.
 
 The old rule needed two bad periods of 250 ms running, each with several slow acknowledgements. A disk that stalls once a second never meets
 the first condition, and light traffic never the second. Slow acknowledgements beyond one in a hundred now add up to a debt, and the
-pace cannot rise until it is paid. The floor went from 10% to 3%. `BackgroundPaceTest` has both cases. The price is a slower move on a machine whose stalls
-begin with the move for another reason.
+pace cannot rise until it is paid. The floor went from 10% to 3%. `BackgroundPaceTest` has both cases. At first only good acknowledgements repaid the debt, which under light traffic
+held a rollback at the floor for over a minute, so time repays it too. The price is a slower move on a machine whose stalls begin with the
+move for another reason: with one period in twenty stalled, it runs at about half its pace.

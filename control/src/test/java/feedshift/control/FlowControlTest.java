@@ -90,6 +90,18 @@ class FlowControlTest {
   }
 
   @Test
+  void aBacklogThatTurnsFromLikesToPostsTakesNoLargeStep() {
+    model.part();
+    model.run(40_000, () -> east.save(Load.LIGHT, 5000, 0.2));
+    model.run(20_000, () -> east.save(Load.POST, 250, 40));
+    model.heal();
+    model.run(10_000, () -> west.save(Load.LIGHT, 1, 1));
+
+    assertThat(west.planner.backlog()).isZero();
+    assertThat(west.stalest).isLessThan(FRESH);
+  }
+
+  @Test
   void anImportDuringAPartitionLeavesNoMoreThanTheOtherSideCanCatchUp() {
     model.run(5000, () -> east.importSome(Load.POST, 40));
     model.part();

@@ -25,8 +25,9 @@ final class BulkWriter {
     void save(BulkWrite write, List<EventBatch.Part> parts, Runnable onSettled);
   }
 
-  private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
-  private static final int MOST_IN_FLIGHT = 3;
+  private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MOST_IN_FLIGHT = 16;
+  private static final int MOST_BYTES_IN_FLIGHT = 4 << 20;
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
 
@@ -49,6 +50,7 @@ final class BulkWriter {
   private long[] unreported = new long[Load.COUNT];
   private long nextSliceNanos;
   private int inFlight;
+  private int bytesInFlight;
   private boolean wasHeld;
   private boolean isPolling;
   private boolean hasPace;
@@ -133,7 +135,10 @@ final class BulkWriter {
       timer.cancel();
       timer = null;
     }
-    while (hasPace && !waiting.isEmpty() && inFlight < MOST_IN_FLIGHT) {
+    while (hasPace
+        && !waiting.isEmpty()
+        && inFlight < MOST_IN_FLIGHT
+        && bytesInFlight < MOST_BYTES_IN_FLIGHT) {
       long now = host.nanoTime();
       if (nextSliceNanos - now > 0) {
         wasHeld = true;
@@ -158,15 +163,19 @@ final class BulkWriter {
       nanos += slice.units()[load] * pace[load];
     }
     long charged = nanos;
-    nextSliceNanos = now + charged;
+    // A timer that rings late must not cost the import its time.
+    nextSliceNanos = now - Math.min(now - nextSliceNanos, SLICE_NANOS / 2) + charged;
     int savedBefore = write.receipt.saved();
     int events = slice.parts().stream().mapToInt(part -> part.positions().size()).sum();
+    int bytes = slice.parts().stream().mapToInt(part -> part.events().size()).sum();
     inFlight++;
+    bytesInFlight += bytes;
     log.save(
         write,
         slice.parts(),
         () -> {
           inFlight--;
+          bytesInFlight -= bytes;
           // Duplicates cost the stores nothing, so a request that is sent again soon gets further.
           double savedPart = (double) (write.receipt.saved() - savedBefore) / events;
           nextSliceNanos -= (long) ((1 - savedPart) * charged);

@@ -118,7 +118,7 @@ final class PartitionWriter {
 
   private boolean hasRoom() {
     if (!needsDetour()) {
-      // A gateway has only a few slices of bulk writes out, and they take no live write's place.
+      // A gateway has only a few megabytes of bulk writes out, and they take no live write's place.
       return waiting.element().isBulk
           || flights.stream().filter(flight -> !flight.isBulk()).count() < MAX_IN_FLIGHT;
     }

@@ -28,7 +28,7 @@ class WriteFlowTest {
     var large = start(1, 2000);
     sim.world.runFor(Duration.ofMillis(500));
 
-    assertThat(savedBy(1)).hasSizeBetween(450, 550);
+    assertThat(savedBy(1)).as("the pace, and at most one slice more").hasSizeBetween(500, 600);
     assertThat(sim.write(checkin(2, 1)).millis()).isLessThan(10);
     assertThat(sim.await(start(3, 200)).millis()).isLessThan(500);
     assertThat(sim.await(large).number("/saved")).isEqualTo(2000);

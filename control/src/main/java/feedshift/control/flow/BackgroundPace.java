@@ -15,6 +15,9 @@ public final class BackgroundPace {
   static final double FLOOR = 0.03;
   static final double START = 0.3;
 
+  /** Only slow acknowledgements take the pace below this, since a disk may need that. */
+  private static final double NEAR_FLOOR = 0.1;
+
   private static final double DECREASE = 0.75;
   private static final double STEEP_DECREASE = 0.65;
   private static final double INCREASE = 0.04;
@@ -37,6 +40,9 @@ public final class BackgroundPace {
 
   /** The debt and the credit of slow acknowledgements are each at most 15 seconds' allowance. */
   private static final int DEBT_PERIODS = 60;
+
+  /** The p99 of fewer acknowledgements is mostly chance. */
+  private static final int LEAST_BASELINE_ACKS = 500;
 
   /** What earlier work wrote takes a while to reach the disk. */
   private static final int SETTLING_PERIODS = 12;
@@ -81,30 +87,38 @@ public final class BackgroundPace {
     } else if (!quiet) {
       adjust(trouble);
     }
-    // What is still slow at the floor is not the move's doing, so it becomes the baseline.
-    periodsAtFloor = pace <= FLOOR && yieldsTo.isEmpty() ? periodsAtFloor + 1 : 0;
+    // What is still slow near the floor is not the move's doing, so it becomes the baseline.
+    periodsAtFloor = pace <= NEAR_FLOOR && yieldsTo.isEmpty() ? periodsAtFloor + 1 : 0;
     boolean isBaseline = work == Work.NONE || periodsAtFloor > SETTLING_PERIODS;
+    if (periodsAtFloor > SETTLING_PERIODS) {
+      acks.forgetOldest();
+    }
     pages.endPeriod(isBaseline);
     acks.endPeriod(isBaseline);
   }
 
   private void adjust(String trouble) {
     long usual = acks.baselineQuantile(1 - SLOW_ACK_SHARE);
-    long limit =
-        usual == 0
-            ? ACK_LIMIT_WITHOUT_BASELINE_MICROS
-            : Math.max((long) (usual * ACK_TOLERANCE), usual + LEAST_ACK_SLACK_MICROS);
+    long limit = Math.max((long) (usual * ACK_TOLERANCE), usual + LEAST_ACK_SLACK_MICROS);
+    if (acks.baselineCount() < LEAST_BASELINE_ACKS) {
+      limit = Math.max(limit, ACK_LIMIT_WITHOUT_BASELINE_MICROS);
+    }
     double allowed =
         acks.count() * Math.max(SLOW_ACK_SHARE, 2 * acks.baselineShareSlowerThan(limit));
     double excess = acks.slowerThan(limit) - allowed;
     double chance = 3 + 4 * Math.sqrt(allowed);
     double most = Math.max(2 * chance, DEBT_PERIODS * allowed);
-    ackDebt = Math.clamp(ackDebt + excess, -most, most);
+    // Light traffic would take minutes to repay a debt, so time repays it too.
+    double forgiven = excess <= 0 && ackDebt > 0 ? Math.max(0, most / DEBT_PERIODS - allowed) : 0;
+    ackDebt = Math.clamp(ackDebt + excess - forgiven, -most, most);
 
     badPeriods = trouble.isEmpty() ? 0 : badPeriods + 1;
-    if (badPeriods >= BAD_PERIODS || (ackDebt > chance && excess > 0)) {
+    if (ackDebt > chance && excess > 0) {
       pace = Math.max(FLOOR, pace * (ackDebt == most ? STEEP_DECREASE : DECREASE));
-      heldBy = badPeriods >= BAD_PERIODS ? trouble : "ack latency";
+      heldBy = "ack latency";
+    } else if (badPeriods >= BAD_PERIODS) {
+      pace = Math.max(Math.min(pace, NEAR_FLOOR), pace * DECREASE);
+      heldBy = trouble;
     } else if (badPeriods == 0 && ackDebt <= chance) {
       pace = Math.min(1, pace + Math.min(INCREASE, pace / 8));
     }

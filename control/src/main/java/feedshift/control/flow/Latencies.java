@@ -57,6 +57,17 @@ public final class Latencies {
     return slowerThan(micros) > allowed + 2 * Math.sqrt(allowed) + 2;
   }
 
+  /** Lets the baseline's newer samples count for more. */
+  void forgetOldest() {
+    if (baseline.size() > BASELINE_SAMPLES / 3) {
+      baseline.remove();
+    }
+  }
+
+  double baselineCount() {
+    return baseline.stream().mapToDouble(one -> count(one, 0)).sum();
+  }
+
   /** This period's requests. */
   double count() {
     return count(period, 0);

@@ -43,6 +43,24 @@ class BackgroundPaceTest {
     assertThat(paces / 1000).isGreaterThan(0.75);
   }
 
+  @Test
+  void hiccupsThatBeginWithTheMoveButOutlastItsSlowingAreAcceptedInTheEnd() {
+    run(100, Work.NONE, 10, () -> 4000);
+    run(1000, Work.THROTTLED, 10, () -> random.nextInt(20) == 0 ? 50_000 : 4000);
+    assertThat(paces / 1000).isGreaterThan(0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 2000})
+  void aFewSlowAcknowledgementsUnderLightTrafficAreSoonForgiven(int periodsBefore) {
+    run(periodsBefore, Work.NONE, 1, () -> 4000);
+    run(20, Work.THROTTLED, 1, () -> 4000);
+    assertThat(run(8, Work.THROTTLED, 1, () -> 200_000)).isLessThan(0.5);
+
+    run(60, Work.THROTTLED, 1, () -> 4000);
+    assertThat(throttle.pace()).isGreaterThan(0.5);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 1600})
   void aHarmlessMoveRunsNearFullPace(int requests) {

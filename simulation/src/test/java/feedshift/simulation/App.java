@@ -110,7 +110,10 @@ final class App {
     for (int from = 0; from < events.size(); from += BATCH) {
       Http.Reply reply =
           answer(dc, write(events.subList(from, Math.min(events.size(), from + BATCH))));
-      assertThat(reply.status()).as(reply::text).isEqualTo(200);
+      // A sweep comes here too, and has no assertion library.
+      if (reply.status() != 200) {
+        throw new AssertionError("a write got " + reply.status() + ": " + reply.text());
+      }
     }
   }
 

@@ -25,13 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class Digester {
   private static final long[] NO_DIGEST = {};
   private static final double LEAST_LIST_PACE = 0.7;
+  private static final int MOST_AT_ONCE_BESIDE_OTHERS = 2;
 
   private final Host host;
   private final Loop loop;
   private final Layout layout;
   private final LogClient log;
   private final Throttle throttle;
-  private final boolean takesTurns;
+  private final boolean isList;
   private final Step.Owner failures;
   private final Runnable onDigest;
   private final Map<Integer, Check> checks = new TreeMap<>();
@@ -43,8 +44,8 @@ final class Digester {
     layout = node.layout();
     this.log = log;
     // A list copy cannot fold while it is pinned, so a slow digest would harm its reads the more.
-    takesTurns = node.role() == Role.LIST;
-    this.throttle = takesTurns ? throttle.atLeast(LEAST_LIST_PACE) : throttle;
+    isList = node.role() == Role.LIST;
+    this.throttle = isList ? throttle.atLeast(LEAST_LIST_PACE) : throttle;
     this.failures = failures;
     this.onDigest = onDigest;
     host.serve(
@@ -77,10 +78,15 @@ final class Digester {
     }
     for (Check check : checks.values()) {
       if (!check.isStarted
-          && !(takesTurns && checks.values().stream().anyMatch(any -> any.isReading))) {
+          && checks.values().stream().filter(any -> any.isReading).count() < mostAtOnce()) {
         check.start();
       }
     }
+  }
+
+  /** All of a machine's nodes are told to digest at the same moment, and could fill it. */
+  private int mostAtOnce() {
+    return isList ? 1 : throttle.isHarmless() ? host.cores() : MOST_AT_ONCE_BESIDE_OTHERS;
   }
 
   /** Holding the digest back holds the cutover back. */

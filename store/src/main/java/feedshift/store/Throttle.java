@@ -64,6 +64,10 @@ final class Throttle {
     orders.isHarmless = isHarmless;
   }
 
+  boolean isHarmless() {
+    return orders.isHarmless;
+  }
+
   /** A pacer for one task on one thread, which uses only this node's processors and disk. */
   Pacer pacer(BooleanSupplier cancelled) {
     Pacer canceller = unpaced(cancelled);

@@ -20,7 +20,7 @@ already, since they have replicas to hedge to.
 | option | verdict |
 | --- | --- |
 | a second TCP connection | not built: the stall is between two machines, and UDP probes saw it too |
-| a second list copy | the brief's list store has one, and the memory is not there |
+| a second list copy | the list store is meant to have one, and the memory is not there |
 | repeat a late read through another gateway | chosen. It is one more entry in a route, so hedging, suspicion and probes apply unchanged |
 | repeat a late append the same way | not built. The second copy would be answered "duplicate", so the leader would have to remember answers, also across its restarts |
 | send only *new* appends that way | chosen. The two appends in flight wait, which is about 5 requests for each stall in place of 500 |

@@ -19,6 +19,9 @@ final class LocalPlan {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
+  private static final int MOST_GATEWAY_HEAP_MB = 1536;
+  private static final int MOST_LOG_CACHE_MB = 1024;
+  private static final int MOST_ROW_CACHE_MB = 1792;
 
   /** Like nodes of one data center. Each gets memory in proportion to its weight. */
   private record Group(String name, int count, int weight, List<Role> roles) {}
@@ -40,7 +43,9 @@ final class LocalPlan {
       for (Group group : GROUPS) {
         for (int i = 1; i <= group.count(); i++) {
           String name = dc + "-" + group.name() + "-" + i;
-          nodes.add(Node.unplaced(name, dc, group.roles(), Math.clamp(CORES / 8, 1, 8), 0));
+          // The one list node applies every event, so its threads set the speed of an import.
+          int cores = group.roles().contains(Role.LIST) && CORES >= 16 ? CORES / 4 : CORES / 8;
+          nodes.add(Node.unplaced(name, dc, group.roles(), Math.clamp(cores, 1, 8), 0));
         }
       }
     }
@@ -83,10 +88,33 @@ final class LocalPlan {
     return placed(NodeChanges.append(config, added), folder, config.nodes().getFirst().port());
   }
 
+  /**
+   * Shares the memory by weight. What gateways and caches cannot use goes to the row nodes' heaps,
+   * because a backfill spills what does not fit there, and here the log has the same disk.
+   */
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
     double mbPerWeight =
         1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
-    return changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
+    ClusterConfig byWeight = changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
+    ClusterConfig capped = changed(byWeight, LocalPlan::capped);
+    long rowNodes = config.nodes().stream().filter(n -> n.roles().contains(Role.ROW)).count();
+    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / rowNodes);
+    return changed(
+        capped, n -> n.roles().contains(Role.ROW) ? n.withHeapMb(n.heapMb() + spareMb) : n);
+  }
+
+  private static Node capped(Node node) {
+    if (node.roles().contains(Role.GATEWAY)) {
+      return node.withHeapMb(Math.min(node.heapMb(), MOST_GATEWAY_HEAP_MB));
+    }
+    int mostMb = node.roles().contains(Role.ROW) ? MOST_ROW_CACHE_MB : MOST_LOG_CACHE_MB;
+    return node.cacheMb() == null ? node : node.withCacheMb(Math.min(node.cacheMb(), mostMb));
+  }
+
+  private static int totalMb(ClusterConfig config) {
+    return config.nodes().stream()
+        .mapToInt(n -> n.heapMb() + Objects.requireNonNullElse(n.cacheMb(), 0))
+        .sum();
   }
 
   /** The machine is not the cluster's own, so caches are set, and the page cache comes on top. */

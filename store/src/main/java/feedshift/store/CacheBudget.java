@@ -9,6 +9,9 @@ final class CacheBudget {
   private static final long MOST_SPOOL_BYTES = 256 << 20;
   private static final long MOST_SORTING_BYTES = 1 << 30;
 
+  /** The largest heap that a row node gets by default. */
+  private static final long USUAL_HEAP_BYTES = 4L << 30;
+
   private CacheBudget() {}
 
   static long relayDuringReplay(Host host) {
@@ -22,6 +25,12 @@ final class CacheBudget {
   /** For the changes that a step has fetched, and as much again for the sort of its posts. */
   static long spool(Host host, boolean isReplay) {
     return Math.min(host.heapBytes() / (isReplay ? 12 : 32), MOST_SPOOL_BYTES);
+  }
+
+  /** What a row node's replay may spool besides. A heap is made so large only to spare the disk. */
+  static long extraSpool(Host host, Role role, boolean isReplay) {
+    long spare = Math.max(0, host.heapBytes() - USUAL_HEAP_BYTES);
+    return isReplay && role == Role.ROW ? Math.min(spare, host.heapBytes() / 4) : 0;
   }
 
   /** For all the shards that a step builds at once. A list node's heap is mostly its data. */

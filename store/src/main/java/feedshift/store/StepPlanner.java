@@ -41,7 +41,9 @@ final class StepPlanner {
   /** A step for copies that stand at the same positions. */
   Step plan(Step.Owner owner, List<Copy> group, Cut target, Cut newest) {
     Step.Manner manner = manner(group, target, newest);
-    long memory = CacheBudget.spool(host, manner.isReplay());
+    long memory =
+        CacheBudget.spool(host, manner.isReplay())
+            + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
     // A replay takes all that its disk can hold, so that it writes each row once.
     long most = manner.isReplay() ? Math.max(memory, manner.scratch().freeBytes() / 2) : memory;
     Workspace space =

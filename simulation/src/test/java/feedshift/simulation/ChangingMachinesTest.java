@@ -105,9 +105,11 @@ class ChangingMachinesTest {
   @ParameterizedTest
   @EnumSource(Role.class)
   void anEmptyNodeTakesADeadOnesPlace(Role role) {
+    // Only large clusters have hubs.
+    Shape.Scale scale = role == Role.HUB ? new Shape.Scale(0, 0, 0, 2) : Shape.Scale.SMALL;
     Scenario.play(
         2,
-        HEAP,
+        Shape.plain(HEAP).with(scale),
         s -> {
           s.operator.reach("start", "moved");
           int dead = s.east(role)[0];

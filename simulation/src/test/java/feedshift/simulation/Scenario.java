@@ -33,9 +33,13 @@ final class Scenario {
   }
 
   static void play(long seed, long heapBytes, Consumer<Scenario> script) {
+    play(seed, Shape.plain(heapBytes), script);
+  }
+
+  static void play(long seed, Shape shape, Consumer<Scenario> script) {
     Trial.play(
         seed,
-        _ -> Shape.plain(heapBytes),
+        _ -> shape,
         trial -> {
           trial.clients.setRate(20);
           script.accept(new Scenario(trial));

@@ -5,6 +5,7 @@ import static feedshift.core.Dc.WEST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Role;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Clusters whose logs are nearly all in the archive. A negative seed gives such a cluster. */
 class ArchiveScenariosTest {
   private static final int LIKES = 4000;
+
+  /** A segment that is this large holds one of the random clients' long texts. */
+  private static final long LONG_SEGMENT_BYTES = 32_000;
+
+  /** The archiver leaves a partition up to three segments, and one more may be on its way out. */
+  private static final int MOST_LOCAL_SEGMENTS = 4;
 
   private final List<String> likes = new ArrayList<>();
 
@@ -40,7 +48,7 @@ class ArchiveScenariosTest {
           }
           s.runMillis(2000);
           for (int node : s.east(Role.LOG)) {
-            assertThat(archivedBytes(s, node)).isGreaterThan(5 * localLogBytes(s.world.disk(node)));
+            assertNearlyAllIsArchived(s, node);
           }
           script.accept(s);
           s.inBothOnceFresh(dc ->
@@ -48,18 +56,30 @@ class ArchiveScenariosTest {
         });
   }
 
-  private static long archivedBytes(Scenario s, int node) {
-    return s.cluster.archive.keys().stream()
-        .filter(key -> key.contains("/" + s.cluster.name(node) + "/") && key.contains(".log."))
-        .mapToLong(s.cluster.archive::size)
-        .sum();
+  /**
+   * The newest segments stay local whatever their size, and one long text outweighs a fifth of the
+   * likes. So segments with such texts count toward the number of segments, but not toward the
+   * bytes.
+   */
+  private static void assertNearlyAllIsArchived(Scenario s, int node) {
+    SimDisk disk = s.world.disk(node);
+    List<String> local =
+        disk.files().stream()
+            .filter(file -> file.startsWith("log-") && file.endsWith(".log"))
+            .toList();
+    LongStream archived =
+        s.cluster.archive.keys().stream()
+            .filter(key -> key.contains("/" + s.cluster.name(node) + "/") && key.contains(".log."))
+            .mapToLong(s.cluster.archive::size);
+    assertThat(bytesWithoutLongTexts(archived))
+        .isGreaterThan(5 * bytesWithoutLongTexts(local.stream().mapToLong(disk::size)));
+    assertThat(local.stream().collect(groupingBy(file -> file.substring(0, file.indexOf('/')))))
+        .allSatisfy(
+            (_, segments) -> assertThat(segments).hasSizeLessThanOrEqualTo(MOST_LOCAL_SEGMENTS));
   }
 
-  private static long localLogBytes(SimDisk disk) {
-    return disk.files().stream()
-        .filter(file -> file.startsWith("log-") && file.endsWith(".log"))
-        .mapToLong(disk::size)
-        .sum();
+  private static long bytesWithoutLongTexts(LongStream segmentSizes) {
+    return segmentSizes.filter(size -> size < LONG_SEGMENT_BYTES).sum();
   }
 
   @Test

@@ -99,13 +99,9 @@ final class Clients {
     settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
   }
 
-  /** Idles until the data centers have caught up after earlier faults, and then runs a while. */
+  /** Runs until the data centers have caught up after earlier faults, and a little longer. */
   void awaitSettled() {
-    int rate = callsPerSecond;
-    setRate(Math.min(rate, 10));
-    world.runFor(Duration.ofNanos(Math.max(0, settledAt - world.nanoTime())));
-    setRate(rate);
-    world.runFor(FRESH.plusSeconds(1));
+    world.runFor(FRESH.plusSeconds(1).plusNanos(Math.max(0, settledAt - world.nanoTime())));
   }
 
   /** Notes that a data center is about to be refilled, with nothing on its way to the other. */

@@ -23,6 +23,7 @@ final class LogPoll {
 
   private final Layout layout;
   private final Loop loop;
+  private final RepeatedCalls repeated;
   private final List<Question> open = new ArrayList<>();
   private final List<Runnable> calls = new ArrayList<>();
   private Runnable onAnswered = () -> {};
@@ -30,6 +31,7 @@ final class LogPoll {
   LogPoll(Layout layout, Loop loop) {
     this.layout = layout;
     this.loop = loop;
+    repeated = new RepeatedCalls(loop, TIMEOUT, RETRY);
   }
 
   /** Adds a question, at most one for a partition. Each replica's answer goes to the callback. */
@@ -38,7 +40,13 @@ final class LogPoll {
     Runnable answered = new Countdown(MAJORITY, () -> close(question));
     open.add(question);
     for (int replica : layout.logReplicas(dc, partition)) {
-      calls.add(() -> ask(question, replica, method, query, onAnswer.andThen(_ -> answered.run())));
+      calls.add(() ->
+          repeated.ask(
+              replica,
+              method,
+              query,
+              () -> open.contains(question),
+              onAnswer.andThen(_ -> answered.run())));
     }
   }
 
@@ -58,24 +66,6 @@ final class LogPoll {
           onAnswered.run();
         };
     calls.forEach(Runnable::run);
-  }
-
-  private <Q, R> void ask(
-      Question question, int replica, Method<Q, R> method, Q query, Consumer<R> onAnswer) {
-    if (!open.contains(question)) {
-      return;
-    }
-    loop.call(
-        replica,
-        method,
-        query,
-        TIMEOUT,
-        answer -> {
-          if (open.contains(question)) {
-            onAnswer.accept(answer);
-          }
-        },
-        _ -> loop.schedule(RETRY, () -> ask(question, replica, method, query, onAnswer)));
   }
 
   private void close(Question question) {

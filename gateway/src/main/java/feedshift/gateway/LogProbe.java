@@ -20,6 +20,7 @@ final class LogProbe {
   private static final int MAJORITY = Layout.RAFT_REPLICAS / 2 + 1;
 
   private final Loop loop;
+  private final RepeatedCalls repeated;
   private final Layout layout;
   private final Dc dc;
   private final boolean isAbroad;
@@ -29,6 +30,7 @@ final class LogProbe {
     this.layout = layout;
     this.dc = dc;
     this.isAbroad = isAbroad;
+    repeated = new RepeatedCalls(loop, TIMEOUT, RETRY);
   }
 
   /**
@@ -77,20 +79,16 @@ final class LogProbe {
 
   private <Q, R> void ask(
       int replica, Method<Q, R> method, Q query, List<R> answers, Consumer<List<R>> onAnswers) {
-    if (answers.size() >= MAJORITY) {
-      return;
-    }
-    loop.call(
+    repeated.ask(
         replica,
         method,
         query,
-        TIMEOUT,
+        () -> answers.size() < MAJORITY,
         answer -> {
           answers.add(answer);
           if (answers.size() == MAJORITY) {
             onAnswers.accept(answers);
           }
-        },
-        _ -> loop.schedule(RETRY, () -> ask(replica, method, query, answers, onAnswers)));
+        });
   }
 }

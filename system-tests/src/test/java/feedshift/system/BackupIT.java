@@ -166,11 +166,12 @@ class BackupIT {
   @Test
   void anImportTakesWhatPostgresAndPandasWrite(Cluster cluster) throws IOException {
     long user = Events.newId();
+    // A float cannot hold a new id, and the tutorial uses the small ones on this cluster.
     String array =
         """
-        [{"id":1,"actor":%d,"time":"2023-11-14 22:13:20+00","type":"review","restaurant":7.0,"rating":5.0,\
+        [{"id":1,"actor":%d,"time":"2023-11-14 22:13:20+00","type":"review","restaurant":7000007.0,"rating":5.0,\
         "text":"a\\/b","url":null,"post":{"author" : null, "id" : null},"user":null},\s
-         {"id":2,"actor":%<d,"time":1700000000001.000000,"type":"checkin","restaurant":7,"rating":null}]
+         {"id":2,"actor":%<d,"time":1700000000001.000000,"type":"checkin","restaurant":7000007,"rating":null}]
         """
             .formatted(user);
     Path file = temp.resolve("events.json");
@@ -180,7 +181,7 @@ class BackupIT {
     assertThat(page.findValuesAsString("text")).containsExactly("a/b");
     assertThat(page.findValuesAsString("rating")).containsExactly("5");
     cluster
-        .command("import", Files.writeString(file, array.replace(":7,", ":1.23456789e+18,")))
+        .command("import", Files.writeString(file, array.replace(":7000007,", ":1.23456789e+18,")))
         .failed(1, "line 2 (element 2): ", "a float that may have been rounded");
   }
 }

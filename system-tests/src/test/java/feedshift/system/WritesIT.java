@@ -119,9 +119,9 @@ class WritesIT {
       delimiter = '|',
       textBlock =
           """
-          {"id": 42.0} | no decimal point or exponent
+          {"id": 1.23457e+06} | write ids as strings or integers
           {"rating": "5"} | not a string
-          {"time": "2026-01-01T12:00:00+0530"} | +05:30
+          {"time": "2026-01-01T12:00:00"} | +05:30
           {"rating": NaN} | token 'NaN'
           {"id": 1 | to separate Object entries
           // a note | comment?

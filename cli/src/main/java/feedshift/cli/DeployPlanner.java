@@ -156,12 +156,12 @@ final class DeployPlanner {
         : Math.min(256, Math.ceilDiv(nodes, Layout.RAFT_REPLICAS));
   }
 
-  /** Control talks to every store node for each cut, so more of them means fewer cuts. */
+  /** Control and the log talk to every store node for each cut, so more nodes get fewer cuts. */
   private static int chooseCutMs(List<Machine> machines) {
     int storeNodes =
         counts(machines, Role.LIST).max().orElseThrow()
             + counts(machines, Role.ROW).max().orElseThrow();
-    return Math.clamp(2L * storeNodes, 50, 400);
+    return Math.clamp(Math.max(2L * storeNodes, Math.min(5L * storeNodes, 100)), 50, 400);
   }
 
   private List<Node> nodes(List<Machine> machines) {

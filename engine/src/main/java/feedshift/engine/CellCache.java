@@ -150,30 +150,75 @@ final class CellCache {
   }
 
   private void update(Table table, List<Run> runs, long version) {
-    long owner = firstOwner + table.id();
-    Adder adder = new Adder(table);
-    ByteReader change = new ByteReader();
-    Runs.scan(
-        table,
-        runs,
-        (row, column, value, offset, length) -> {
-          long hash = hash(table, row, column);
-          Partition partition = cache.partitionOf(hash);
-          partition.ring().lock();
-          try {
-            long position = partition.find(hash, owner, row, column);
-            if (position != Ring.NOWHERE && partition.versionOf(position) < version) {
-              ByteReader sum = adder.add(partition, position, change.wrap(value, offset, length));
-              long updated = partition.update(position, version, sum);
-              if (updated != position) {
-                partition.publish(hash, position, updated);
-              }
-            }
-          } finally {
-            partition.ring().unlock();
+    Updates updates = new Updates(table, version);
+    Runs.scan(table, runs, updates, Pacer.NONE);
+    updates.apply();
+  }
+
+  /** Adds one table's changes to the cached cells, in batches whose cache misses overlap. */
+  private final class Updates implements CellSink {
+    private final Table table;
+    private final long version;
+    private final Adder adder;
+    private final long[] rows = new long[Touches.BATCH];
+    private final long[] columns = new long[Touches.BATCH];
+    private final long[] hashes = new long[Touches.BATCH];
+    private final int[] starts = new int[Touches.BATCH + 1];
+    private final Values changes = new Values(1024);
+    private final ByteReader change = new ByteReader();
+    private int count;
+
+    Updates(Table table, long version) {
+      this.table = table;
+      this.version = version;
+      adder = new Adder(table);
+    }
+
+    @Override
+    public void add(long row, long column, byte[] value, int offset, int length) {
+      rows[count] = row;
+      columns[count] = column;
+      hashes[count] = hash(table, row, column);
+      changes.add(value, offset, length);
+      starts[++count] = changes.size();
+      if (count == Touches.BATCH) {
+        apply();
+      }
+    }
+
+    void apply() {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += cache.partitionOf(hashes[i]).touchBucket(hashes[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        sum += cache.partitionOf(hashes[i]).touchEntry(hashes[i]);
+      }
+      Touches.keep(sum);
+      for (int i = 0; i < count; i++) {
+        change.wrap(changes.array(), starts[i], starts[i + 1] - starts[i]);
+        applyChange(hashes[i], rows[i], columns[i]);
+      }
+      count = 0;
+      changes.truncate(0);
+    }
+
+    private void applyChange(long hash, long row, long column) {
+      Partition partition = cache.partitionOf(hash);
+      partition.ring().lock();
+      try {
+        long position = partition.find(hash, firstOwner + table.id(), row, column);
+        if (position != Ring.NOWHERE && partition.versionOf(position) < version) {
+          ByteReader sum = adder.add(partition, position, change);
+          long updated = partition.update(position, version, sum);
+          if (updated != position) {
+            partition.publish(hash, position, updated);
           }
-        },
-        Pacer.NONE);
+        }
+      } finally {
+        partition.ring().unlock();
+      }
+    }
   }
 
   /** Adds a change to a cached value. */

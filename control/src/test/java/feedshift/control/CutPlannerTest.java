@@ -10,6 +10,8 @@ import feedshift.core.Dc;
 import feedshift.core.LogApi;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CutPlannerTest {
   private final FlowControl flow = new FlowControl(Layouts.SMALL, Dc.EAST, 0);
@@ -48,6 +50,19 @@ class CutPlannerTest {
       planner.next(now, 0);
     }
     assertThat(planner.next(7000, 0)[2]).isEqualTo(9_000_000);
+  }
+
+  /** A gateway takes ten seconds without a mirrored event for a partition, and serves stale. */
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "100000, 6000"})
+  void aStepThatWasThoughtVeryDearDoesNotStopTheMirrorForLong(long lag, long within) {
+    planner.offer(history(2, 10_000_000).all());
+    report(0, 0, 20_000_000);
+    assertThat(planner.next(50, lag)[2]).isEqualTo(10_000_000);
+    for (long now = 100; now < within; now += 50) {
+      planner.next(now, lag);
+    }
+    assertThat(planner.next(within, lag)[2]).isEqualTo(20_000_000);
   }
 
   @Test

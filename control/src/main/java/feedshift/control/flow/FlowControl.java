@@ -56,6 +56,12 @@ public final class FlowControl {
   private static final double CAREFUL_RAMP_MILLIS = 2000;
   private static final double LEAST_MIRROR_SHARE = 0.1;
 
+  /**
+   * A step's cost is only a guess, and the lag soon shows the truth. Even at the least share, this
+   * debt must be paid well before gateways take a mirror that stands still for a partition.
+   */
+  private static final long MOST_MIRROR_DEBT = 500;
+
   /** The work of five posts. */
   private static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
 
@@ -159,7 +165,9 @@ public final class FlowControl {
     // Each side learns its own costs. Without room to spare, the side that thinks them dearer
     // would hold the other's import back while its own stores are idle.
     share += Math.max(0, 1 - (double) addedLag / TARGET_LAG);
-    mirrorNanos = Math.min(mirrorNanos, 0) + share * elapsed * NANOS_PER_MILLI;
+    mirrorNanos =
+        Math.clamp(mirrorNanos, -MOST_MIRROR_DEBT * NANOS_PER_MILLI, 0)
+            + share * elapsed * NANOS_PER_MILLI;
     mirrorEvents = Math.min(mirrorEvents, 0) + MIRRORED_PER_HOME_EVENT * homeEvents;
   }
 

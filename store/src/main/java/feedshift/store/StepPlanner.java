@@ -69,7 +69,10 @@ final class StepPlanner {
       return manner(true, log, host.workers(), builders, null);
     }
     ChangeSource source = isMoving(group, target) ? relays : log;
-    return manner(true, source, host.background(), builders, throttleFor(first.replayRounds));
+    // The other copies carry a returning one's reads, so slowing it for their sake would not end.
+    boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
+    Throttle pace = throttleFor(first.replayRounds + (isReturning ? 1 : 0));
+    return manner(true, source, host.background(), builders, pace);
   }
 
   private Step.Manner manner(

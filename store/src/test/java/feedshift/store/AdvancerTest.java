@@ -47,6 +47,7 @@ class AdvancerTest {
   private final List<Long> replayStarts = new ArrayList<>();
   private long eventsRead;
   private Duration logDelay = Duration.ZERO;
+  private double pace = 1;
   private Copies copies;
   private CutHistory cuts;
 
@@ -95,6 +96,18 @@ class AdvancerTest {
       }
       assertThat(Arrays.stream(counters).max()).hasValue(5000 / USERS);
     }
+  }
+
+  @Test
+  void servingCopiesThatReturnCatchUpWhateverThePace() {
+    for (int shard = 0; shard < SHARDS; shard++) {
+      run(Role.ROW, shard, 1000 + 10 * shard);
+      world.runFor(Duration.ofSeconds(40));
+    }
+    pace = 0.03;
+    long began = world.nanoTime();
+    run(Role.ROW, SHARDS, 5000);
+    assertThat(Duration.ofNanos(world.nanoTime() - began)).isLessThan(Duration.ofSeconds(3));
   }
 
   @Test
@@ -149,6 +162,7 @@ class AdvancerTest {
   private void start(Host host, Layout layout, Role role, int only, Cut cut) {
     Loop loop = host.newLoop("store");
     Throttle throttle = new Throttle(host);
+    throttle.setPace(pace, false);
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
     BitSet all = new BitSet();
     all.set(0, SHARDS);

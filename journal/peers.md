@@ -183,7 +183,8 @@ Cassandra's first run met a busier machine than Feedshift's move did, so I ran b
 | pages, against Redis | the same | 12,800, 12,900, 9,110 | the same | 13,100, 13,300, 14,400 |
 | pages with the gateway | 1,990, 2,360, 2,220 | | 2,340, 2,440, 2,460 | |
 
-The engines ran once, with the usual three repeats; [docs/peers.md](../docs/peers.md) has them. RocksDB's losing settings gave 6.20M, 6.28M and 5.84M
+The engines ran once, with the usual three repeats. The row engine gave 43.9M, 67.3M and 78.9M in bulk, 2.42M, 2.67M and 3.00M in fan-out, 6,920, 6,010 and 6,150 pages, and 11.1 bytes.
+RocksDB's better settings gave 24.4M, 25.8M and 23.2M; 285,000, 310,000 and 302,000; 1,740, 2,020 and 1,970; and 29.5. Its losing settings gave 6.20M, 6.28M and 5.84M
 in bulk and 255,000, 252,000 and 247,000 in fan-out with Zstandard, and 1,740, 1,820 and 1,680 pages and 40.7 bytes without.
 
 **The backfill meets its goal only if the mock moves are left out**: 13.2 without them, and 5.5 with them. The meter starts once the cluster is quiet,
@@ -194,3 +195,41 @@ purpose is a short, quiet move, not less work. I have no run of this size withou
 
 **Pages got dearer with size**: a row node's rate fell by about 40% from the run at a fifth, and Redis's by a tenth. The row engine alone fell by half, and RocksDB by a third.
 A row node's heap grew only from 910 MiB to 2 GiB for five times the data, so less of it can be cached. I did not isolate that.
+
+## Release 0.2.0
+
+[Entries stand alone](standalone-entries.md), the mock moves are gone, and the ratios count every warm-up. One whole run at 7430786 had
+20.6M entries, seed 125525 and eight cores, which other work shared. None of 1,861,812 pages was wrong.
+
+| | the machine's load | Feedshift | peer | ratio | at 1382c12, same size, no warm-ups |
+| --- | --- | --- | --- | --- | --- |
+| backfill | 57 to 83 for us, 25 to 35 for the copy | 527,000 | 159,000 | 3.31 | |
+| the same, without the warm-up | | 827,000 | | 5.19 | 7.8 |
+| fan-out, against Cassandra | | 307,000 | 53,100 | 5.78 | 6.9 |
+| pages, against Cassandra | about 20 to 45 for all servers | 6,200 | 262 | 23.6 | |
+| their warm rounds | | 7,190, 7,200, 7,160 | 298, 280, 275 | 25.7 | 15.2 |
+| pages, against Redis | | 6,200 | 10,600 | 0.587 | |
+| their warm rounds | | the same | 11,700, 9,580, 10,900 | 0.661 | 0.49 |
+| engines: bulk | 30 to 107 | 10.2M, 35.0M, 25.3M | 13.5M, 14.9M, 17.9M | 1.19 | 2.1 |
+| engines: fan-out | | 914,000, 1.39M, 1.54M | 333,000, 317,000, 336,000 | 3.71 | 4.7 |
+| engines: pages | | 3,070, 8,750, 7,760 | 1,330, 1,460, 1,400 | 3.77 | 4.0 |
+| engines: bytes | | 26.4 | 29.2 | 1.10 | |
+
+| CPU-seconds | row nodes before it | log and control | row | list |
+| --- | --- | --- | --- | --- |
+| the move, in 11.9 s | 33.9 | 10.6 | 46.3 | 2.8 |
+| fan-out, in 8.4 s | | 8.8 | 31.4 | |
+
+The copy took 3.4 s of Redis, 17.0 s of the copier and 96.4 s of Cassandra. With the gateway, warm rounds gave 2,880, 2,720 and 2,710 pages.
+RocksDB's losing settings gave 5.10M, 4.48M and 4.50M in bulk with Zstandard, and 337,000, 324,000 and 323,000 in fan-out, 1,040, 1,150 and 1,230 pages
+and 40.8 bytes without.
+
+**Writing got dearer.** The peers' rates fell by 27 to 42% from 1382c12, which is the machine. Our warm backfill fell by 57% and our fan-out by 48%.
+The likely causes are entries four times as large, a log that scans a backfill twice, and the post directory's work on the log. I did not isolate them,
+and our move met a busier machine than the copy did.
+
+**The warm-up is over a third of the backfill's cost,** though row nodes no longer prepare for a move. It is all that three of them used from their start,
+through a load of 91 s and the wait for quiet. I did not profile it.
+
+**Pages held their rate** while the peers' fell, so those ratios rose. Part of that may be luck with the load: Cassandra's 280 is its lowest figure here, and
+against its best, 517, our 6,200 is 12 times.

@@ -2,6 +2,7 @@ package feedshift.control;
 
 import feedshift.control.flow.Latencies;
 import feedshift.core.ControlApi.GatewayReport;
+import feedshift.core.ControlApi.Outcomes;
 import java.util.Arrays;
 
 /**
@@ -18,7 +19,7 @@ final class RowStoreWatch {
     FINE,
     /** Much slower than the list store. */
     SLOW,
-    /** Many of its calls stall or fail, and the list store's did not when last seen. */
+    /** It makes many calls stall or many reads fail, and the list store did not when last seen. */
     HARMFUL
   }
 
@@ -29,6 +30,7 @@ final class RowStoreWatch {
   private static final long STALLED_MICROS = 500_000;
 
   private static final double HARMFUL_SHARE = 0.1;
+  private static final double HARMFUL_READ_SHARE = 0.02;
   private static final int MUCH_SLOWER = 4;
   private static final int LEAST_CALLS = 20;
   private static final long IDLE_PERIODS = Brake.periodsIn(3000);
@@ -38,10 +40,12 @@ final class RowStoreWatch {
   private long rowCalls;
   private long stalledRowCalls;
   private long lightPeriods;
+  private Outcomes outcomes = Outcomes.NONE;
 
   void add(GatewayReport report) {
     list.add(report.listCalls());
     row.add(report.rowCalls());
+    outcomes = outcomes.plus(report.outcomes());
     rowCalls += Arrays.stream(report.rowCalls()).sum();
     stalledRowCalls +=
         Arrays.stream(report.rowCalls()).skip(GatewayReport.bucketOf(STALLED_MICROS)).sum();
@@ -54,12 +58,19 @@ final class RowStoreWatch {
     Verdict verdict = judge();
     rowCalls = 0;
     stalledRowCalls = 0;
+    outcomes = Outcomes.NONE;
     return verdict;
   }
 
   private Verdict judge() {
     long farAboveList = MUCH_SLOWER * list.recentQuantile(0.9);
-    if (stalledRowCalls > HARMFUL_SHARE * rowCalls && farAboveList < STALLED_MICROS) {
+    // Gateways refuse reads before the calls of those that they let in can stall.
+    boolean costsReads =
+        outcomes.failedReads() > HARMFUL_READ_SHARE * outcomes.goodReads()
+            && rowCalls >= LEAST_CALLS
+            && row.recentQuantile(0.9) > Math.max(SLOW_MEDIAN_MICROS, farAboveList);
+    if ((stalledRowCalls > HARMFUL_SHARE * rowCalls || costsReads)
+        && farAboveList < STALLED_MICROS) {
       return Verdict.HARMFUL;
     }
     if (Math.min(list.recentCount(), row.recentCount()) >= LEAST_CALLS

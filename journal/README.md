@@ -83,5 +83,6 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
-| [full-scale-runs](full-scale-runs.md) | every run on separate machines, and what each one broke |
+| [full-scale-runs](full-scale-runs.md) | every run of 0.1.0 on separate machines, and what each one broke |
+| [runs-of-0.2.0](runs-of-0.2.0.md) | the same for 0.2.0 |
 | [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

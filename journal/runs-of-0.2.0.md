@@ -1,0 +1,63 @@
+# Release 0.2.0 on separate machines
+
+These are all of its runs, the spoiled ones too. The machines are small virtual ones in two sites 60 ms apart, taken as they came. Nodes had `deploy`'s
+defaults, TLS between them and the docs' tuning, and did not run as root. Clients used plain HTTP. I assigned the roles by hand. The virtual
+network takes 0.6 to 1.1 cores of every busy machine, outside the node's process. [0.1.0's runs](full-scale-runs.md) were on chosen machines, with no TLS.
+
+## A quarter: e4651ea, seed 51
+
+86 cores on 28 machines, with 6 shards and 3 partitions. I restarted the list nodes in mid-load, which spoiled the baseline, and stopped before the final check.
+
+- The load fell from 600,000 events a second to 250,000, since one thread built all of a list node's shards. Builders are now sized by their work.
+- A list node with 9 GB of data collected without a pause in a heap that was 80% of its machine. It now gets 85%.
+- 571M entries moved in 390 s, at a pace of about 0.26, with a page p99 of mostly 30 to 80 ms. Catch-up rounds took 25 to 33 s and verification 50 s.
+- So a row node that serves nothing and has its machine to itself is no longer paced, except in what it asks of the log. Unthrottled, it fetched in 106 s and built a shard in 20 s.
+- The sorted table of posts was mapped, and the build's own writes evicted it. It is now loaded in large reads.
+
+## Full scale: 73f2f35 and c91da5d, seed 61
+
+256 cores on 80 machines. Each side had 11 log nodes of 3 cores, 3 control nodes of 1, 8 list nodes and 6 gateways of 4, and 12 row nodes of **3**. A row copy
+is 72 GB, so a team needs four of these 22 GB disks, and that left no fourth core. There were 24 shards and a cut every 50 ms.
+
+**It failed.** 2.26B entries moved and were verified in 368 s, but the row store could not then carry the reads: 724,098 failed, and `bench` counted **30 stale answers**.
+It is also no clean measurement. I restarted control four times in the load, profiled nodes in the move, and turned the throttle off after 120 s of it.
+
+| phase | page p99 of 5 s, east | ack p99 of 5 s, east | what limited it |
+| --- | --- | --- | --- |
+| load, 1,147 s | | | flow control, and then the list nodes' folding |
+| baseline | 42 to 92 ms; the worst 10 s of either side 203 | 38 to 52 ms | list nodes at 65% of their heaps, collecting all the time; log machines 55 to 75% busy |
+| fetch, throttled | 45 to 168 ms | 38 to 91 ms | the pace fell to 0.03, for stalls that slowing did not cure |
+| fetch, unthrottled | 36 to 108 ms | 87 to 200 ms | the links; it would take about 110 s |
+| build, 60 s; catch-up, 45 s; verification, 45 s | 43 to 301 ms, and some 503s | 46 to 119 ms | the row nodes' cores |
+| on the row store | over 1% failed; the median was 1.6 s | 58 to 900 ms | the row nodes' cores |
+
+What it showed, and what changed:
+
+- **The import was held at 600,000 events a second with the stores 70% idle.** The time that mirrored events spend on the link counted as a backlog, and each side
+  admitted the mirror at its own, unrelated, guess of the cost. Both are fixed, and an import may trail further while nobody reads. I first blamed the gateways' slices; they were answered in 6 to 25 ms.
+- **Those fixes gained little in this run**, because by then each list node spent a core on collection and 73% of its work on folding. A 17-byte entry costs more to fold than a 4-byte one did,
+  and each shard folds on one thread.
+- **The stale answers came from control's debt to the mirror.** In the overload it learned costs up to 30 times the assumed ones, and booked one step as 19 s of work. Then the traffic ended, so no home event
+  earned the mirror anything. It stood still with idle stores, and after 10 s the gateways took that for a partition. The debt is now at most half a second, and `CutPlannerTest` holds it to that.
+- **A row node needed more than its three cores.** Reads took 0.9 cores at 75% cell hits, applying events 0.7 and the virtual network most of the rest, and then merges came on top. The model had promised 118 µs a page at 99% hits; a cold cache gave about 1,100.
+  Cached cells are now updated in batches, and such a cluster cuts half as often.
+- **The cutover guard sent nothing back**, though a quarter of the pages failed. It looked only for stalled calls, and gateways now refuse reads before that, which I take to be the cause. It now counts refused reads too. Only a unit test has shown that.
+- I had gone from a quarter, which never served from its rows for long, straight to the whole. A minute on the row store at the quarter would have shown this.
+
+## Growth at `box` rates: 73f2f35, seed 62
+
+Each side had 3 log and control nodes, 2 gateways and 3 row nodes, of 2 cores each, and one list node. A cgroup held each row node to 1 GiB, page cache included, with a heap of 460 MiB.
+In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 s, and the move went on and ended after 221 s.
+
+| data against memory | row node: disk, resident | log node: disk, resident | page p99 of 5 s |
+| --- | --- | --- | --- |
+| on the list store | | | 65 to 224 ms |
+| 3.2 times | 3.5 GB, 0.89 GB | 3.5 GB, 2.45 GB | 74 to 241 ms |
+| 4.1 times | 4.4 GB, 0.89 GB | 4.4 GB, 2.51 GB | 77 to 152 ms |
+| 4.5 times | 4.6 GB | | 120 to 173 ms |
+
+- No node died, live writes kept up, and no answer was wrong as far as it went. 0.1.0's row nodes [died at 1.02 times](shapes.md). I stopped before the final check.
+- **The 30 ms is missed, and ten times was not reached.** The row nodes were 75% busy, reading 110 MB a second, so flow control gave the import only 1,000 events a second.
+  The log and gateway machines were full too: the list store missed 30 ms on them as well.
+- **A killed row node did not catch up in five minutes.** The other two could not carry its reads, so pages failed, so the pace stayed at 0.03, so it never returned. A serving copy
+  that comes back with its data now ignores the pace. `AdvancerTest` checks that; it has not been run again on such machines.

@@ -5,6 +5,7 @@ import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.ListHeap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -334,7 +335,7 @@ final class Fleet {
     List<ListMemory.Node> nodes = new ArrayList<>();
     bytes.forEach((member, held) -> {
       if (layout.node(member.node).heapMb() > 0) {
-        double fullness = ListMemory.fullness(held, member.heapBytes);
+        double fullness = ListHeap.fullness(held, member.heapBytes);
         nodes.add(
             new ListMemory.Node(layout.nameOf(member.node), fullness, serving.contains(member)));
       }

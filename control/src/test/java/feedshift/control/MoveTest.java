@@ -194,13 +194,14 @@ class MoveTest {
   @Test
   void aFullListStoreRefusesGrowthUntilTheMoveMakesRoom() {
     FakeStore list = bench.store(LIST);
-    list.heapBytes = 100L * Layouts.SHARDS;
-    list.copyBytes = 65;
+    long percent = (40L << 20) / Layouts.SHARDS;
+    list.heapBytes = 100 * percent * Layouts.SHARDS;
+    list.copyBytes = 65 * percent;
     bench.run(500);
     assertThat(bench.controller.flow().listMemory().warning()).contains("nearly full");
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
-    list.copyBytes = 72;
+    list.copyBytes = 72 * percent;
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).contains("list store is full", "migrate start");
 
@@ -209,7 +210,7 @@ class MoveTest {
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
-    list.copyBytes = 80;
+    list.copyBytes = 80 * percent;
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).contains("migrate finish");
 

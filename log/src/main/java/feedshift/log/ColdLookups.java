@@ -21,6 +21,7 @@ final class ColdLookups {
   /** A gateway waits longer. A lookup goes on, and leaves its pages cached for the next attempt. */
   private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(4);
 
+  private static final Duration QUEUE_RETRY = Duration.ofMillis(100);
   private static final Duration MIRROR_RETRY = Duration.ofMillis(200);
 
   /** An append, and what the old identities hold of it, once that has been read. */
@@ -95,13 +96,10 @@ final class ColdLookups {
   private void askArchive(Inbox.Request request, Archive archive) {
     bytesAtArchive += request.weight();
     underWay.add(request);
-    Runnable giveUp =
-        () -> {
-          if (underWay.remove(request)) {
-            refuse(request);
-          }
-        };
-    Loop.Timer timer = loop.schedule(ARCHIVE_PATIENCE, giveUp);
+    lookUpInArchive(request, archive, loop.schedule(ARCHIVE_PATIENCE, () -> giveUp(request)));
+  }
+
+  private void lookUpInArchive(Inbox.Request request, Archive archive, Loop.Timer timer) {
     IdentityIndex index = indexKeeper.index();
     loop.offload(
         archive.threads(),
@@ -115,11 +113,22 @@ final class ColdLookups {
             onFound.run();
           }
         },
-        _ -> {
-          timer.cancel();
-          bytesAtArchive -= request.weight();
-          giveUp.run();
+        failure -> {
+          if (failure instanceof Archived && underWay.contains(request)) {
+            // The archive's queue was full. It is far shorter than a burst of small appends.
+            loop.schedule(QUEUE_RETRY, () -> lookUpInArchive(request, archive, timer));
+          } else {
+            timer.cancel();
+            bytesAtArchive -= request.weight();
+            giveUp(request);
+          }
         });
+  }
+
+  private void giveUp(Inbox.Request request) {
+    if (underWay.remove(request)) {
+      refuse(request);
+    }
   }
 
   private static void refuse(Inbox.Request request) {

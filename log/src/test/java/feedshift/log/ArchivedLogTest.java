@@ -130,6 +130,20 @@ class ArchivedLogTest {
   }
 
   @Test
+  void aBurstOfOldEventsWaitsItsTurnAtTheArchive() {
+    fill();
+    cluster.archive.setDelay(Duration.ofMillis(20));
+    int leader = cluster.leader(EAST);
+    var answers =
+        sent.subList(0, 300).stream()
+            .map(old -> new LogApi.Append(0, request(List.of(old)).events(), false, true))
+            .map(append -> cluster.start(leader, LogApi.APPEND, append))
+            .toList();
+    world.runFor(Duration.ofSeconds(4));
+    answers.forEach(answer -> assertEquals(List.of(DUPLICATE), outcomes(answer.resultNow())));
+  }
+
+  @Test
   void aSideThatHasLongWrittenNothingNeedsNoArchiveToBeMirrored() {
     cluster.append(WEST, List.of(event(MANY + 1)));
     fill();

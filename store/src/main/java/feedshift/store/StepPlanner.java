@@ -1,6 +1,9 @@
 package feedshift.store;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Cut;
+import feedshift.core.Layout;
+import feedshift.core.ListHeap;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
@@ -10,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link Step} runs: its source, its threads, its pace and its memory. */
@@ -89,9 +93,40 @@ final class StepPlanner {
         threads,
         builders,
         pace,
-        isReplay ? limits.withoutBudget() : limits,
+        isReplay ? limits.forReplay(replayRoom()) : limits,
         copies.scratch(),
         CacheBudget.sorting(host, node.role(), isReplay) / Math.min(builders, host.cores()));
+  }
+
+  /** What each copy that is being replayed may grow by, if all of them grow alike. */
+  private long replayRoom() {
+    Layout layout = node.layout();
+    if (node.role() == Role.ROW) {
+      long growing =
+          copies.all().stream().filter(copy -> !copy.isLive && holdsFeeds(copy.shard)).count();
+      return copies.scratch().freeBytes() / Math.max(1, growing);
+    }
+    ClusterConfig.Node self = layout.node(host.node());
+    if (self.heapMb() == 0) {
+      return Long.MAX_VALUE;
+    }
+    // Shards may be rolled back one at a time, so room is kept for those that have no copy now.
+    long toCome =
+        IntStream.range(0, layout.shards())
+            .filter(this::holdsFeeds)
+            .filter(shard ->
+                Arrays.stream(layout.listNodes(self.dc(), shard)).anyMatch(n -> n == host.node()))
+            .filter(shard -> {
+              Copy copy = copies.get(shard);
+              return copy == null || !copy.isLive;
+            })
+            .count();
+    long held = copies.all().stream().mapToLong(Copy::bytes).sum();
+    return (ListHeap.mostDataBytes(host.heapBytes()) - held) / Math.max(1, toCome);
+  }
+
+  private boolean holdsFeeds(int shard) {
+    return node.layout().sharding().holdsFeeds(shard);
   }
 
   /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */

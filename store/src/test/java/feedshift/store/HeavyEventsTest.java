@@ -106,6 +106,24 @@ class HeavyEventsTest {
   }
 
   @Test
+  void aReplayWritesEveryEntryIfThatFitsAndOtherwiseLeavesRoom() {
+    for (long author = 1; author <= 5; author++) {
+      for (long user = 10; user < 210; user++) {
+        add(user, EventType.FOLLOW, author, 0);
+      }
+      for (int post = 0; post < 200; post++) {
+        add(author, EventType.CHECKIN, 7, 0);
+      }
+    }
+    long whole = bytesOfLastStep(LIMITS.forReplay(Long.MAX_VALUE));
+    stepEnds.clear();
+    assertThat(bytesOfLastStep(LIMITS.forReplay(5 * 200 * 200 * 19))).isEqualTo(whole);
+    stepEnds.clear();
+    assertThat(bytesOfLastStep(LIMITS.forReplay(whole / 2))).isLessThan(whole / 4);
+    assertFeedIsWhole(10);
+  }
+
+  @Test
   void repeatedDeletesOfOnePostLeaveOneRecord() {
     add(AUTHOR, EventType.CHECKIN, 7, 0);
     endStep();
@@ -125,6 +143,10 @@ class HeavyEventsTest {
   }
 
   private long bytesOfLastStep() {
+    return bytesOfLastStep(LIMITS);
+  }
+
+  private long bytesOfLastStep(FanOutLimits limits) {
     endStep();
     Host host = new SimWorld(1).host(0);
     List<Logged> east = events.stream().map(event -> new Logged(event, true)).toList();
@@ -137,7 +159,7 @@ class HeavyEventsTest {
             new SplittableRandom(1));
     long bytes = 0;
     for (Place end : stepEnds) {
-      bytes = rig.advance(0, List.of(end), LIMITS, Workspace.IN_MEMORY);
+      bytes = rig.advance(0, List.of(end), limits, Workspace.IN_MEMORY);
     }
     return bytes;
   }

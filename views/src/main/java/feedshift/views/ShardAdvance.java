@@ -73,11 +73,13 @@ public record ShardAdvance(
 
   private ChangedFeeds writeFeedsAndBodies(Slices slices, RunBuilder run, List<Run> moreRuns) {
     PostBodies bodies = new PostBodies();
+    long[] writtenBodyBytes = {0};
     try (FeedAdvance feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2))) {
       slices.forEach(slice -> {
         feeds.add(slice);
         bodies.add(slice);
         if (space.part(2).isExceededBy(bodies.bytes())) {
+          writtenBodyBytes[0] += bodies.bytes();
           try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
             bodies.write(part.table(PostBodies.TABLE), space.pacer());
             moreRuns.add(part.finish());
@@ -89,7 +91,8 @@ public record ShardAdvance(
           space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
       ChangedFeeds changed =
           sharding.holdsFeeds(shard)
-              ? feeds.write(store, run, mostPostBytes, moreRuns::add)
+              ? feeds.write(
+                  store, run, writtenBodyBytes[0] + bodies.bytes(), mostPostBytes, moreRuns::add)
               : ChangedFeeds.NONE;
       bodies.write(run.table(PostBodies.TABLE), space.pacer());
       return changed;

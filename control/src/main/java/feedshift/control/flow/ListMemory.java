@@ -1,6 +1,10 @@
 package feedshift.control.flow;
 
+import static feedshift.core.ListHeap.FULL;
+import static feedshift.core.ListHeap.FULL_ONCE_MOVED;
+
 import feedshift.core.Dc;
+import feedshift.core.ListHeap;
 import java.util.List;
 
 /**
@@ -8,16 +12,8 @@ import java.util.List;
  * events cannot be refused, so each data center stops for the other's sake too.
  */
 public final class ListMemory {
-  /** The shares of a node's heap at which to warn and to refuse. */
+  /** The fullness at which to warn. */
   static final double NEARLY_FULL = 0.6;
-
-  static final double FULL = 0.7;
-
-  /** A rebuild and the collector need no more than this beside the data, however large that is. */
-  private static final long MOST_RESERVED_BYTES = 2560L << 20;
-
-  /** Once its shards have moved, a node's copies still grow until they are freed. */
-  static final double FULL_ONCE_MOVED = 0.75;
 
   private static final int PERIODS_AHEAD = 4;
 
@@ -27,7 +23,7 @@ public final class ListMemory {
   /**
    * One list node.
    *
-   * @param fullness the share of its heap that its data takes
+   * @param fullness as {@link ListHeap} gives it
    * @param serves whether it has a shard that has not moved to the row store
    */
   public record Node(String name, double fullness, boolean serves) {}
@@ -39,11 +35,6 @@ public final class ListMemory {
   private String noRoomHere = "";
   private String noRoomAbroad = "";
   private long heardAt;
-
-  /** The share of a node's heap that its data takes, where a large heap counts as larger still. */
-  public static double fullness(long dataBytes, long heapBytes) {
-    return dataBytes / Math.max((double) heapBytes, (heapBytes - MOST_RESERVED_BYTES) / FULL);
-  }
 
   ListMemory(Dc dc) {
     this.dc = dc;

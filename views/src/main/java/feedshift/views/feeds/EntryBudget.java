@@ -26,7 +26,8 @@ final class EntryBudget {
     return most;
   }
 
-  private long costAt(int most) {
+  /** The entries in all, if no delivery brings more than {@code most}. */
+  long costAt(int most) {
     long cost = 0;
     for (int size = 0; size < entries.length; size++) {
       cost += Math.min(entries[size], deliveries[size] * most);

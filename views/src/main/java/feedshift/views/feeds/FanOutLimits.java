@@ -8,9 +8,10 @@ package feedshift.views.feeds;
  * @param mostPerAuthor the most entries of one author that one step gives one home feed
  * @param baseEntries the home feed entries that a step may always write in the shard
  * @param entriesPerEvent what each post or follow adds to that
+ * @param roomBytes what the shard may grow by. A step that would pass it aims at half of it
  */
 public record FanOutLimits(
-    int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent) {
+    int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent, long roomBytes) {
   private static final int MOST_FOLLOWERS_IN_ALL_SHARDS = 1 << 14;
   private static final int LEAST_FOLLOWERS = 64;
 
@@ -22,6 +23,10 @@ public record FanOutLimits(
   /** Several times what the usual post or follow costs. */
   private static final int ENTRIES_PER_EVENT = 200;
 
+  public FanOutLimits(int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent) {
+    this(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, Long.MAX_VALUE);
+  }
+
   /** The limits of a live step. A heap of less than a few dozen megabytes lowers them. */
   public static FanOutLimits of(long heapBytes, int feedShards) {
     int followers = Math.max(LEAST_FOLLOWERS, MOST_FOLLOWERS_IN_ALL_SHARDS / feedShards);
@@ -32,8 +37,11 @@ public record FanOutLimits(
         Math.clamp(heapBytes >> 16, 1, ENTRIES_PER_EVENT));
   }
 
-  /** For a replay, which no cut waits for, and which works in bounded memory. */
-  public FanOutLimits withoutBudget() {
-    return new FanOutLimits(mostFollowers, mostPerAuthor, Long.MAX_VALUE, 0);
+  /**
+   * For a replay. No cut waits for it, so only its room limits it. That limit is needed, since it
+   * can write many times the entries that live steps wrote for the same events.
+   */
+  public FanOutLimits forReplay(long room) {
+    return new FanOutLimits(mostFollowers, mostPerAuthor, Long.MAX_VALUE, 0, room);
   }
 }

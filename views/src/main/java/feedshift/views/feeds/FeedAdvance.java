@@ -25,6 +25,11 @@ public final class FeedAdvance implements AutoCloseable {
 
   private static final int STORE_BYTES_PER_LOOKUP = 16 << 10;
 
+  /** What a home feed entry and a follow take, with their share of a row's overhead. */
+  private static final int STORED_ENTRY_BYTES = 18;
+
+  private static final int STORED_FOLLOW_BYTES = 22;
+
   private final Sharding sharding;
   private final int shard;
   private final StepPosts posts;
@@ -35,6 +40,9 @@ public final class FeedAdvance implements AutoCloseable {
   private final Outbox outbox;
   private final ChangedFeeds changed = new ChangedFeeds();
   private long followEvents;
+
+  /** What the range adds to the shard besides home feeds. */
+  private long otherBytes;
 
   /** Where the posts begin whose home feeds are yet to be written. */
   private long partStart;
@@ -67,12 +75,14 @@ public final class FeedAdvance implements AutoCloseable {
   /**
    * Writes the tables to the run, for a store that stands at the range's start.
    *
+   * @param bodyBytes what the range's posts take in the shard, besides their home feed entries
    * @param mostPostBytes feeds read the range's posts at random, so they take only this much of
    *     them at a time, which the page cache can hold
    * @param moreRuns gets the home feeds of each such part but the last
    */
   public ChangedFeeds write(
-      Store store, RunBuilder run, long mostPostBytes, Consumer<Run> moreRuns) {
+      Store store, RunBuilder run, long bodyBytes, long mostPostBytes, Consumer<Run> moreRuns) {
+    otherBytes = bodyBytes + STORED_FOLLOW_BYTES * followEvents;
     try (Snapshot before =
         posts.isFromStart() ? null : Objects.requireNonNull(store.pin(store.version()))) {
       long lookups = posts.changes().size();
@@ -114,10 +124,20 @@ public final class FeedAdvance implements AutoCloseable {
     partStart = partEnd;
     long events = followEvents + posts.changes().size() / sharding.feedShards();
     long budget = limits.baseEntries() + events * limits.entriesPerEvent();
+    if (outbox.cost.costAt(limits.mostPerAuthor()) > entriesIn(limits.roomBytes(), partEnd)) {
+      // A store that is left full would refuse writes.
+      budget = Math.min(budget, entriesIn(limits.roomBytes() / 2, partEnd));
+    }
     int most = outbox.cost.mostPerDelivery(budget, limits.mostPerAuthor());
     outbox.home.write(most, run.table(FeedTables.HOME), changed.of(FeedTables.HOME));
     outbox.home.close();
     outbox.home = new Deliveries(posts, space.part(2));
+  }
+
+  /** The part of a room's entries that is for the posts up to a part's end. */
+  private long entriesIn(long roomBytes, long partEnd) {
+    double share = Math.min(1, partEnd / (1.0 + posts.changes().size() * PostTable.SLOT_BYTES));
+    return (long) (share * (roomBytes - otherBytes) / STORED_ENTRY_BYTES);
   }
 
   @Override

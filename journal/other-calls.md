@@ -75,6 +75,11 @@ of garbage and a copy 6 more. A fold also stopped searching for each of an unfol
 either figure**, since the page's median still met a full collection. The larger old generation cures the page, so
 766e8eb made it the default for list and row nodes with less than 512 MiB of heap. Run 6 shows that the unfollow's 13.8 was one unlucky sample.
 
-Run 9 is the table in [docs/call-costs.md](../docs/call-costs.md). Nothing grew more than tenfold, and `verify` came nearest, at 9.4.
+Run 9 was release 0.1.0's table. Nothing grew more than tenfold, and `verify` came nearest, at 9.4.
 A row store's follow of the large author took 1,107 ms at 10x, against 730 in run 7. It is one sample, on a machine whose load
 rose from 9 to 52 during the run. In run 8 `/readyz` took 20.8 ms at 10x, against 0.1 or less in runs 7 and 9, and I did not find out why.
+
+## Release 0.2.0
+
+A run at 6c49f3d met a load of about 120, and its row store's calls were up to five times slower at the small size than at the large one. The run at b1a93a1, at
+a load of 12 to 39, is the table in [docs/call-costs.md](../docs/call-costs.md). In both, only a batch of 10,000 events grew more than tenfold, since it is paced as an import.

@@ -203,10 +203,10 @@ A row node's heap grew only from 910 MiB to 2 GiB for five times the data, so le
 
 | | the machine's load | Feedshift | peer | ratio | at 1382c12, same size, no warm-ups |
 | --- | --- | --- | --- | --- | --- |
-| backfill | 57 to 83 for us, 25 to 35 for the copy | 527,000 | 159,000 | 3.31 | |
+| backfill | about 40 to 83 for us, and 22 to 33 for the copy | 527,000 | 159,000 | 3.31 | |
 | the same, without the warm-up | | 827,000 | | 5.19 | 7.8 |
 | fan-out, against Cassandra | | 307,000 | 53,100 | 5.78 | 6.9 |
-| pages, against Cassandra | about 20 to 45 for all servers | 6,200 | 262 | 23.6 | |
+| pages, against Cassandra | about 22 to 57 for us, and 19 to 29 for the peers | 6,200 | 262 | 23.6 | |
 | their warm rounds | | 7,190, 7,200, 7,160 | 298, 280, 275 | 25.7 | 15.2 |
 | pages, against Redis | | 6,200 | 10,600 | 0.587 | |
 | their warm rounds | | the same | 11,700, 9,580, 10,900 | 0.661 | 0.49 |

@@ -20,6 +20,9 @@ final class Copy {
 
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
+  /** An import can fill a third of a small heap in a second, so growth by this part counts too. */
+  private static final int MEASURE_EVERY_PART = 64;
+
   /** Nearly all reads are at one of the newest few cuts. */
   private static final int POOLED_VERSIONS = 4;
 
@@ -55,6 +58,7 @@ final class Copy {
   private volatile List<Version> window = List.of();
   private volatile boolean isClosed;
   private volatile long bytes;
+  private long unmeasuredBytes;
   private volatile long measuredAt;
 
   Copy(int shard, Store store, long[] positions) {
@@ -120,9 +124,12 @@ final class Copy {
   }
 
   /** For the thread that has just appended, since the loop must not wait for the store's locks. */
-  void measure(long nowNanos) {
-    if (bytes == 0 || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {
+  void measure(long nowNanos, long appendedBytes) {
+    unmeasuredBytes += appendedBytes;
+    if (unmeasuredBytes >= bytes / MEASURE_EVERY_PART
+        || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {
       measuredAt = nowNanos;
+      unmeasuredBytes = 0;
       bytes = store.bytes();
     }
   }

@@ -4,6 +4,7 @@ import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
+import feedshift.engine.Run;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
@@ -281,6 +282,7 @@ final class Step {
                         copy.store, layout.sharding(), copy.shard, sorted, manner.limits(), space)
                     .build(slices);
           }
+          long appendedBytes = result.runs().stream().mapToLong(Run::bytes).sum();
           copy.store.appendTogether(result.runs(), Mark.encode(reached, copy.owner));
           if (manner.isReplay()) {
             // Left to the first live step, a list store's folding would hold up cuts for seconds.
@@ -288,7 +290,7 @@ final class Step {
           } else {
             copy.buildNanos = (3 * copy.buildNanos + host.nanoTime() - began) / 4;
           }
-          copy.measure(host.nanoTime());
+          copy.measure(host.nanoTime(), appendedBytes);
           return result;
         },
         result -> {

@@ -93,7 +93,7 @@ final class StepPlanner {
         threads,
         builders,
         pace,
-        isReplay ? limits.forReplay(replayRoom()) : limits,
+        isReplay ? limits.forReplay(replayRoom()) : limits.within(liveRoom()),
         copies.scratch(),
         CacheBudget.sorting(host, node.role(), isReplay) / Math.min(builders, host.cores()));
   }
@@ -107,9 +107,6 @@ final class StepPlanner {
       return copies.scratch().freeBytes() / Math.max(1, growing);
     }
     ClusterConfig.Node self = layout.node(host.node());
-    if (self.heapMb() == 0) {
-      return Long.MAX_VALUE;
-    }
     // Shards may be rolled back one at a time, so room is kept for those that have no copy now.
     long toCome =
         IntStream.range(0, layout.shards())
@@ -121,8 +118,25 @@ final class StepPlanner {
               return copy == null || !copy.isLive;
             })
             .count();
-    long held = copies.all().stream().mapToLong(Copy::bytes).sum();
-    return (ListHeap.mostDataBytes(host.heapBytes()) - held) / Math.max(1, toCome);
+    return hasSetListHeap() ? heapRoom() / Math.max(1, toCome) : Long.MAX_VALUE;
+  }
+
+  /** Writes that were saved before control refused more must fit too, and so must mirrored ones. */
+  private long liveRoom() {
+    if (!hasSetListHeap()) {
+      return Long.MAX_VALUE;
+    }
+    // Until it is folded in, a step's run takes its bytes more than once.
+    return Math.min(heapRoom(), host.heapBytes() / 8) / Math.max(1, copies.all().size());
+  }
+
+  private boolean hasSetListHeap() {
+    return node.role() == Role.LIST && node.layout().node(host.node()).heapMb() > 0;
+  }
+
+  private long heapRoom() {
+    return ListHeap.mostDataBytes(host.heapBytes())
+        - copies.all().stream().mapToLong(Copy::bytes).sum();
   }
 
   private boolean holdsFeeds(int shard) {

@@ -37,6 +37,10 @@ public record FanOutLimits(
         Math.clamp(heapBytes >> 16, 1, ENTRIES_PER_EVENT));
   }
 
+  public FanOutLimits within(long room) {
+    return new FanOutLimits(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room);
+  }
+
   /**
    * For a replay. No cut waits for it, so only its room limits it. That limit is needed, since it
    * can write many times the entries that live steps wrote for the same events.

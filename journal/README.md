@@ -84,5 +84,6 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
 | [full-scale-runs](full-scale-runs.md) | every run of 0.1.0 on separate machines, and what each one broke |
-| [runs-of-0.2.0](runs-of-0.2.0.md) | the same for 0.2.0 |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | its best run at full scale, and its run on a thousand machines |
+| [runs-of-0.2.0](runs-of-0.2.0.md) | every run of 0.2.0 on separate machines |
 | [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

@@ -119,7 +119,7 @@ The two-core log machines were about 70% busy, and their hosts withheld time fro
 The round's worst window was none of these. A write stall of 2 s at 196 s held all of the generator's connections to a gateway, and pages waited behind it.
 
 **Run 6.4** was the control run. Unthrottled, the east moved 2.78B entries in about 160 s, and its ack p99 was 35 to 48 ms while the log was read, against
-27 to 35 throttled. That is twice the usual 22 ms and not the brief's four times, since background threads still have a low priority. I restarted
+27 to 35 throttled. That is twice the usual 22 ms and not the four times that were feared, since background threads still have a low priority. I restarted
 the west's row nodes in mid-move, for [an experiment](row-cache.md#cold-reads-stay-on-the-network-threads). Then came two tests, which overlapped by my mistake:
 
 - **Capped memory failed.** One eastern team restarted with a heap of 6.4 GB and 1.4 GB of page cache, for 16 GB of data on each node. Follows no longer fitted the
@@ -132,7 +132,7 @@ the west's row nodes in mid-move, for [an experiment](row-cache.md#cold-reads-st
 ## Run 7: 570e72a, seed 34
 
 The first run of the whole workload as it is defined: full phases, `finish`, eviction and the final check, from a clean commit.
-[The figures](../docs/performance.md#full-scale). Two-core log nodes had set the ack p99, so they got 3 cores, paid for with one log node, one
+[The figures](figures-of-0.1.0.md#full-scale). Two-core log nodes had set the ack p99, so they got 3 cores, paid for with one log node, one
 list node and one gateway fewer in each data center. Ack p99 fell to 20 ms before the move and 23 ms in it.
 
 - The probe found no machine that stalled, so this was also the quietest cluster of all. I cannot split the gain over 6.2 between that and the shape.
@@ -145,7 +145,7 @@ list node and one gateway fewer in each data center. Ack p99 fell to 20 ms befor
 ## Run 8: 766e8eb, seed 35
 
 Run 7's shape and method, with [mock moves](mock-moves.md), a cheaper backfill and [cuts fetched ahead](catching-up.md). It was the last run that the budget allowed.
-[The figures](../docs/performance.md#full-scale). Run 7's were 210 s, a worst page p99 of 16.1, 24.1 and 27.9 ms before, in and after the move, and an ack ratio of 1.12.
+[The figures](figures-of-0.1.0.md#full-scale). Run 7's were 210 s, a worst page p99 of 16.1, 24.1 and 27.9 ms before, in and after the move, and an ack ratio of 1.12.
 
 - The move took 163 s at 20.1 ms, and the whole run held the floor, at 28.3 ms. The baselines were alike, so the machines probably were too. It is still one run against one.
 - Until the first cutover, the page p99 was within about 1 ms of the baseline's. The move's worst window is simply the row store serving.
@@ -155,7 +155,7 @@ Run 7's shape and method, with [mock moves](mock-moves.md), a cheaper backfill a
   but I did not show it, and it is not mended.
 - The cutover's 105 ms is one page that was in flight near a cutover. In run 7 it was 38.
 
-A second round followed on the row store, from a generator that was patched to skip the move and to check 10,000 feeds. Its faults are in [the docs](../docs/performance.md#faults-at-full-scale).
+A second round followed on the row store, from a generator that was patched to skip the move and to check 10,000 feeds. Its faults are in [the figures](figures-of-0.1.0.md#faults-at-full-scale).
 
 - `bench` counted 3,453 probes as stale and exited with 1, since it does not know of partitions. It printed only a few, all of posts saved during the partition. No other
   rule was broken, in 5.6M checks. 261,059 writes went unanswered for 2 s and were sent again: repeats addressed across the cut link, and those in the east's overload.

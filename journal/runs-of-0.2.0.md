@@ -44,6 +44,18 @@ What it showed, and what changed:
 - **The cutover guard sent nothing back**, though a quarter of the pages failed. It looked only for stalled calls, and gateways now refuse reads before that, which I take to be the cause. It now counts refused reads too. Only a unit test has shown that.
 - I had gone from a quarter, which never served from its rows for long, straight to the whole. A minute on the row store at the quarter would have shown this.
 
+## Half scale: 1c4f49e, seed 63
+
+I wanted the whole again, with a fourth core for each row node, which makes 280 cores. Some of the new machines did not start, and nine row disks a side do not hold it. So half the data and rates
+ran on 0.1.0's layout of 256 cores, with a cut every 85 ms, and I left it alone. [The figures](../docs/performance.md#full-scale).
+
+- The hosts were busier than an hour before: nodes used as much CPU for half the messages, and lost up to 11% of their time. One log machine was 87% busy and synced ten times slower than the others.
+  A batch waits for all 11 partitions, which probably explains the acks. I did not run 0.1.0 on the same machines, so I cannot split the loss between them and the code.
+- Until the cutovers, the move added little: the east's page p99 of 5 s was 45 to 124 ms before it, and 44 to 140 ms in it.
+- The load began at 1.3M events a second and fell to 0.6M, at the same point in the history as at full scale. The east took the larger share, and ended over two minutes before the west.
+- The west moved in about 205 s and the east in 296 s. Each side's last wave put a third of the shards on cold caches at once. The median page went from 20 ms to 550, and gateways refused reads for 3 s.
+  The eviction in `finish` did the same. Page p99 was back at 60 to 70 ms after 40 s.
+
 ## Growth at `box` rates: 73f2f35, seed 62
 
 Each side had 3 log and control nodes, 2 gateways and 3 row nodes, of 2 cores each, and one list node. A cgroup held each row node to 1 GiB, page cache included, with a heap of 460 MiB.
@@ -61,3 +73,25 @@ In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 
   The log and gateway machines were full too: the list store missed 30 ms on them as well.
 - **A killed row node did not catch up in five minutes.** The other two could not carry its reads, so pages failed, so the pace stayed at 0.03, so it never returned. A serving copy
   that comes back with its data now ignores the pace. `AdvancerTest` checks that; it has not been run again on such machines.
+
+## What to try next
+
+| miss | cause, as far as it is known | design |
+| --- | --- | --- |
+| failed reads at the last cutovers | the cell cache is empty, and a missed cell costs several filter probes and a system call | have gateways copy a growing share of real gathers to ready row copies, and cut over once these are answered quickly; until then, smaller waves |
+| the row store's CPU | the same, and a cold read is done twice, first on the network thread | keep the keys that hit when a read moves to a disk reader |
+| the move's length | fetch, build, catch-up and verification run one after another, and the log is scanned twice | digest while building; catch up each shard as soon as it is built |
+| a pace at its floor | stalls that the move does not cause count against it | try a higher pace now and then, and compare |
+| the load | one thread folds each list shard, and a follow rewrites a whole feed | fold a shard's buckets in parallel |
+| 72 GB a copy | 17 bytes an entry | an author's number within the row, in place of the id |
+
+## The patches
+
+None of these runs measured a patch on its own, so only one has gone.
+
+| patch | fate |
+| --- | --- |
+| mock moves | deleted with the post directory. |
+| rehearsals, heap-page touching, priorities, headroom, packet pacing, write detours | kept, and not measured again |
+
+The server's code grew from 38,900 lines to 57,500, counting all but the client, the harness, the peers and the simulation.

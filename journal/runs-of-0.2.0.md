@@ -14,8 +14,9 @@ network takes 0.6 to 1.1 cores of every busy machine, outside the node's process
 - So a row node that serves nothing and has its machine to itself is no longer paced, except in what it asks of the log. Unthrottled, it fetched in 106 s and built a shard in 20 s.
 - The sorted table of posts was mapped, and the build's own writes evicted it. It is now loaded in large reads.
 
-## Full scale: 73f2f35 and c91da5d, seed 61
+## Full scale: about 0f2336a, seed 61
 
+The nodes began at 66f5858 with the change of 0f2336a. Row and control nodes then restarted at 0f2336a with the change of 1c53a04, and control later got the fixes below.
 256 cores on 80 machines. Each side had 11 log nodes of 3 cores, 3 control nodes of 1, 8 list nodes and 6 gateways of 4, and 12 row nodes of **3**. A row copy
 is 72 GB, so a team needs four of these 22 GB disks, and that left no fourth core. There were 24 shards and a cut every 50 ms.
 
@@ -56,7 +57,7 @@ ran on 0.1.0's layout of 256 cores, with a cut every 85 ms, and I left it alone.
 - The west moved in about 205 s and the east in 296 s. Each side's last wave put a third of the shards on cold caches at once. The median page went from 20 ms to 550, and gateways refused reads for 3 s.
   The eviction in `finish` did the same. Page p99 was back at 60 to 70 ms after 40 s.
 
-## Growth at `box` rates: 73f2f35, seed 62
+## Growth at `box` rates: 66f5858 with the change of 0f2336a, seed 62
 
 Each side had 3 log and control nodes, 2 gateways and 3 row nodes, of 2 cores each, and one list node. A cgroup held each row node to 1 GiB, page cache included, with a heap of 460 MiB.
 In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 s, and the move went on and ended after 221 s.

@@ -73,7 +73,15 @@ In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 
 - **The 30 ms is missed, and ten times was not reached.** The row nodes were 75% busy, reading 110 MB a second, so flow control gave the import only 1,000 events a second.
   The log and gateway machines were full too: the list store missed 30 ms on them as well.
 - **A killed row node did not catch up in five minutes.** The other two could not carry its reads, so pages failed, so the pace stayed at 0.03, so it never returned. A serving copy
-  that comes back with its data now ignores the pace. `AdvancerTest` checks that; it has not been run again on such machines.
+  that comes back with its data now ignores the pace. `AdvancerTest` checks that.
+
+## Growth again: 7898bca, seed 64
+
+All machines had 4 cores. The gateways shared the log nodes' processes, and the load generators shared the list nodes' machines. [The figures](../docs/performance.md#more-data-than-memory).
+
+- The restarted row node was ready in 13 s, with no failed call. Its peers had twice the cores of the run before, so the fix to the pace may not be the only reason.
+- Pages were no slower at four times the memory than on the list store, and their worst seconds were also the acks' worst. So this run says more about these machines than about the row store.
+- The import still got only about 4,000 events a second, so ten times would have taken about half an hour more.
 
 ## What to try next
 

@@ -81,6 +81,8 @@ All machines had 4 cores. The gateways shared the log nodes' processes, and the 
 
 - The restarted row node was ready in 13 s, with no failed call. Its peers had twice the cores of the run before, so the fix to the pace may not be the only reason.
 - Pages were no slower at four times the memory than on the list store, and their worst seconds were also the acks' worst. So this run says more about these machines than about the row store.
+- I then ran 0.1.0 on the same machines at the same rates, with a tenth of the data and no memory limit (seed 65, no final check). Its east had a page p99 of 37 to 58 ms for each 5 s before the move,
+  where this run had 53 to 173. So these machines miss 30 ms with either release. I had no time for a like pair.
 - The import still got only about 4,000 events a second, so ten times would have taken about half an hour more.
 
 ## What to try next

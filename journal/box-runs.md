@@ -1,5 +1,44 @@
 # Runs at `box` scale
 
+## Release 0.2.0
+
+Both data centers and the generator shared one otherwise idle 32-core AMD EPYC virtual machine, as an ordinary user, with 78 GiB of heaps and caches.
+Each pair of rows, and the last three, had a fresh machine. Times are in ms unless marked. "Cut off" means that our own time limit ended the run, so it has
+only progress lines and no final check. **No run met all the floors.** The planned three seeds of each shape, alternating with 0.1.0, were not run.
+
+| commit | shape, seed | baseline and after | load | move | worst page p99: run; baseline, move, after | ack ratio | visible | outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 35aaed4 | `standard`, 7101 | 40 s | about 300 s | over 110 s | 30 to 37 for 5 s while verifying | | | cut off |
+| 35aaed4 | `stars`, 7102 | 40 s | about 320 s | 70% after about 90 s | up to 22 for 5 s in the last minute | | | cut off |
+| just before ec6d725 landed, with its change | `standard`, 7103 | | | | | | | a mistyped command; nothing ran |
+| the same | `stars`, 7104 | 15 s | about 285 s | 87% after 80 s | up to 149 for a second | acks of 2 s | | cut off; unanswered writes |
+| 9b95ea2 | `standard`, 7105 | 60 s | 146 s | 86.3 s | 52.7; 9.1, 31.7, 12.9 | 1.17 | 346 | 0 wrong, 0 failed calls |
+| 9b95ea2 | `stars`, 7106 | 60 s | about 190 s | about 330 s | 300 to 830 for 5 s, then failed reads | | | 503s to other users; cut off in the final check |
+| ebe1bea | `stars`, 7107 | 30 s | 144 s | 194.6 s | 856; 12.0, 856, 126 | 3.98 | 2,671 | 0 wrong, 0 failed calls |
+| ebe1bea | `app`, 7108 | 30 s | 125 s | 123.3 s | 58.1; 9.2, 41.0, 22.9 | 1.84 | 412 | 0 wrong, 0 failed calls |
+| 2d98a11 (0.1.0) | `standard`, 7105 | 30 s | about 150 s | 59% after about 20 s | 35 for 5 s, with acks of 215 | | | cut off |
+
+### What changed
+
+- **The load** was held back by flow control, with the machine 70% idle. It halved after 182a1a3 and 6378feb, and eight threads for the list node.
+  We did not measure those apart. A profile of the list node at a fifth of the size showed no single hot spot.
+- **Scratch files stalled the logs.** With row heaps of 1.25 GiB, six row nodes spilled to the disk that holds the logs. The processors waited for it 45% of the time,
+  and acks took 1 to 2 s. From 9b95ea2, `local` gives what gateways and caches cannot use to the row heaps (5.6 GiB), and the spool may use it.
+  In the next `standard` move, that wait stayed at or below 8%. `stars` still had one such stall in each move.
+
+### What is left
+
+- **`finish`.** The worst window of `standard` and `app` lies around it. The slow pages waited mostly for the gather, when the row files had just left the page cache.
+  A row copy takes 3.3 GB, against 1.8 GB in 0.1.0, and a node's cache is now 1.75 GiB. We did not try a larger cache.
+- **The first seconds of a move** gave 31.7 and 41.0 ms, spread over all stages.
+- **The move's length.** In `standard` the replay took 54 s, the chase 6 s, and the rehearsal of reads, beside verification, 21 s. Control's pace was 1 for the last two thirds.
+  The machine stayed about 28% idle, where `Headroom` allows a sixth of the time, so that is the likely limit.
+- **`stars`.** Pages waited 860 ms for the list store's row and gather, in a window where the stores lagged by 0.9 s. The pace then stayed at its floor for about a minute, held by acks,
+  even once the machine was 60% idle. Control warned that the list store was nearly full. A collector short of room would explain the pages, but we did not record collections.
+  On the row store a burst of the heavy senders left the machine 11% idle, since six copies apply it, and page p99 was 126 ms.
+
+## Release 0.1.0
+
 Both data centers and the generator share one 32-core AMD EPYC virtual machine and its one disk
 (ext4). Heaps total 50 GiB, or 78 GiB from 9171f17 on. Nothing else ran in the machine, and most of its
 memory had been touched beforehand. Each series used another machine of that kind. Times are in ms unless marked.
@@ -26,6 +65,8 @@ withheld more from the baseline, so the factor overstates the gain. Seed 603's g
 loop is on it, which no pace of ours prevents. The budget did not allow another series.
 
 ## On quiet machines
+
+![Page and ack p99 through the move, for seed 611](../docs/box.svg)
 
 No answer was wrong. The second series ran on a slower 32-core machine, with an uncommitted early form of the same changes and a final check of 1,000 feeds.
 

@@ -29,7 +29,7 @@ Every run is listed. **No answer was wrong and no saved event was lost. Four of 
 | 1 | Under light traffic, a few slow acknowledgements held a move or rollback at its lowest pace for over a minute | seed -7099796, and a loosened test | fixed in 6378feb |
 | 2 | A list node that was a fifth full ran out of memory at its restart. Live steps had cut 15 bursts to a budget, and the replay wrote all 38M entries | reading, then a script | fixed in 7898bca: a replay fits its room |
 | 3 | Over 64 old writes at once got 503 from a healthy archive | six seeds, such as -7299836 | fixed in 7898bca: they wait their turn |
-| 4 | A plain import killed both list nodes of 426 MiB. Their sizes were a second old, and their reserve too small | a script | fixed in c24c1b9. It then passed three runs of three |
+| 4 | A plain import killed both list nodes of 426 MiB. Their sizes were a second old, and their reserve too small | a script | fixed in c24c1b9. It passed one run there, and two while the fix took shape |
 | 5 | 64 writers, each with 1,500 follows of authors with 300 posts, can still kill such a node as it fills. Its heap holds about 50 MB more than it counts. It restarts and serves. Larger heaps were not tried | the same script, in two of its last three runs | **open** |
 | 6 | A log node stops if its disk is full while it catches up: `IndexKeeper.committed` lets the error of `IdentityIndex.saveOldest` out | seed 7400769 | **open** |
 | 7 | A write that needs the archive gets 503 if its leader hands over just then, since `PartitionWriter.sendAlone` does not retry | seed -7399788 | **open** |
@@ -45,7 +45,7 @@ A replay's estimate of its size was 12% too low on the benchmark's data, since i
 | 7fc1d95 | `bin/feedshift chaos --seed 7401 --minutes 4` | 16 | 410 | 84,694 | 0 |
 | | 7402 | 13 | 376 | 83,659 | 23 slow reads |
 | | `simulation/sweep -7400000 700 4` | 16,634 | | 869,658 | 1 seed: fault 7 |
-| | `sweep 7400000 1200 4`, stopped for time after over 770 seeds | | | | 2 seeds: faults 6 and 8 |
+| | `sweep 7400000 1200 4`, stopped for time after over 1,000 seeds | | | | 2 seeds: faults 6 and 8 |
 | | client 7411, with the heaviest authors | 14 | 260 | 39,118 | 0 |
 | | client 7412, with split shards, hubs and an archive | 13 | 200 | 37,979 | 0 |
 | | client 7413, whose model was made to ignore one delete in 20 | | | | found in 4 s, as intended |

@@ -1,7 +1,7 @@
 # The promises, checked again
 
 Release 0.2.0 was checked at 7fc1d95, on fresh seeds, as an unprivileged user, on a shared and often overloaded machine.
-Every run is listed. **No answer was wrong and no saved event was lost. Four of the product's faults were fixed, and three are open.**
+Every run is listed. **No answer was wrong and no saved event was lost. Four of the product's faults were fixed, and three are open, besides one seed that is not explained.**
 
 ## The promises
 
@@ -14,7 +14,7 @@ Every run is listed. **No answer was wrong and no saved event was lost. Four of 
 | one snapshot, never reordered, fenced epochs, well formed | `chaos` and the sweep | held | 7fc1d95 |
 | whole exports | all three. The client takes pieces under faults, restores them into a new cluster and reads that | held | 7fc1d95 |
 | writes taken | all three | held on real processes. One simulated write was refused: fault 7 | 7fc1d95 |
-| reads served | `chaos` and the sweep | none failed outside a fault. **23 took over 1 s in the first 4 s of run 7402**, while another cluster started beside it | 7fc1d95 |
+| reads served | `chaos` and the sweep | one simulated read broke it: fault 10. On real processes none failed outside a fault, but **23 took over 1 s in the first 4 s of run 7402**, while another cluster started beside it | 7fc1d95 |
 | others are not harmed | the client's two light users, beside its heavy ones | outside faults none of their calls failed, and the slowest took 345 ms | 7fc1d95 |
 | no node dies | all three, and imports that fill the list store | **not held: faults 5 and 6** | 7fc1d95, c24c1b9 |
 | one node down is no outage | `chaos` times it | writes resumed within 0.7 s | 7fc1d95 |
@@ -35,6 +35,7 @@ Every run is listed. **No answer was wrong and no saved event was lost. Four of 
 | 7 | A write that needs the archive gets 503 if its leader hands over just then, since `PartitionWriter.sendAlone` does not retry | seed -7399788 | **open** |
 | 8 | With a heap of 16 KiB, a long run's export outlasts the simulated client's 8 s | seed 7400601 | open, in the test |
 | 9 | The simulator took a power cut inside a future for a crash, and the sweep could not play a foreign folder | seed 7100283 | fixed in d83319a and 7430786 |
+| 10 | One simulated read broke "reads served" | seed 7401002 | **open**, and not diagnosed |
 
 A replay's estimate of its size was 12% too low on the benchmark's data, since it leaves most counters out. The heap's reserve has to cover that.
 
@@ -45,7 +46,7 @@ A replay's estimate of its size was 12% too low on the benchmark's data, since i
 | 7fc1d95 | `bin/feedshift chaos --seed 7401 --minutes 4` | 16 | 410 | 84,694 | 0 |
 | | 7402 | 13 | 376 | 83,659 | 23 slow reads |
 | | `simulation/sweep -7400000 700 4` | 16,634 | | 869,658 | 1 seed: fault 7 |
-| | `sweep 7400000 1200 4`, stopped for time after over 1,000 seeds | | | | 2 seeds: faults 6 and 8 |
+| | `sweep 7400000 1200 4`, stopped for time after over 1,000 seeds | | | | 3 seeds: faults 6, 8 and 10 |
 | | client 7411, with the heaviest authors | 14 | 260 | 39,118 | 0 |
 | | client 7412, with split shards, hubs and an archive | 13 | 200 | 37,979 | 0 |
 | | client 7413, whose model was made to ignore one delete in 20 | | | | found in 4 s, as intended |

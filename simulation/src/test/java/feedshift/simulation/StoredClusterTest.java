@@ -40,8 +40,22 @@ class StoredClusterTest {
   }
 
   @Test
-  void answersComeFromTheRowFiles() throws IOException {
-    StoredCluster stored = today();
+  void todaysAnswersComeFromTheRowFiles() throws IOException {
+    assertAnswersComeFromTheRowFiles(today());
+  }
+
+  /** The first two stored clusters have row files of version 1, which are built again. */
+  static List<Path> releasesWithTodaysRows() throws IOException {
+    return releases().stream().skip(2).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("releasesWithTodaysRows")
+  void aReleasesAnswersComeFromTheRowFiles(Path zip) throws IOException {
+    assertAnswersComeFromTheRowFiles(StoredCluster.read(zip));
+  }
+
+  private void assertAnswersComeFromTheRowFiles(StoredCluster stored) throws IOException {
     Cluster cluster = start(stored);
     assertAnswers(stored, cluster, "row");
 

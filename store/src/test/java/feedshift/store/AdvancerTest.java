@@ -78,6 +78,20 @@ class AdvancerTest {
   }
 
   @Test
+  void aFastImportShowsInACopysSizeAtOnce() {
+    world.setMachine(2, 64 << 20);
+    run(Role.LIST, SHARDS, 100);
+    Copy copy = copies.get(0);
+    long before = copy.bytes();
+
+    cuts.add(
+        List.of(new Cut(2, new long[] {50_000, 0}, cuts.newest().epochs())), 1, world.nanoTime());
+    world.runUntil(() -> copy.appliedCut() == 2, Duration.ofMillis(500));
+
+    assertThat(copy.bytes()).isGreaterThan(before).isEqualTo(copy.store.bytes());
+  }
+
+  @Test
   void copiesThatWereSavedAtDifferentPlacesShareOneReplay() {
     for (int shard = 0; shard < SHARDS; shard++) {
       run(Role.ROW, shard, 1000 + 10 * ((shard + 1) * 3 % SHARDS));

@@ -124,6 +124,18 @@ class HeavyEventsTest {
   }
 
   @Test
+  void aLiveStepKeepsWithinTheRoomThatIsLeft() {
+    LongStream.range(2, 200).forEach(user -> add(user, EventType.FOLLOW, AUTHOR, 0));
+    endStep();
+    IntStream.range(0, 100).forEach(_ -> add(AUTHOR, EventType.CHECKIN, 7, 0));
+    long whole = bytesOfLastStep();
+    stepEnds.removeLast();
+
+    assertThat(bytesOfLastStep(LIMITS.within(whole / 4))).isLessThan(whole / 4);
+    assertFeedIsWhole(2);
+  }
+
+  @Test
   void repeatedDeletesOfOnePostLeaveOneRecord() {
     add(AUTHOR, EventType.CHECKIN, 7, 0);
     endStep();

@@ -44,12 +44,14 @@ public final class PostTable implements AutoCloseable {
   }
 
   /** A head has its number of headers in the place of a time, and its author in that of an id. */
-  static void writeSlot(long time, long id, int kindAndTag, ByteWriter out) {
-    out.putLong(check(time, id, kindAndTag) | time).putLong(id).putInt(kindAndTag);
+  static void writeSlot(long slot, long time, long id, int kindAndTag, ByteWriter out) {
+    out.putLong(check(slot, time, id, kindAndTag) | time).putLong(id).putInt(kindAndTag);
   }
 
-  private static long check(long time, long id, int kindAndTag) {
-    return (time + Long.rotateLeft(id, 17) + kindAndTag + 1) * 0x9e3779b97f4a7c15L & ~TIME_MASK;
+  /** Any one flipped bit changes it, since the factor has no run of 16 equal bits. */
+  private static long check(long slot, long time, long id, int kindAndTag) {
+    return (slot + time + Long.rotateLeft(id, 17) + kindAndTag + 1) * 0x9e3779b97f4a7c15L
+        & ~TIME_MASK;
   }
 
   long size() {
@@ -63,7 +65,7 @@ public final class PostTable implements AutoCloseable {
     int kindAndTag = slots.get(INT, at + 2 * Long.BYTES);
     into.time = first & TIME_MASK;
     into.id = slots.get(LONG, at + Long.BYTES);
-    if ((first & ~TIME_MASK) != check(into.time, into.id, kindAndTag)) {
+    if ((first & ~TIME_MASK) != check(slot, into.time, into.id, kindAndTag)) {
       throw new DamagedData("a scratch file of posts is damaged");
     }
     into.kind = KINDS[kindAndTag >>> RestaurantTag.BITS];

@@ -53,13 +53,16 @@ public final class PostTableBuilder implements AutoCloseable {
     }
     ByteWriter table = new ByteWriter();
     ByteWriter posts = new ByteWriter();
+    long head = 0;
     for (RecordCursor sorted = sorter.sorted(); sorted.hasRecord(); ) {
       long author = sorted.get(0);
       while (sorted.isAt(author)) {
-        addUpPost(sorted, posts);
+        addUpPost(sorted, head + 1 + posts.size() / PostTable.SLOT_BYTES, posts);
       }
       if (posts.size() > 0) {
-        PostTable.writeSlot(posts.size() / PostTable.SLOT_BYTES, author, 0, table);
+        int count = posts.size() / PostTable.SLOT_BYTES;
+        PostTable.writeSlot(head, count, author, 0, table);
+        head += 1 + count;
         table.put(posts.array(), 0, posts.size());
         posts.clear();
       }
@@ -79,7 +82,7 @@ public final class PostTableBuilder implements AutoCloseable {
   }
 
   /** Passes all the headers of one place in a feed, and writes what is left of them. */
-  private static void addUpPost(RecordCursor sorted, ByteWriter out) {
+  private static void addUpPost(RecordCursor sorted, long slot, ByteWriter out) {
     long author = sorted.get(0);
     long time = sorted.get(NEWEST_FIRST);
     long id = sorted.get(HIGHEST_ID_FIRST);
@@ -101,7 +104,7 @@ public final class PostTableBuilder implements AutoCloseable {
         && sorted.get(HIGHEST_ID_FIRST) == id);
     if (balance != 0) {
       PostTable.writeSlot(
-          FeedKey.END_OF_TIME - time, Long.MAX_VALUE - id, balance > 0 ? shown : hidden, out);
+          slot, FeedKey.END_OF_TIME - time, Long.MAX_VALUE - id, balance > 0 ? shown : hidden, out);
     }
   }
 

@@ -52,7 +52,7 @@ public final class ScratchFile implements AutoCloseable {
     }
   }
 
-  /** All the blocks, unchecked, until the file is closed. */
+  /** All the blocks, until the file is closed. The reader must check what it reads. */
   public MemorySegment map() {
     if (file.size() < starts.topLong()) {
       throw new DamagedData("scratch file " + name + " is cut short");

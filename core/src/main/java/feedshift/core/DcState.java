@@ -1,5 +1,6 @@
 package feedshift.core;
 
+import feedshift.runtime.Refused;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -23,6 +24,9 @@ public record DcState(
     long peerLineage,
     boolean isLinked,
     List<Refill> refills) {
+
+  /** What a node names until control has told it its lineage. It matches none. */
+  static final long UNKNOWN_LINEAGE = -1;
 
   /** Control's log stores ordinals, so add only at the end. */
   public enum Phase {
@@ -49,6 +53,13 @@ public record DcState(
 
   public static boolean isOfRefill(long lineage) {
     return lineage % 2 == 1;
+  }
+
+  /** Refuses a caller of another history. One that holds no cuts, or is of 0.2.0, names 0. */
+  public static void requireLineage(long callers, long own) {
+    if (callers == UNKNOWN_LINEAGE || (callers != 0 && callers != own)) {
+      throw new Refused(Refused.Reason.NOT_READY, "the caller is not known to be of this history");
+    }
   }
 
   public boolean isServing() {

@@ -25,8 +25,7 @@ public final class DcWatch {
   private final LeaderFinder control;
   private volatile @Nullable DcState state;
 
-  /** The lineage of the first state in which the data center had data, or 0. */
-  private long livedIn;
+  private volatile long livedIn = DcState.UNKNOWN_LINEAGE;
 
   /** Starts asking, on the loop. Safe on any thread. */
   public static DcWatch start(Host host, Loop loop, Layout layout) {
@@ -50,6 +49,14 @@ public final class DcWatch {
   /** The state, or null until control has answered. Safe on any thread. */
   public @Nullable DcState state() {
     return state;
+  }
+
+  /**
+   * The history that this node's memory is of: the first in which it saw its data center hold data.
+   * It never changes once it is known. Safe on any thread.
+   */
+  public long lineage() {
+    return livedIn;
   }
 
   /** The node that is thought to lead control. */
@@ -82,7 +89,8 @@ public final class DcWatch {
     if (held != null && held.lineage() == heard.lineage() && held.version() > heard.version()) {
       return; // from a deposed leader
     }
-    if (livedIn == 0 && (heard.isServing() || heard.phase() == DcState.Phase.STOPPED)) {
+    if (livedIn == DcState.UNKNOWN_LINEAGE
+        && (heard.isServing() || heard.phase() == DcState.Phase.STOPPED)) {
       livedIn = heard.lineage();
     }
     if (heard.isServing() && heard.lineage() != livedIn) {

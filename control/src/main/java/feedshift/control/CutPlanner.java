@@ -55,6 +55,11 @@ final class CutPlanner {
     return knownRemoteCut().events();
   }
 
+  /** Whether events have been mirrored that are in no known cut of the other side. */
+  boolean lacksRemoteCut() {
+    return !knownRemoteCut().holds(HomeCut.of(reported, layout, dc.other()));
+  }
+
   private HomeCut knownRemoteCut() {
     return waiting.isEmpty() ? admitted : waiting.getLast().cut();
   }

@@ -34,7 +34,7 @@ final class Export implements VisibleCuts.Reader {
   private final @Nullable ExportPosition since;
   private final boolean isLocal;
   private final long startMillis;
-  private final long startNanos;
+  private final Freshness.Start start;
 
   /** How far each stream was saved when the export began. */
   private final long[] saved;
@@ -47,7 +47,7 @@ final class Export implements VisibleCuts.Reader {
     node = reads.node;
     layout = node.layout();
     startMillis = node.host().wallMillis();
-    startNanos = node.host().nanoTime();
+    start = node.freshness().startRead();
     saved = new long[layout.streams()];
     String position = parameters.single("since");
     since = position == null ? null : ExportPosition.decode(layout, position);
@@ -90,7 +90,7 @@ final class Export implements VisibleCuts.Reader {
       refuseForeignPosition();
     } else if (holds(cut, saved) && exchange.session().isMetBy(cut, node.dc(), Session.NOBODY)) {
       reads.cuts.whenSafe(this, cut, () -> exportThrough(cut));
-    } else if (node.freshness().disproves(exchange.session(), startNanos, cut)) {
+    } else if (node.freshness().disproves(exchange.session(), start.nanos(), cut)) {
       waitsForCut = false;
       exchange.fail(exchange.session().abandon());
     } else {
@@ -160,12 +160,13 @@ final class Export implements VisibleCuts.Reader {
         since == null ? ExportStamp.FROM_THE_START : ExportStamp.fingerprint(since.encode());
     ExportLines lines = new ExportLines(new ExportStamp.Start(follows, position, startMillis));
     exchange.session().saw(cut);
-    exchange.send(
+    Response response =
         Response.streamed(
                 "application/x-ndjson",
                 new ExportStream(node, reads.loop, from, cut.positions(), lines))
             .with("Feedshift-Cut", Long.toString(cut.number()))
-            .with("Feedshift-Position", position));
+            .with("Feedshift-Position", position);
+    exchange.send(isLocal ? node.freshness().mark(response, start) : response);
   }
 
   private void giveUp(String why) {

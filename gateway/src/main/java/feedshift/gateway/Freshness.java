@@ -1,53 +1,111 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.PullWatch;
 import feedshift.core.Role;
+import feedshift.core.Silence;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Keeps stale cuts from being shown. Under a fault or an overload the visible cut trails what is
- * saved, so the gateway itself samples how far both data centers' logs reach.
+ * Keeps stale cuts from being shown as fresh. Under a fault or an overload the visible cut trails
+ * what is saved, so the gateway itself samples how far both data centers' logs reach.
  *
- * <p>The other side's events are not waited for while the two are <em>parted</em>: during a
- * partition or an outage there, and the catch-up after it. Its silence is counted in samples of the
- * home log and not in seconds, so that a stall on this side is never taken for a partition.
+ * <p>The other side's events are not waited for while the two are <em>parted</em>, and answers then
+ * say how far behind they are. That takes a call across the link which keeps failing: a mirror's
+ * pull, control's pull of cuts, or this gateway's sample. It lasts through the catch-up, for as
+ * long as that moves and is on time.
  */
-final class Freshness {
-  private static final long PROMISE_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long SILENT_SAMPLES = Duration.ofMillis(1500).dividedBy(LogSampler.PERIOD);
+public final class Freshness {
+  private static final String HEADER = "Feedshift-Behind";
 
-  /** A link that answers this gateway but brings no event for so long is cut for other nodes. */
-  private static final long STUCK_SAMPLES = Duration.ofSeconds(10).dividedBy(LogSampler.PERIOD);
+  /** Tells a gateway that has started during a partition how far behind its side is. No answer. */
+  private static final Method<Behind, Method.None> BEHIND =
+      Method.of(119, "behind", Behind.class, Method.None.class);
+
+  public record Behind(long millis) {}
+
+  /** What was known when a read began. Its answer holds at least this cut. */
+  record Start(long nanos, long completeAt, Cut cut) {}
+
+  private static final long PROMISE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Duration SILENT = Duration.ofMillis(1500);
+
+  /** How long a report of a failing pull counts. */
+  private static final long HEEDED_NANOS = Duration.ofMillis(600).toNanos();
 
   /** The promised ten seconds, less the time that it takes to notice the link's return. */
   private static final long CATCH_UP_NANOS = Duration.ofSeconds(9).toNanos();
 
-  /** After a longer partition, the catch-up has no promised end. */
-  private static final long SHORT_PARTITION_NANOS = Duration.ofMinutes(1).toNanos();
+  /** A longer partition has as much longer to catch up. */
+  private static final double SHORT_PARTITION_NANOS = 60e9;
 
   private final GatewayNode node;
+  private final Loop loop;
+  private final boolean isAlone;
   private final LogSampler home;
   private final LogSampler abroad;
-  private long silentSamples;
-  private long stuckSamples;
+  private final Silence silence;
+  private long pullFailsUntil;
   private long mirroredEvents;
-  private long firstCutOffAt;
-  private long lastCutOffAt;
-  private volatile boolean isParted;
+  private long cutOffAt;
+
+  /** The end of the catch-up after the last partition, at the latest. */
+  private long catchUpBy;
+
+  private boolean hasBeenComplete;
+
+  /** When this side last had all of the other's events. It is hearsay until that has been seen. */
+  private volatile long completeAt;
+
+  /** It is a time and no flag, so that it runs out while this node stands still. */
+  private volatile long partedUntil;
+
   private volatile boolean isCutOff;
 
   Freshness(GatewayNode node, Loop loop) {
     this.node = node;
-    home = new LogSampler(node, loop, node.dc(), this::reviewLink);
-    abroad = new LogSampler(node, loop, node.dc().other(), () -> silentSamples = 0);
+    this.loop = loop;
+    long now = node.host().nanoTime();
+    isAlone = node.layout().nodes(node.dc().other(), Role.LOG).length == 0;
+    silence = new Silence(SILENT, now);
+    home = new LogSampler(node, loop, node.dc(), () -> {});
+    abroad =
+        new LogSampler(node, loop, node.dc().other(), () -> silence.end(node.host().nanoTime()));
+    pullFailsUntil = now;
+    catchUpBy = now;
+    completeAt = now;
+    partedUntil = now;
   }
 
-  /** Whether the cut surely holds every event that is due after three seconds. Thread-safe. */
+  /** Whether the cut may be shown: it holds every event that is due. Thread-safe. */
   boolean holdsAt(Cut cut) {
-    long due = node.host().nanoTime() - PROMISE_NANOS;
-    return home.holdsAllBefore(due, cut) && (isParted || abroad.holdsAllBefore(due, cut));
+    long now = node.host().nanoTime();
+    return home.holdsAllBefore(now - PROMISE_NANOS, cut)
+        && (partedUntil - now > 0 || holdsAbroad(now, cut));
+  }
+
+  /** Thread-safe. */
+  Start startRead() {
+    return new Start(node.host().nanoTime(), completeAt, node.safeCut());
+  }
+
+  /** Says so in a read's answer if {@link #holdsAt} may have let it lack events. Thread-safe. */
+  Response markIfParted(Response response, Start start) {
+    return partedUntil - start.nanos() > 0 ? mark(response, start) : response;
+  }
+
+  /** Says so in an answer if it may lack events that were due at its start. Thread-safe. */
+  Response mark(Response response, Start start) {
+    if (holdsAbroad(start.nanos(), start.cut())) {
+      return response;
+    }
+    long nanos = Math.max(start.nanos() - start.completeAt(), PROMISE_NANOS);
+    return response.with(HEADER, Long.toString(Math.ceilDiv(nanos, 1_000_000_000)));
   }
 
   /**
@@ -61,46 +119,83 @@ final class Freshness {
 
   /** Whether the other side's events have stopped coming. Thread-safe. */
   boolean isCutOff() {
-    return isCutOff;
+    return isAlone || isCutOff;
   }
 
   /** Call once, on the shared loop. */
-  void sample() {
+  void start() {
     home.sample();
-    if (node.layout().nodes(node.dc().other(), Role.LOG).length == 0) {
-      isParted = true;
-      silentSamples = SILENT_SAMPLES;
-    } else {
-      abroad.sample();
+    if (isAlone) {
+      return;
+    }
+    abroad.sample();
+    listen(
+        PullWatch.FAILING,
+        pull -> {
+          pullFailsUntil = node.host().nanoTime() + HEEDED_NANOS;
+          heardBehind(pull.millis());
+        });
+    listen(BEHIND, behind -> heardBehind(behind.millis()));
+    loop.every(Silence.LOOK_EVERY, this::review);
+  }
+
+  private boolean holdsAbroad(long now, Cut cut) {
+    return isAlone || abroad.holdsAllBefore(now - PROMISE_NANOS, cut);
+  }
+
+  private <Q> void listen(Method<Q, Method.None> method, Consumer<Q> onNews) {
+    node.host()
+        .serve(
+            method,
+            (_, news) -> {
+              loop.execute(() -> onNews.accept(news));
+              return CompletableFuture.completedFuture(Method.NONE);
+            });
+  }
+
+  private void heardBehind(long millis) {
+    long at = node.host().nanoTime() - Duration.ofMillis(millis).toNanos();
+    if (!hasBeenComplete && at - completeAt < 0) {
+      completeAt = at;
     }
   }
 
-  private void reviewLink() {
+  private void review() {
     long now = node.host().nanoTime();
     Cut cut = node.safeCut();
-    long mirrored =
+    abroad
+        .newestHeldBy(cut)
+        .ifPresent(at -> {
+          completeAt = at;
+          hasBeenComplete = true;
+        });
+    long mirroredBefore = mirroredEvents;
+    mirroredEvents =
         IntStream.range(0, node.layout().partitions())
             .mapToLong(number -> cut.positions()[node.layout().stream(node.dc().other(), number)])
             .sum();
-    // A cut that trails at home too is held up on this side, and says nothing about the link.
-    boolean isStuck =
-        mirrored == mirroredEvents
-            && !abroad.holdsAllBefore(now - PROMISE_NANOS / 2, cut)
-            && home.holdsAllBefore(now - PROMISE_NANOS, cut);
-    mirroredEvents = mirrored;
-    stuckSamples = isStuck ? stuckSamples + 1 : 0;
-    isCutOff = ++silentSamples > SILENT_SAMPLES || stuckSamples > STUCK_SAMPLES;
+    isCutOff = silence.isLong(now) || pullFailsUntil - now > 0;
     if (isCutOff) {
-      firstCutOffAt = isParted ? firstCutOffAt : now;
-      lastCutOffAt = now;
-      isParted = true;
-    } else if (isParted) {
-      boolean hasCaughtUp =
-          abroad.holdsAllBefore(now - Math.min(now - lastCutOffAt, PROMISE_NANOS / 2), cut);
-      boolean isOverdue =
-          lastCutOffAt - firstCutOffAt <= SHORT_PARTITION_NANOS
-              && now - lastCutOffAt > CATCH_UP_NANOS;
-      isParted = !hasCaughtUp && !isOverdue;
+      cutOffAt = now;
+      catchUpBy =
+          now + (long) (CATCH_UP_NANOS * Math.max(1, (now - completeAt) / SHORT_PARTITION_NANOS));
+      partedUntil = now + PROMISE_NANOS;
+      tellAnyGateway(now);
+    } else if (catchUpBy - now > 0) {
+      if (abroad.holdsAllBefore(now - Math.min(now - cutOffAt, PROMISE_NANOS / 2), cut)) {
+        catchUpBy = now;
+        partedUntil = now;
+      } else if (mirroredEvents > mirroredBefore) {
+        partedUntil = now + Math.min(PROMISE_NANOS, catchUpBy - now);
+      }
     }
+  }
+
+  private void tellAnyGateway(long now) {
+    int[] gateways = node.layout().nodes(node.dc(), Role.GATEWAY);
+    loop.send(
+        gateways[loop.random().nextInt(gateways.length)],
+        BEHIND,
+        new Behind(Duration.ofNanos(now - completeAt).toMillis()));
   }
 }

@@ -66,7 +66,7 @@ public final class GatewayNode {
       node.keepWarm(loop, Role.LOG, Role.CONTROL, Role.GATEWAY, Role.LIST);
       node.log.start();
       node.status.poll();
-      node.freshness.sample();
+      node.freshness.start();
       VisibleCuts cuts = new VisibleCuts(node, loop, new HedgeTimer(host, loop), host::node);
       long recentNanos = CUT_REFRESH.plusMillis(layout.slackMillis() / 4).toNanos() / 2;
       loop.every(

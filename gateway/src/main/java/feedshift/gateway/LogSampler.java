@@ -5,12 +5,12 @@ import feedshift.core.Dc;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Keeps asking one data center's log how far its own events are saved. */
 final class LogSampler {
-  static final Duration PERIOD = Duration.ofMillis(300);
-
+  private static final Duration PERIOD = Duration.ofMillis(300);
   private static final Duration HUB_TIMEOUT = Duration.ofMillis(700);
   private static final long DIRECT_AFTER_FAILURE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int SAMPLES_KEPT = 16;
@@ -51,6 +51,14 @@ final class LogSampler {
       }
     }
     return false;
+  }
+
+  /** The time of the newest sample that the cut holds, if it holds any that is kept. */
+  Optional<Long> newestHeldBy(Cut cut) {
+    return samples.reversed().stream()
+        .filter(sample -> holds(cut, sample))
+        .findFirst()
+        .map(Sample::nanos);
   }
 
   /** Call once, on the loop. */

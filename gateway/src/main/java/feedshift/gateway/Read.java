@@ -39,7 +39,7 @@ final class Read {
   private final ReadAdmission.Ticket ticket;
   private Loop.Timer deadline = () -> {};
   private String obstacle = "control, the log or a store did not answer in time";
-  private long startNanos;
+  private Freshness.Start start;
   private boolean waitedForCut;
   private boolean hasPaused;
   private int pauseMillis;
@@ -54,6 +54,7 @@ final class Read {
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();
+    start = reads.node.freshness().startRead();
     times = new ReadTimes(reads.node.host()::nanoTime, reads.node.host()::collectorPauseMillis);
     ticket =
         reads.admission.ticket(
@@ -68,7 +69,7 @@ final class Read {
       return;
     }
     whenAdmitted(() -> {
-      startNanos = reads.node.host().nanoTime();
+      start = reads.node.freshness().startRead();
       deadline =
           reads.loop.schedule(
               DEADLINE,
@@ -119,7 +120,7 @@ final class Read {
     obstacle = what + " is not visible in this data center yet";
     GatewayNode node = reads.node;
     if (node.freshness().isCutOff()
-        && node.host().nanoTime() - startNanos > CUT_OFF_WAIT_NANOS
+        && node.host().nanoTime() - start.nanos() > CUT_OFF_WAIT_NANOS
         && session.lacks(node.safeCut(), node.dc().other())) {
       fail(obstacle);
     } else {
@@ -177,7 +178,7 @@ final class Read {
   void finish(Response response) {
     if (!over) {
       reads.admission.refusals.readServed();
-      end(response, exchange::send);
+      end(reads.node.freshness().markIfParted(response, start), exchange::send);
     }
   }
 

@@ -1,0 +1,68 @@
+package feedshift.core;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Tells this side's gateways while a pull of the other side's events or cuts keeps failing. A node
+ * that is stuck sends nothing, so its own stall is never taken for a partition.
+ */
+public final class PullWatch {
+  /** Goes to each gateway, and has no answer. */
+  public static final Method<Failing, Method.None> FAILING =
+      Method.of(118, "pull_failing", Failing.class, Method.None.class);
+
+  /** For how long the pull has had no success. */
+  public record Failing(long millis) {}
+
+  private static final Duration REPEAT_EVERY = Duration.ofMillis(300);
+
+  /** This leaves time to try a second replica, and to tell the gateways before a read must wait. */
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  private final Host host;
+  private final Loop loop;
+  private final Layout layout;
+  private final BooleanSupplier isAsking;
+  private final Silence silence;
+  private long succeededAt;
+  private Loop.Timer timer;
+
+  /** {@code isAsking} is false while this side has no room for more, which is no failed pull. */
+  public PullWatch(Host host, Loop loop, Layout layout, BooleanSupplier isAsking) {
+    this.host = host;
+    this.loop = loop;
+    this.layout = layout;
+    this.isAsking = isAsking;
+    succeededAt = host.nanoTime();
+    silence = new Silence(LIMIT, succeededAt);
+    timer = loop.schedule(Silence.LOOK_EVERY, this::look);
+  }
+
+  public void succeeded() {
+    succeededAt = host.nanoTime();
+    silence.end(succeededAt);
+  }
+
+  public void stop() {
+    timer.cancel();
+  }
+
+  private void look() {
+    long now = host.nanoTime();
+    if (!isAsking.getAsBoolean()) {
+      silence.end(now);
+    }
+    boolean isFailing = silence.isLong(now);
+    if (isFailing) {
+      Failing news = new Failing(Duration.ofNanos(now - succeededAt).toMillis());
+      for (int gateway : layout.nodes(layout.node(host.node()).dc(), Role.GATEWAY)) {
+        loop.send(gateway, FAILING, news);
+      }
+    }
+    timer = loop.schedule(isFailing ? REPEAT_EVERY : Silence.LOOK_EVERY, this::look);
+  }
+}

@@ -22,7 +22,6 @@ final class ColdLookups {
   private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(4);
 
   private static final Duration QUEUE_RETRY = Duration.ofMillis(100);
-  private static final Duration MIRROR_RETRY = Duration.ofMillis(200);
 
   /** An append, and what the old identities hold of it, once that has been read. */
   record Pending(Inbox.Request request, @Nullable Found found) {}
@@ -38,9 +37,6 @@ final class ColdLookups {
 
   /** These have their own limit, so that a slow archive leaves room for the others. */
   private long bytesAtArchive;
-
-  private @Nullable SizedEvents mirroredSlice;
-  private @Nullable Found mirroredFound;
 
   ColdLookups(Partition partition, Loop loop, IndexKeeper indexKeeper, Runnable onFound) {
     this.partition = partition;
@@ -157,40 +153,5 @@ final class ColdLookups {
     underWay.forEach(request -> request.answer().completeExceptionally(refusal));
     underWay.clear();
     heldBytes = 0;
-  }
-
-  /** What was last found for the mirror's next slice. */
-  @Nullable Found found(SizedEvents slice) {
-    return isMirroredSlice(slice) ? mirroredFound : null;
-  }
-
-  /** Starts the lookup for the mirror's next slice, unless it is under way. */
-  void start(SizedEvents slice) {
-    if (isMirroredSlice(slice) && mirroredFound == null) {
-      return;
-    }
-    mirroredSlice = slice;
-    mirroredFound = null;
-    IdentityIndex index = indexKeeper.index();
-    // The other data center has judged its posts, so only a repeat matters here.
-    var _ =
-        partition
-            .read(partition.host().workers(), () -> index.lookUpOld(slice, false))
-            .whenComplete((found, _) -> loop.execute(() -> mirroredDone(found)));
-  }
-
-  private void mirroredDone(@Nullable Found found) {
-    if (found == null) {
-      // The leader's next tick after that tries again.
-      loop.schedule(MIRROR_RETRY, () -> mirroredSlice = null);
-    } else {
-      mirroredFound = found;
-      onFound.run();
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // two slices may hold equal events
-  private boolean isMirroredSlice(SizedEvents slice) {
-    return slice == mirroredSlice;
   }
 }

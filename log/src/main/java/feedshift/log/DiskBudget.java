@@ -7,6 +7,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.archive.Archive;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,9 +92,19 @@ final class DiskBudget {
       loop.schedule(PERIOD, again);
       return;
     }
+    Mirror.askVerdicts(
+        partition,
+        loop,
+        partition.mirroredPosition(index.applied().place()),
+        0,
+        verdicts -> archiveFile(archive, () -> index.archiveOldestFile(verdicts.seen()), again),
+        () -> loop.schedule(PERIOD, again));
+  }
+
+  private void archiveFile(Archive archive, Supplier<Boolean> move, Runnable again) {
     loop.offload(
         archive.threads(),
-        index::archiveOldestFile,
+        move,
         moved -> loop.schedule(moved ? Duration.ZERO : PERIOD, again),
         failure -> {
           // The archive's probe tells the operator.

@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +107,9 @@ final class IdentityIndex {
   private volatile boolean closed;
   private volatile long damagedCopyUntil;
   private boolean retiring;
+
+  /** No home event at or after this position has its identity in the archive. */
+  private volatile long archivedEnd;
 
   /**
    * Opens the index, or starts an empty one in place of a damaged one. {@code onDamage} may run on
@@ -182,6 +187,7 @@ final class IdentityIndex {
     generationStart = retired == null ? LogPoint.START : retired.end();
     batchStart = generationStart;
     applied = generationStart;
+    archivedEnd = homeEndOf(old.contents());
     stores = new Stores(old.contents(), List.of());
     try {
       openGenerations();
@@ -248,15 +254,29 @@ final class IdentityIndex {
     return old.contents().localBytes() > bytes;
   }
 
-  /** See {@link OldIdentities#archiveOldestFile}. */
-  boolean archiveOldestFile() {
+  /**
+   * See {@link OldIdentities#archiveOldestFile}. Identities stay local until the other side has
+   * seen their events, since it may save repeats of them until then.
+   */
+  boolean archiveOldestFile(long seenAbroad) {
+    OldIdentities.Contents contents = old.contents();
+    long end = homeEndOf(contents);
+    if (end > seenAbroad) {
+      return false;
+    }
+    archivedEnd = end;
     try {
-      return old.archiveOldestFile();
+      return old.archiveOldestFile(contents);
     } catch (Archived busy) {
       return false;
     } catch (DamagedData damage) {
       throw report(damage);
     }
+  }
+
+  private long homeEndOf(OldIdentities.Contents contents) {
+    Span retired = Span.decode(contents.catalog().end());
+    return retired == null ? 0 : partition.homePosition(retired.end().place());
   }
 
   /** Whether a lookup has lately met a damaged file in the archive, where a peer has its own. */
@@ -424,10 +444,35 @@ final class IdentityIndex {
 
   /** Reads the disk, so call it away from the loop. Throws {@link Archived} or {@link Refused}. */
   Found lookUpOld(SizedEvents events, boolean checksPosts) {
+    return lookUpOld(events, checksPosts, () -> true);
+  }
+
+  /** The same for mirrored events. It passes over the archive if their home knew all of that. */
+  Found lookUpMirrored(SizedEvents events, MirrorApi.Verdicts verdicts) {
+    Found found = lookUpOld(events, false, () -> verdicts.seen() < archivedEnd);
+    EventView event = new EventView();
+    ByteReader in = new ByteReader(events.bytes());
+    for (int i = 0; in.hasRemaining(); i++) {
+      event.wrapNext(in);
+      if (Arrays.binarySearch(verdicts.twins(), i) >= 0) {
+        found
+            .sightings()
+            .add(
+                event.actor(),
+                event.id(),
+                event.contentHash(),
+                Sightings.AT_HOME,
+                Sightings.stampOf(event));
+      }
+    }
+    return found;
+  }
+
+  private Found lookUpOld(SizedEvents events, boolean checksPosts, BooleanSupplier needsArchive) {
     partition.metrics().coldLookups.inc();
     OldIdentities.Contents contents = stores.old();
     try {
-      return new Found(contents, old.lookUp(contents, events.bytes(), checksPosts));
+      return new Found(contents, old.lookUp(contents, events.bytes(), checksPosts, needsArchive));
     } catch (Archived wrongThread) {
       throw wrongThread;
     } catch (OldIdentities.DamagedCopy damage) {

@@ -65,6 +65,7 @@ final class Leadership {
 
   private final Mirror mirror;
   private final ColdLookups coldLookups;
+  private final MirrorLookups mirrorLookups;
   private final Lane homeLane;
   private final Lane mirrorLane;
 
@@ -104,6 +105,7 @@ final class Leadership {
 
     control = new ControlLink(partition, loop, recent, witnesses, provenance);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
+    mirrorLookups = new MirrorLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror = new Mirror(partition, loop, tail, mayMirror, this::appendWaiting);
     mirror.pull();
     control.report();
@@ -259,20 +261,20 @@ final class Leadership {
   }
 
   private boolean appendMirrored() {
-    SizedEvents slice = mirror.peek();
-    if (slice == null) {
+    Mirror.Slice next = mirror.peek();
+    if (next == null) {
       return false;
     }
+    SizedEvents slice = next.events;
     LogEntry.Builder entry = new LogEntry.Builder(partition.remote(), tail, slice.bytes().length);
     IdentityTable added;
     try (IdentityIndex.Reader index = indexKeeper.index().reader()) {
-      IdentityIndex.Found old = coldLookups.found(slice);
-      if (index.needsOld(slice, false, old)) {
-        coldLookups.start(slice);
+      if (index.needsOld(slice, false, next.found)) {
+        mirrorLookups.start(next);
         return false;
       }
       Judge judge = judge(index, entry, slice.count());
-      judge.mirrored(slice, old);
+      judge.mirrored(slice, next.found);
       added = judge.added();
     } catch (Refused damagedIndex) {
       return false;

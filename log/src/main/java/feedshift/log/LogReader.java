@@ -55,6 +55,11 @@ final class LogReader {
     return find(point -> point.index() >= index);
   }
 
+  /** The committed entry with an event of a stream, or else the last. */
+  LogPoint pointOf(Dc stream, long offset) {
+    return find(point -> point.place().position(stream) > offset);
+  }
+
   /** The committed entry that lies about so many bytes after another, or else the last. */
   LogPoint pointAfter(LogPoint start, long bytes) {
     return find(point -> point.eventBytes() >= start.eventBytes() + Math.max(1, bytes));
@@ -92,7 +97,7 @@ final class LogReader {
   /** The {@link StreamChecksum} of a stream up to a committed position. */
   long checksumAt(Dc stream, long position) {
     // The entry that reached the position may be very old, so this works back from the next one.
-    LogPoint after = find(point -> point.place().position(stream) > position);
+    LogPoint after = pointOf(stream, position);
     StreamChecksum checksum = new StreamChecksum(after.checksum(stream));
     forEach(
         Places.with(after.place(), stream, position),

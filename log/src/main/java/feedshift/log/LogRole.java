@@ -97,6 +97,9 @@ public final class LogRole {
     host.serve(
         LogApi.CHECKSUMS, (from, query) -> replica(query.partition()).lookups().checksums(query));
     host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).rangesAbroad().pull(pull));
+    host.serve(
+        MirrorApi.VERDICTS,
+        (from, query) -> replica(query.partition()).rangesAbroad().verdicts(query));
     host.serve(MirrorApi.SEAL, (from, seal) -> replica(seal.partition()).seal());
     host.serve(
         MirrorApi.PULL_BACK,

@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.core.EventView;
+import feedshift.core.PullWatch;
 import feedshift.core.Role;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Loop;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mirror {
   private static final Duration TIMEOUT = Duration.ofMillis(1200);
+  private static final Duration VERDICTS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final int MOST_SEALS = 16;
+
+  /** Events that wait to enter the log, and what the old identities hold of them. */
+  static final class Slice {
+    final long position;
+    final SizedEvents events;
+    IdentityIndex.@Nullable Found found;
+    boolean isLookedUp;
+
+    Slice(long position, SizedEvents events) {
+      this.position = position;
+      this.events = events;
+    }
+  }
 
   private final Partition partition;
   private final Loop loop;
@@ -27,9 +43,10 @@ final class Mirror {
   private final Runnable onArrival;
   private final int[] sources;
   private final int maxBytes;
-  private final ArrayDeque<SizedEvents> slices = new ArrayDeque<>();
+  private final ArrayDeque<Slice> slices = new ArrayDeque<>();
   private final StreamChecksum checksum;
   private final ArrayDeque<CompletableFuture<MirrorApi.Sealed>> seals = new ArrayDeque<>();
+  private final PullWatch watch;
   private long heldBytes;
   private long position;
   private int source;
@@ -55,26 +72,53 @@ final class Mirror {
     position = partition.mirroredPosition(start.place());
     checksum = new StreamChecksum(start.checksum(partition.remote()));
     this.onArrival = onArrival;
-    sources =
-        partition.layout().nodes(partition.remote(), Role.LOG).length == 0
-            ? new int[0]
-            : partition.layout().logReplicas(partition.remote(), partition.number());
+    sources = sourcesOf(partition);
     maxBytes = MirrorApi.answerBytes(partition);
     askBytes = maxBytes;
+    watch = new PullWatch(partition.host(), loop, partition.layout(), () -> pulling);
+  }
+
+  /** Asks any of the other side's replicas for {@link MirrorApi#VERDICTS}. */
+  static void askVerdicts(
+      Partition partition,
+      Loop loop,
+      long position,
+      int count,
+      Consumer<MirrorApi.Verdicts> onAnswer,
+      Runnable onRefusal) {
+    int[] sources = sourcesOf(partition);
+    if (sources.length == 0) {
+      onAnswer.accept(new MirrorApi.Verdicts(Long.MAX_VALUE, new int[0]));
+      return;
+    }
+    loop.call(
+        sources[loop.random().nextInt(sources.length)],
+        MirrorApi.VERDICTS,
+        new MirrorApi.VerdictsQuery(partition.number(), position, count),
+        VERDICTS_TIMEOUT,
+        onAnswer,
+        _ -> onRefusal.run());
+  }
+
+  private static int[] sourcesOf(Partition partition) {
+    return partition.layout().nodes(partition.remote(), Role.LOG).length == 0
+        ? new int[0]
+        : partition.layout().logReplicas(partition.remote(), partition.number());
   }
 
   /** The next events of the mirrored stream. They stay until {@link #remove}. */
-  @Nullable SizedEvents peek() {
+  @Nullable Slice peek() {
     return slices.peek();
   }
 
   void remove() {
-    heldBytes -= slices.remove().bytes().length;
+    heldBytes -= slices.remove().events.bytes().length;
     pull();
   }
 
   void stop() {
     stopped = true;
+    watch.stop();
     Refused refusal = new Refused(Refused.Reason.NOT_LEADER, "the leader changed");
     seals.forEach(seal -> seal.completeExceptionally(refusal));
   }
@@ -88,7 +132,7 @@ final class Mirror {
     }
     sealCount++;
     seals.add(answer);
-    slices.add(new SizedEvents(0, new byte[0]));
+    slices.add(new Slice(position, new SizedEvents(0, new byte[0])));
     onArrival.run();
   }
 
@@ -122,12 +166,13 @@ final class Mirror {
   }
 
   private void answered(MirrorApi.Pulled answer) {
+    watch.succeeded();
     if (answer.slices().isEmpty()) {
       scout();
     }
     EventView event = new EventView();
     for (SizedEvents slice : answer.slices()) {
-      slices.add(slice);
+      slices.add(new Slice(position, slice));
       heldBytes += slice.bytes().length;
       for (ByteReader in = new ByteReader(slice.bytes()); in.hasRemaining(); ) {
         checksum.add(event.wrapNext(in), position++);

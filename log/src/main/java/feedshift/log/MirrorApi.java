@@ -31,7 +31,23 @@ public final class MirrorApi {
   static final Method<PullBack, Pulled> PULL_BACK =
       Method.of(39, "mirror_pull_back", PullBack.class, Pulled.class);
 
+  /** What the callee knew of the caller's events when it saved some of its own. */
+  static final Method<VerdictsQuery, Verdicts> VERDICTS =
+      Method.of(33, "mirror_verdicts", VerdictsQuery.class, Verdicts.class);
+
   private MirrorApi() {}
+
+  /** Names consecutive events of the callee's home stream. There may be none. */
+  public record VerdictsQuery(int partition, long position, int count) {}
+
+  /**
+   * Which of the caller's events those may repeat.
+   *
+   * @param seen the position up to which the callee had mirrored the caller's stream. From the
+   *     query's position on, only twins repeat an event below it
+   * @param twins the places, among the query's events and in order, of those that are twins
+   */
+  public record Verdicts(long seen, int[] twins) {}
 
   public record Seal(int partition) {}
 

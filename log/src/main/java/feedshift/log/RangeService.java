@@ -15,6 +15,7 @@ import feedshift.runtime.Refused;
 import feedshift.views.changes.ChangeWriter;
 import feedshift.views.changes.EarlierPosts;
 import feedshift.views.directory.PostDirectory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,6 +160,33 @@ final class RangeService {
                     urgentRequests,
                     () -> partition.read(partition.host().workers(), () -> readHomeEvents(pull)))
                 : CompletableFuture.completedFuture(new MirrorApi.Pulled(List.of())));
+  }
+
+  CompletableFuture<MirrorApi.Verdicts> verdicts(MirrorApi.VerdictsQuery query) {
+    Place from = Places.with(Places.START, partition.home(), query.position());
+    Place to = Places.with(Places.START, partition.home(), query.position() + query.count());
+    return onceCommitted(
+        from,
+        to,
+        () ->
+            limited(
+                urgentRequests,
+                () -> partition.read(partition.host().workers(), () -> readVerdicts(from, to))));
+  }
+
+  private MirrorApi.Verdicts readVerdicts(Place from, Place to) {
+    long first = partition.homePosition(from);
+    IntArrayList twins = new IntArrayList();
+    reader.forEach(
+        from,
+        to,
+        (_, _, offset, verdict) -> {
+          if (verdict != LogEntry.FIRST) {
+            twins.add((int) (offset - first));
+          }
+        });
+    long seen = partition.mirroredPosition(reader.pointOf(partition.home(), first).place());
+    return new MirrorApi.Verdicts(seen, twins.toIntArray());
   }
 
   CompletableFuture<MirrorApi.Pulled> pullBack(MirrorApi.PullBack pull) {

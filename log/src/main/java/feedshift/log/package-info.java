@@ -6,7 +6,8 @@
  *   <li>Writing: appends wait in the {@link Inbox}, and the {@link Mirror} pulls the other data
  *       center's events. A {@link Leadership} has the {@link Judge} look both up in the {@link
  *       IdentityIndex} and write a {@link LogEntry}. Appends that may repeat an old event first
- *       pass the {@link ColdLookups}. {@link AppendPause} spaces entries.
+ *       pass the {@link ColdLookups}, and mirrored events the {@link MirrorLookups}. {@link
+ *       AppendPause} spaces entries.
  *   <li>Cuts: the {@link ControlLink} reports the positions that control makes them from.
  *   <li>Reading: the {@link RangeService} serves stores, exports and the other side's mirror, and
  *       the {@link OwnWritesService} serves gateways. The {@link LogReader} finds the entries.

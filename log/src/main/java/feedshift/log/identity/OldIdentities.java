@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -169,8 +170,11 @@ public final class OldIdentities {
    * Reads the sightings that share both identity and time with one of the events. If it checks
    * posts, it adds the old posts that share a post's identity. It throws {@link Archived} if it
    * needs the archive's threads.
+   *
+   * @param needsArchive is asked for each archived file, which is passed over if it says no
    */
-  public IdentityTable lookUp(Contents in, byte[] events, boolean checksPosts) {
+  public IdentityTable lookUp(
+      Contents in, byte[] events, boolean checksPosts, BooleanSupplier needsArchive) {
     IdentityTable found = new IdentityTable(0);
     List<Wanted> wanted = new ArrayList<>();
     EventView event = new EventView();
@@ -191,7 +195,7 @@ public final class OldIdentities {
     wanted.sort(Comparator.comparingLong(Wanted::time).thenComparingLong(Wanted::key));
     for (TimeFile file : wanted.isEmpty() ? List.<TimeFile>of() : contents.catalog.files()) {
       List<Wanted> covered = wanted.stream().filter(each -> file.covers(each.time())).toList();
-      if (covered.isEmpty()) {
+      if (covered.isEmpty() || (file.isArchived() && !needsArchive.getAsBoolean())) {
         continue;
       }
       if (file.isArchived()) {
@@ -229,14 +233,15 @@ public final class OldIdentities {
   }
 
   /**
-   * Moves the oldest local time file to the archive, on its threads. A file with events that are
-   * dated ahead stays until they are past, since fresh events may need it. False if none can go.
+   * Moves the oldest local time file of some contents to the archive, on its threads. A file with
+   * events that are dated ahead stays until they are past, since fresh events may need it. False if
+   * none can go.
    */
-  public boolean archiveOldestFile() {
+  public boolean archiveOldestFile(Contents of) {
     Remote at = Objects.requireNonNull(remote);
     long now = host.wallMillis();
     TimeFile file =
-        contents.catalog.files().stream()
+        of.catalog.files().stream()
             .filter(each -> !each.isArchived() && each.lastTime() < now)
             .findFirst()
             .orElse(null);

@@ -11,7 +11,7 @@ import feedshift.core.LogApi;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutPlannerTest {
   private final FlowControl flow = new FlowControl(Layouts.SMALL, Dc.EAST, 0);
@@ -42,27 +42,29 @@ class CutPlannerTest {
   }
 
   @Test
-  void clearsAMinutesBacklogWithinTenSecondsIfTheStoresKeepUp() {
+  void clearsAMinutesBacklogInBoundedStepsWithinTenSeconds() {
     planner.offer(history(1200, 7500).all());
     report(0, 0, 9_000_000);
-    assertThat(planner.next(50, 0)[2]).isLessThanOrEqualTo(15_000);
-    for (long now = 100; now < 7000; now += 50) {
-      planner.next(now, 0);
+    long admitted = planner.next(50, 0)[2];
+    assertThat(admitted).isLessThanOrEqualTo(15_000);
+    for (long now = 100; now <= 7000; now += 50) {
+      long next = planner.next(now, 0)[2];
+      assertThat(next - admitted).isBetween(0L, 120_000L);
+      admitted = next;
     }
-    assertThat(planner.next(7000, 0)[2]).isEqualTo(9_000_000);
+    assertThat(admitted).isEqualTo(9_000_000);
   }
 
-  /** A gateway takes ten seconds without a mirrored event for a partition, and serves stale. */
   @ParameterizedTest
-  @CsvSource({"0, 1000", "100000, 6000"})
-  void aStepThatWasThoughtVeryDearDoesNotStopTheMirrorForLong(long lag, long within) {
+  @ValueSource(longs = {0, 300, 1000, 100_000})
+  void aStepThatWasThoughtVeryDearStopsTheMirrorForUnderASecond(long lag) {
     planner.offer(history(2, 10_000_000).all());
     report(0, 0, 20_000_000);
     assertThat(planner.next(50, lag)[2]).isEqualTo(10_000_000);
-    for (long now = 100; now < within; now += 50) {
+    for (long now = 100; now < 1000; now += 50) {
       planner.next(now, lag);
     }
-    assertThat(planner.next(within, lag)[2]).isEqualTo(20_000_000);
+    assertThat(planner.next(1000, lag)[2]).isEqualTo(20_000_000);
   }
 
   @Test

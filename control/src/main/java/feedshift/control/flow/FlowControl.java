@@ -57,10 +57,13 @@ public final class FlowControl {
   private static final double LEAST_MIRROR_SHARE = 0.1;
 
   /**
-   * A step's cost is only a guess, and the lag soon shows the truth. Even at the least share, this
-   * debt must be paid well before gateways take a mirror that stands still for a partition.
+   * A step's cost is only a guess, and the lag soon shows the truth. So a debt is cut to what the
+   * mirror's share pays in this time, which no read notices.
    */
-  private static final long MOST_MIRROR_DEBT = 500;
+  private static final long LONGEST_MIRROR_HOLD = 500;
+
+  /** However cheap they seem, so that a wrong guess makes no huge cut. */
+  private static final long MOST_MIRRORED_PER_MILLI = 2000;
 
   /** The work of five posts. */
   private static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
@@ -119,6 +122,7 @@ public final class FlowControl {
   private double mirrorNanos;
 
   private double mirrorEvents;
+  private long roomInCut;
 
   public FlowControl(Layout layout, Dc dc, long now) {
     this.now = now;
@@ -166,9 +170,10 @@ public final class FlowControl {
     // would hold the other's import back while its own stores are idle.
     share += Math.max(0, 1 - (double) addedLag / TARGET_LAG);
     mirrorNanos =
-        Math.clamp(mirrorNanos, -MOST_MIRROR_DEBT * NANOS_PER_MILLI, 0)
+        Math.clamp(mirrorNanos, -Math.min(share, 1) * LONGEST_MIRROR_HOLD * NANOS_PER_MILLI, 0)
             + share * elapsed * NANOS_PER_MILLI;
     mirrorEvents = Math.min(mirrorEvents, 0) + MIRRORED_PER_HOME_EVENT * homeEvents;
+    roomInCut = MOST_MIRRORED_PER_MILLI * elapsed;
   }
 
   public void heardMirrored(int partition, List<MirroredRange> ranges) {
@@ -178,14 +183,16 @@ public final class FlowControl {
   /** Whether the other side's events between two of its cuts may join the next cut here. */
   public boolean admitMirrored(long[] from, long[] to) {
     isMirrorHeld = mirrorNanos <= 0;
-    if (mirrorNanos <= 0 && mirrorEvents <= 0) {
+    if ((mirrorNanos <= 0 || roomInCut <= 0) && mirrorEvents <= 0) {
       return false;
     }
+    long events = Arrays.stream(to).sum() - Arrays.stream(from).sum();
     double nanos = costs.use(mirrored.take(from, to));
-    if (mirrorNanos > 0) {
+    if (mirrorNanos > 0 && roomInCut > 0) {
       mirrorNanos -= nanos;
+      roomInCut -= events;
     } else {
-      mirrorEvents -= (double) (Arrays.stream(to).sum() - Arrays.stream(from).sum());
+      mirrorEvents -= (double) events;
     }
     return true;
   }

@@ -129,6 +129,11 @@ public final class GatewayNode {
     return watch.state();
   }
 
+  /** The history that this node's cuts are of. */
+  long lineage() {
+    return watch.lineage();
+  }
+
   /** Control and the log refuse too. This gives the answer at once, and with its reason. */
   void requireServing() {
     DcState state = dcState();

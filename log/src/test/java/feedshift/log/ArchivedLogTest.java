@@ -171,15 +171,24 @@ class ArchivedLogTest {
   }
 
   @Test
-  void theMirrorCatchesUpFromTheArchiveAndFindsOldRepeatsThere() {
-    world.partition(EAST_LOG, WEST_LOG);
+  void theMirrorCatchesUpFromTheArchiveAndFindsOldRepeatsWithoutIt() {
     fill();
-    cluster.append(WEST, sent.subList(0, 200));
+    world.partition(EAST_LOG, WEST_LOG);
+    send(MANY);
+    world.runFor(Duration.ofSeconds(3));
+    // The west knows none of the later events, and makes twins of the earlier ones.
+    List<Event> repeats = new ArrayList<>(sent.subList(MANY, MANY + 200));
+    repeats.addAll(sent.subList(0, 200));
+    sendAlone(cluster.leader(WEST), repeats);
+    cluster.archive.setState(State.DOWN);
     world.heal();
+    Place end = new Place(2 * MANY, 400);
+    world.runUntil(() -> end.equals(cluster.reported[EAST.ordinal()]), Duration.ofSeconds(2));
+
+    cluster.archive.setState(State.UP);
     for (Dc dc : Dc.values()) {
-      cluster.awaitReported(dc, MANY, 200);
-      assertEquals(
-          ids(sent), ids(cluster.counted(cluster.leader(dc), Places.START, new Place(MANY, 200))));
+      cluster.awaitReported(dc, 2 * MANY, 400);
+      assertEquals(ids(sent), ids(cluster.counted(cluster.leader(dc), Places.START, end)));
     }
   }
 

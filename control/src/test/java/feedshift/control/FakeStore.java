@@ -94,7 +94,7 @@ final class FakeStore {
                 copyBytes,
                 copy.vouched || isList,
                 new byte[] {(byte) sources, (byte) sources})));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes);
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0);
   }
 
   void obey(StoreOrders orders, long now) {

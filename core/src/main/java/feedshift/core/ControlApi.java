@@ -21,8 +21,13 @@ public final class ControlApi {
    *
    * @param known the number of the highest visible cut that the caller has, or -1
    * @param raiseTo a cut that the caller got from another replica, to write back
+   * @param lineage the history that the caller's cuts are of; see {@link DcState#requireLineage}
    */
-  public record VisibleQuery(long known, @Nullable Cut raiseTo) {}
+  public record VisibleQuery(long known, @Nullable Cut raiseTo, long lineage) {
+    public VisibleQuery(long known, @Nullable Cut raiseTo) {
+      this(known, raiseTo, 0);
+    }
+  }
 
   /** The replica's visible cut. {@code cut} is left out unless it is above the caller's. */
   public record Visible(long number, @Nullable Cut cut) {}
@@ -65,9 +70,15 @@ public final class ControlApi {
    * @param knownCut the newest cut that it has been told of, or -1
    * @param knownPlan the version of the plan that it follows, or -1
    * @param heapBytes the most heap that it may use
+   * @param lineage the history that its copies are of; see {@link DcState#requireLineage}
    */
   public record StoreReport(
-      long knownCut, long knownPlan, List<CopyReport> copies, long freeDiskBytes, long heapBytes) {}
+      long knownCut,
+      long knownPlan,
+      List<CopyReport> copies,
+      long freeDiskBytes,
+      long heapBytes,
+      long lineage) {}
 
   /**
    * One copy of a shard.

@@ -184,7 +184,8 @@ public final class StoreRole {
             plan == null ? -1 : plan.version(),
             reports,
             freeDiskBytes,
-            host.heapBytes()),
+            host.heapBytes(),
+            watch.lineage()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           // A node that trails has no time to wait for its turn.

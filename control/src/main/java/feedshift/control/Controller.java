@@ -298,7 +298,7 @@ final class Controller {
         shard.check().wanted() ? 0 : shard.check().cut());
   }
 
-  Status status(Cut visible, long now) {
+  Status status(Cut visible, long now, long wallMillis) {
     refresh(now);
     return new Status(
         ledger.version(),
@@ -314,7 +314,8 @@ final class Controller {
         flow.background().ackP99Micros(),
         flow.writeGate(),
         outcomes,
-        ledger.audit().latest());
+        ledger.audit().latest(),
+        wallMillis);
   }
 
   Health health(Cut visible, long now) {

@@ -133,7 +133,7 @@ final class Leader {
     announceListMemory(metrics);
     Cut held = publisher.held();
     if (held != null) {
-      metrics.show(controller.status(held, now()), controller.planner().backlog());
+      metrics.show(status(held), controller.planner().backlog());
       metrics.show(controller.health(held, now()));
     }
   }
@@ -196,7 +196,11 @@ final class Leader {
 
   Status status(ControlApi.GatewayReport report) {
     controller.heard(report);
-    return controller.status(held(), now());
+    return status(held());
+  }
+
+  private Status status(Cut visible) {
+    return controller.status(visible, now(), host.wallMillis());
   }
 
   ControlApi.AuditPage audit(ControlApi.AuditQuery query) {
@@ -206,7 +210,7 @@ final class Leader {
   void command(Command command, CompletableFuture<Status> answer) {
     requireHeld();
     controller.vet(command);
-    await(new Waiter(command, answer, () -> answer.complete(controller.status(held(), now()))));
+    await(new Waiter(command, answer, () -> answer.complete(status(held()))));
   }
 
   private void await(Waiter waiter) {

@@ -120,7 +120,7 @@ final class Bench {
   }
 
   Status status() {
-    return controller.status(ledger.cut(visible), now);
+    return controller.status(ledger.cut(visible), now, 0);
   }
 
   ShardStatus shard(int number) {

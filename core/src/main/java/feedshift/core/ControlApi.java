@@ -274,6 +274,7 @@ public final class ControlApi {
    * @param gate which writes may be taken
    * @param outcomes the sum of what the gateways have reported to this leader
    * @param audit the latest commands, oldest first
+   * @param wallMillis the leader's clock, or 0 from a release that does not tell it
    */
   public record Status(
       long version,
@@ -287,7 +288,8 @@ public final class ControlApi {
       long ackP99Micros,
       FlowApi.WriteGate gate,
       Outcomes outcomes,
-      List<AuditEntry> audit) {}
+      List<AuditEntry> audit,
+      long wallMillis) {}
 
   /** Records an operator's wish, and answers once it is committed. */
   public static final Method<Command, Status> COMMAND =

@@ -194,7 +194,8 @@ final class FakeCluster {
         0,
         gate,
         outcomes,
-        List.of());
+        List.of(),
+        0);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -72,7 +72,8 @@ class HistoryTest {
               0,
               FlowApi.WriteGate.OPEN,
               new Outcomes(0, reads, 0, 0),
-              List.of()),
+              List.of(),
+              0),
           now);
     }
   }

@@ -1,20 +1,53 @@
 package feedshift.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import feedshift.core.FeedKey;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
-/** A place in a feed's order, as a token. It names no store, cut or data center. */
-final class Cursor {
-  private Cursor() {}
-
-  static String encode(FeedKey key) {
-    return TokenFormat.CURSOR.seal(
-        out -> out.putVarLong(key.time()).putVarLong(key.id()).putVarLong(key.author()));
+/**
+ * A page's {@code next} or {@code top}: a place in a feed's order. It is good on any store, in
+ * either data center.
+ *
+ * @param seen in a {@code top}, what the reader has; in the {@code next} of a refresh, what the
+ *     rest of that refresh is to show
+ * @param session what the next page must include, as a session's token, or empty
+ */
+record Cursor(FeedKey place, @Nullable Coverage seen, String session) {
+  Cursor(FeedKey place) {
+    this(place, null, "");
   }
 
-  static FeedKey decode(String parameter, String token) {
+  String encode() {
+    return TokenFormat.CURSOR.seal(
+        seen == null ? 1 : 2,
+        out -> {
+          write(place, out);
+          if (seen != null) {
+            seen.write(out);
+            out.putSized(session.getBytes(US_ASCII));
+          }
+        });
+  }
+
+  static Cursor decode(String parameter, String token) {
     return TokenFormat.CURSOR.open(
         parameter,
         token,
-        (_, in) -> new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong()));
+        (version, in) ->
+            version == 1
+                ? new Cursor(readPlace(in))
+                : new Cursor(
+                    readPlace(in), Coverage.read(in), new String(in.getSized(), US_ASCII)));
+  }
+
+  static ByteWriter write(FeedKey place, ByteWriter out) {
+    return out.putVarLong(place.time()).putVarLong(place.id()).putVarLong(place.author());
+  }
+
+  static FeedKey readPlace(ByteReader in) {
+    return new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong());
   }
 }

@@ -342,7 +342,11 @@ public final class Gateway {
   private void page(Call call, FeedKind kind, String subjectName) {
     Query.Page page =
         call.parameters.page(
-            kind, call.id(0, subjectName), call.token.scope() == Token.Scope.ADMIN);
+            kind,
+            call.id(0, subjectName),
+            call.token.scope() == Token.Scope.ADMIN,
+            call.exchange.session(),
+            node.status().earliestWallMillis());
     long viewer = call.parameters.viewer();
     if (page.unbatched()) {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);

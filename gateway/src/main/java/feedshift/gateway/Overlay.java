@@ -141,18 +141,19 @@ final class Overlay {
   }
 
   /** {@link FeedEntries}, with the viewer's new posts in their places. */
-  long[] addPostsTo(long[] entries, Query.Page page, Sharding sharding) {
+  long[] addPostsTo(long[] entries, Query.Page page, StoreApi.Stretch stretch, Sharding sharding) {
     for (EventView event : events) {
       FeedKey key = new FeedKey(event.time(), event.id(), event.actor());
       if (event.type().isPost()
           && page.subject()
               == (page.kind() == FeedKind.RESTAURANT ? event.subject() : event.actor())
-          && page.spans(key)
+          && (stretch.after() == null || key.compareTo(stretch.after()) > 0)
+          && (stretch.before() == null || key.compareTo(stretch.before()) < 0)
           && !deletes(key)) {
         long[] own = new long[FeedEntries.WIDTH];
         int tag = RestaurantTag.of(event.subject(), sharding);
         FeedEntries.set(own, 0, key.time(), key.id(), key.author(), tag);
-        entries = FeedEntries.merge(entries, own, page.limit() + 1);
+        entries = FeedEntries.merge(entries, own, stretch.limit());
       }
     }
     return entries;

@@ -7,6 +7,7 @@ import feedshift.core.FeedKey;
 import feedshift.core.PostState;
 import feedshift.core.Role;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,19 +20,27 @@ final class PageAnswer implements Answer {
 
   private static final int CHUNK_BYTES = 64 * 1024;
 
+  private final Paging paging;
+  private final Session session;
+  private final long[] read;
   private final long[] entries;
   private final int shown;
   private final int shard;
   private final Cut cut;
   private final Values values;
   private final int[] authors;
+  private String top = "";
+  private @Nullable String next;
 
-  /** Any entries beyond the page's limit only say that the feed goes on. */
-  PageAnswer(Query.Page page, long[] entries, int shard, Cut cut) {
-    this.entries = entries;
+  /** Takes the entries that were read for the page, of which it shows some. */
+  PageAnswer(Paging paging, long[] read, int shard, Cut cut, Session session) {
+    this.paging = paging;
+    this.read = read;
     this.shard = shard;
     this.cut = cut;
-    shown = Math.min(FeedEntries.count(entries), page.limit());
+    this.session = session;
+    entries = paging.select(read);
+    shown = Math.min(FeedEntries.count(entries), paging.limit());
     values = new Values(shown, true);
     authors = new int[shown];
     for (int i = 0; i < shown; i++) {
@@ -55,6 +64,13 @@ final class PageAnswer implements Answer {
 
   @Override
   public Response toResponse(JsonOut json) {
+    if (shown > 0) {
+      Cursor start = paging.top(read, key(0));
+      top = start.encode();
+      if (FeedEntries.count(entries) > shown) {
+        next = paging.next(start, key(shown - 1), session::encode).encode();
+      }
+    }
     Response response;
     try {
       if (isLarge()) {
@@ -88,11 +104,9 @@ final class PageAnswer implements Answer {
     if (i == shown) {
       json.endArray();
       if (shown > 0) {
-        json.name("top").string(Cursor.encode(key(0)));
+        json.name("top").string(top);
       }
-      json.name("next")
-          .string(FeedEntries.count(entries) > shown ? Cursor.encode(key(shown - 1)) : null)
-          .endObject();
+      json.name("next").string(next).endObject();
     }
     return i;
   }

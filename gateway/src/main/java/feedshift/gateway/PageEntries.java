@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 /**
  * Finds a page's entries at one cut, where its feed's row does not have them all. If the viewer's
  * own follows or deletes change the row, the store reads it again with those laid over it. Then the
- * row's references are read from their authors' shards, with one call for each node.
+ * row's references are read from their authors' shards, with one call for each node. If {@link
+ * Paging} needs more entries than that gives, all of it is done once more for a long stretch.
  */
 final class PageEntries {
   private final ReadContext reads;
@@ -23,6 +24,8 @@ final class PageEntries {
   private final int turn;
   private final Overlay overlay;
   private final Consumer<Refused> onFailure;
+  private StoreApi.Stretch stretch;
+  private boolean isLong;
   private long[] entries = {};
 
   /** {@code onFailure} runs for each call that fails. */
@@ -39,6 +42,7 @@ final class PageEntries {
     this.turn = turn;
     this.overlay = overlay;
     this.onFailure = onFailure;
+    stretch = page.paging().stretch(overlay.deletedPosts());
   }
 
   /** Reads the feed's row, with the overlay's follows and deletes. */
@@ -50,7 +54,7 @@ final class PageEntries {
             cut.epochs()[shard],
             page.kind(),
             page.subject(),
-            stretch(),
+            stretch,
             overlay.followsIn(page));
     reads.askStore(reads.feeds, shard, cut, turn, query, onRow, onFailure);
   }
@@ -83,16 +87,16 @@ final class PageEntries {
     Runnable answered =
         new Countdown(
             byRoute.size() + 1,
-            () -> onEntries.accept(overlay.addPostsTo(entries, page, sharding)));
+            () -> finish(overlay.addPostsTo(entries, page, stretch, sharding), onEntries));
     for (LongArrayList batch : byRoute.values()) {
       reads.askStore(
           reads.references,
           sharding.feedsOf(batch.getLong(0)),
           cut,
           turn,
-          new StoreApi.ReferencesQuery(cut.number(), cut.epochs(), batch.toLongArray(), stretch()),
+          new StoreApi.ReferencesQuery(cut.number(), cut.epochs(), batch.toLongArray(), stretch),
           referred -> {
-            entries = FeedEntries.merge(entries, referred.entries(), page.limit() + 1);
+            entries = FeedEntries.merge(entries, referred.entries(), stretch.limit());
             answered.run();
           },
           onFailure);
@@ -100,9 +104,14 @@ final class PageEntries {
     answered.run();
   }
 
-  /** One entry more than the page tells whether the feed goes on. */
-  private StoreApi.Stretch stretch() {
-    return new StoreApi.Stretch(
-        page.after(), page.before(), page.limit() + 1, overlay.deletedPosts());
+  private void finish(long[] read, Consumer<long[]> onEntries) {
+    if (isLong || !page.paging().needsMore(read)) {
+      onEntries.accept(read);
+      return;
+    }
+    reads.node.metrics().readDetours.labelValues("long_row").inc();
+    isLong = true;
+    stretch = page.paging().longStretch(stretch.deleted());
+    askForRow(row -> resolve(row, onEntries));
   }
 }

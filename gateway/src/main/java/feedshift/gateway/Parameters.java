@@ -1,6 +1,5 @@
 package feedshift.gateway;
 
-import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,7 +62,8 @@ final class Parameters {
     return single("dc");
   }
 
-  Query.Page page(FeedKind kind, long subject, boolean admin) {
+  /** Adds what the cursor requires to the session. */
+  Query.Page page(FeedKind kind, long subject, boolean admin, Session session, long nowMillis) {
     String limitText = single("limit");
     long limit = limitText == null ? DEFAULT_LIMIT : Decimals.parse(limitText);
     if (limit < 1 || limit > MAX_LIMIT) {
@@ -77,11 +77,15 @@ final class Parameters {
     if (unbatched && !admin) {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
-    return new Query.Page(
-        kind, subject, place("cursor"), place("newer_than"), (int) limit, unbatched);
+    Cursor cursor = cursor("cursor");
+    Paging paging = new Paging((int) limit, cursor, cursor("newer_than"), nowMillis);
+    if (cursor != null && !cursor.session().isEmpty()) {
+      session.include(cursor.session());
+    }
+    return new Query.Page(kind, subject, paging, unbatched);
   }
 
-  private @Nullable FeedKey place(String name) {
+  private @Nullable Cursor cursor(String name) {
     String token = single(name);
     return token == null || token.isEmpty() ? null : Cursor.decode(name, token);
   }

@@ -1,9 +1,7 @@
 package feedshift.gateway;
 
-import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a read asks for. */
 sealed interface Query {
@@ -18,26 +16,16 @@ sealed interface Query {
   /**
    * A page of a feed.
    *
-   * @param before the feed ends before this place
    * @param unbatched gathers key by key, to measure what batching saves
    */
-  record Page(
-      FeedKind kind,
-      long subject,
-      @Nullable FeedKey after,
-      @Nullable FeedKey before,
-      int limit,
-      boolean unbatched)
-      implements Query {
-    /** Whether a place lies in the part of the feed that the page is taken from. */
-    boolean spans(FeedKey key) {
-      return (after == null || key.compareTo(after) > 0)
-          && (before == null || key.compareTo(before) < 0);
+  record Page(FeedKind kind, long subject, Paging paging, boolean unbatched) implements Query {
+    int limit() {
+      return paging.limit();
     }
 
     @Override
     public int slots() {
-      return Math.ceilDiv(limit, Parameters.DEFAULT_LIMIT);
+      return Math.ceilDiv(limit(), Parameters.DEFAULT_LIMIT);
     }
   }
 

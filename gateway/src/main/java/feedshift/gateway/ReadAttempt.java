@@ -206,13 +206,15 @@ final class ReadAttempt implements VisibleCuts.Reader {
         && row.references().length == 0
         && read.query instanceof Query.Page page
         && !page.unbatched()
+        && !page.paging().needsMore(row.entries())
         && rowMayHoldAt(page, likely)) {
       early = new EarlyGather(reads, pageAnswer(page, row.entries(), likely), likely, turn);
     }
   }
 
   private PageAnswer pageAnswer(Query.Page page, long[] entries, Cut at) {
-    return new PageAnswer(page, entries, node.layout().sharding().feedsOf(page.subject()), at);
+    return new PageAnswer(
+        page.paging(), entries, node.layout().sharding().feedsOf(page.subject()), at, read.session);
   }
 
   private void gatherFailed(Refused refusal) {

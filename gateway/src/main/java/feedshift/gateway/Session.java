@@ -153,6 +153,20 @@ final class Session {
     }
   }
 
+  /** Adds what another session has written or seen, less what a refill has lost. */
+  void include(String token) {
+    Session other = decode(layout, token);
+    other.follow(dcState);
+    for (int stream = 0; stream < required.length; stream++) {
+      require(stream, other.required[stream]);
+    }
+    if (other.writer != NOBODY) {
+      for (Dc home : HOMES) {
+        wrote(other.writer, home, other.writtenByHome[home.ordinal()]);
+      }
+    }
+  }
+
   /** Records writes that may be by any actors. */
   void require(int stream, long position) {
     dropWhatWasLost();

@@ -67,6 +67,16 @@ final class StatusBoard {
     return latest;
   }
 
+  /** The time by this node's clock or by that of control's leader, whichever is behind. */
+  long earliestWallMillis() {
+    Seen seen = latest;
+    return seen == null || seen.status().wallMillis() == 0
+        ? host.wallMillis()
+        : Math.min(
+            host.wallMillis(),
+            seen.status().wallMillis() + (host.nanoTime() - seen.atNanos()) / 1_000_000);
+  }
+
   History history() {
     return history;
   }

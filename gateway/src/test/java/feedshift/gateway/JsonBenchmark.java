@@ -8,7 +8,6 @@ import feedshift.core.Cut;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.FeedEntries;
-import feedshift.core.FeedKind;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -69,10 +68,11 @@ final class JsonBenchmark {
         () -> {
           PageAnswer page =
               new PageAnswer(
-                  new Query.Page(FeedKind.HOME, 1, null, null, 50, false),
+                  new Paging(50, null, null, FeedEntries.key(row, 15).time() + 150_000),
                   row,
                   0,
-                  Cut.first(LAYOUT));
+                  Cut.first(LAYOUT),
+                  new Session(LAYOUT));
           Values values = page.values();
           List.of(values.posts, values.users, values.restaurants)
               .forEach(column -> column.fill(all, counters));

@@ -42,6 +42,7 @@ class ReadPathTest {
         onPost(2, 1, "like", 42, 9));
     cluster.show();
     Reply page = sim.get("/v1/users/1/feed");
+    FeedKey place = new FeedKey(1600000000009L, 9, 42);
     assertThat(page.json())
         .isEqualTo(
             json(
@@ -51,7 +52,7 @@ class ReadPathTest {
                   'author':{'reviews':1,'photos':0,'checkins':0},
                   'restaurant':{'reviews':1,'photos':0,'checkins':0}}}],'top':'%s','next':null}\
                 """
-                    .formatted(Cursor.encode(new FeedKey(1600000000009L, 9, 42)))));
+                    .formatted(new Cursor(place, new Coverage(place), "").encode())));
     assertThat(page.headers())
         .containsEntry("Feedshift-Store", "list")
         .containsEntry("Feedshift-Epoch", "1")
@@ -132,7 +133,9 @@ class ReadPathTest {
         uris.add(
             "/v1/%s?viewer=1&limit=%d&cursor=%s"
                 .formatted(
-                    feed, 1 + random.nextInt(5), Cursor.encode(new FeedKey(TIME + id, id, 1))));
+                    feed,
+                    1 + random.nextInt(5),
+                    new Cursor(new FeedKey(TIME + id, id, 1)).encode()));
       }
     }
     List<String> early = uris.stream().map(uri -> sim.get(uri).text()).toList();

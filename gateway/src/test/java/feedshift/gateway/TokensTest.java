@@ -22,9 +22,15 @@ class TokensTest {
   void aCursorSurvivesAndAnyDamageIsRefused() {
     for (int round = 0; round < 3000; round++) {
       FeedKey key = new FeedKey(number(), number(), number());
-      String cursor = Cursor.encode(key);
+      Coverage seen = new Coverage(new FeedKey(number() >>> 16, number(), number()));
+      random
+          .longs(random.nextInt(20), 0, 200_000)
+          .forEach(
+              later -> seen.add(new Coverage.Mark(seen.floor().time() + later, random.nextInt())));
+      Cursor given = random.nextBoolean() ? new Cursor(key) : new Cursor(key, seen, "session");
+      String cursor = given.encode();
       assertThat(cursor).matches("[A-Za-z0-9_-]+");
-      assertThat(Cursor.decode("cursor", cursor)).isEqualTo(key);
+      assertThat(Cursor.decode("cursor", cursor)).isEqualTo(given);
       assertThatThrownBy(() -> Cursor.decode("cursor", damage(cursor))).isInstanceOf(Problem.class);
       assertThatThrownBy(() -> Session.decode(LAYOUT, cursor)).isInstanceOf(Problem.class);
     }
@@ -70,7 +76,8 @@ class TokensTest {
 
   @Test
   void aNewerTokenIsRefusedByItsVersion() {
-    assertThatThrownBy(() -> Cursor.decode("cursor", newer(Cursor.encode(new FeedKey(1, 2, 3)))))
+    assertThatThrownBy(
+            () -> Cursor.decode("cursor", newer(new Cursor(new FeedKey(1, 2, 3)).encode())))
         .hasMessage("cursor comes from a newer release");
     assertThatThrownBy(() -> Session.decode(LAYOUT, newer(new Session(LAYOUT).encode())))
         .hasMessage("Feedshift-Session comes from a newer release");

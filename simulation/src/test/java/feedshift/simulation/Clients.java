@@ -18,6 +18,7 @@ import feedshift.harness.history.Verdict;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -44,7 +45,15 @@ final class Clients {
     this.cluster = cluster;
     world = cluster.world;
     random = world.random().split();
-    traffic = new Traffic(random.nextLong(), cluster::wallMillis);
+    traffic = new Traffic(random.nextLong(), cluster::wallMillis, this::fastestClock);
+  }
+
+  private long fastestClock() {
+    return Arrays.stream(Dc.values())
+        .flatMapToInt(dc -> Arrays.stream(cluster.nodes(dc, Role.GATEWAY)))
+        .filter(world::isUp)
+        .mapToLong(gateway -> world.host(gateway).wallMillis())
+        .reduce(cluster.wallMillis(), Math::max);
   }
 
   void setRate(int callsPerSecond) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param headers what to send besides the token
  * @param session the user whose session the call belongs to; a session's calls never overlap
  * @param isFinal whether it is made after every write was answered and has had time to spread
+ * @param chain the chain of refreshes that the call begins or belongs to; its calls never overlap
  */
 public record Call(
     int dc,
@@ -20,11 +21,25 @@ public record Call(
     String body,
     Map<String, String> headers,
     @Nullable Long session,
-    boolean isFinal) {
+    boolean isFinal,
+    @Nullable Chain chain) {
+  /** {@code keptAtMillis} is the Unix time at which the client took the call's {@code top}. */
+  public record Chain(long id, long keptAtMillis) {}
+
   public static final List<String> DATA_CENTERS = List.of("east", "west");
   public static final String STATUS_PATH = "/v1/admin/migration";
   public static final String EXPORT_PATH = "/v1/admin/export";
   static final String SESSION_HEADER = "feedshift-session";
+
+  public Call(
+      int dc,
+      String path,
+      String body,
+      Map<String, String> headers,
+      @Nullable Long session,
+      boolean isFinal) {
+    this(dc, path, body, headers, session, isFinal, null);
+  }
 
   public static Call get(int dc, String path) {
     return new Call(dc, path, "", Map.of(), null, false);
@@ -53,6 +68,15 @@ public record Call(
       all.put(SESSION_HEADER, token);
     }
     return new Call(dc, path, body, all, user, isFinal);
+  }
+
+  Call inChain(Chain of) {
+    return new Call(dc, path, body, headers, session, isFinal, of);
+  }
+
+  /** Such a page includes what the page before it did, as if the two were in a session. */
+  boolean continuesRefresh() {
+    return chain != null && path.contains("cursor=");
   }
 
   Call asFinal() {

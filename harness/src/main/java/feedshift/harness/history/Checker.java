@@ -21,6 +21,7 @@ public final class Checker {
   private final Ledger ledger = new Ledger();
   private final WriteCheck writes = new WriteCheck(ledger, score);
   private final EpochCheck epochs = new EpochCheck(score);
+  private final RefreshCheck refreshes = new RefreshCheck(ledger, score);
   private final StateCheck states;
   private final ExportCheck exports;
   private final Map<String, Place> cursors = new HashMap<>();
@@ -119,38 +120,29 @@ public final class Checker {
 
   private void checkRead(Read read) {
     Place top = read.cursor.isEmpty() ? Place.TOP : cursors.get(read.resource + " " + read.cursor);
-    Place floor =
-        read.newerThan.isEmpty() ? Place.BOTTOM : cursors.get(read.resource + " " + read.newerThan);
-    if (top == null || floor == null) {
+    if (top == null) {
       return; // the page that gave the cursor was malformed, and is reported
     }
     if (read.isPage) {
-      checkPage(read, top, floor);
+      checkPage(read, top);
     }
-    states.check(read, new Span(top, floor));
+    refreshes.check(read, top, span -> states.check(read, span));
     if (read.exchange.call().isFinal()) {
       match(read, top);
     }
   }
 
-  private void checkPage(Read page, Place top, Place floor) {
+  private void checkPage(Read page, Place top) {
     Exchange exchange = page.exchange;
     List<Place> places = page.entries.stream().map(Place::of).toList();
     if (!page.next.isEmpty() && !places.isEmpty()) {
       cursors.put(page.resource + " " + page.next, places.getLast());
     }
-    if (!places.isEmpty()) {
-      cursors.put(page.resource + " " + page.top, places.getFirst());
-    }
     boolean ordered =
-        (places.isEmpty() || places.getLast().isAbove(floor))
-            && IntStream.range(0, places.size())
-                .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
+        IntStream.range(0, places.size())
+            .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
     score.check(
-        Promise.FEED_ORDER,
-        exchange,
-        ordered,
-        () -> "between " + top + " and " + floor + " it gives " + places);
+        Promise.FEED_ORDER, exchange, ordered, () -> "below " + top + " it gives " + places);
     if (places.stream().map(Place::identity).distinct().count() < places.size()) {
       score.broken(Promise.RIGHT_ENTRIES, exchange, "a post appears twice in " + places);
     }

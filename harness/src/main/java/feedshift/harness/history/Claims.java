@@ -76,11 +76,10 @@ final class Claims {
       if (!read.covers(post.event) || !bounds.maybeIn(post)) {
         continue;
       }
-      if ((!read.next.isEmpty() && last.isAbove(post.event.place()))
-          || !post.event.place().isAbove(span.newerThan())) {
+      if (!read.next.isEmpty() && last.isAbove(post.event.place())) {
         break;
       }
-      if (!shown.contains(post.event.place())) {
+      if (!shown.contains(post.event.place()) && span.mustShow().test(post)) {
         claims.add(
             new Claim(
                 Promise.RIGHT_ENTRIES,
@@ -98,7 +97,7 @@ final class Claims {
               List.of(),
               state ->
                   below.stream()
-                      .takeWhile(post -> post.event.place().isAbove(span.newerThan()))
+                      .filter(span.mayShow())
                       .anyMatch(post -> read.covers(post.event) && maybePresent(post, state))));
     }
   }

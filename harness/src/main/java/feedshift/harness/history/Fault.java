@@ -50,7 +50,8 @@ public record Fault(String kind, Reach reach, long start, long end, @Nullable In
     if (exchange.end() < start) {
       return false;
     }
-    if (separates() && exchange.call().session() != null && !exchange.call().isWrite()) {
+    Call call = exchange.call();
+    if (separates() && (call.continuesRefresh() || (call.session() != null && !call.isWrite()))) {
       return exchange.start() <= caughtUp();
     }
     return reach != Reach.PARTITION && hits(exchange) && exchange.start() <= end + RECOVERY;

@@ -69,31 +69,22 @@ public final class FinalReads {
 
   /** The path of the page after this one, if it is a page with more to come. */
   static Optional<String> nextPage(Exchange exchange) {
-    return pathFrom(exchange, "next", "cursor");
+    String path = exchange.call().path().replaceFirst("[?&]cursor=.*", "");
+    return token(exchange, "next").map(cursor -> Traffic.with(path, "cursor=" + cursor));
   }
 
-  /** The path for what is newer than this page, if it is a page with entries. */
-  static Optional<String> refresh(Exchange exchange) {
-    return pathFrom(exchange, "top", "newer_than");
-  }
-
-  /**
-   * Gives a parameter the value of a field of the answer. A cursor is always the last parameter.
-   */
-  private static Optional<String> pathFrom(Exchange exchange, String field, String parameter) {
+  /** A field of a page, ready for a URL. */
+  static Optional<String> token(Exchange exchange, String field) {
     if (exchange.reply().status() != 200 || exchange.call().isExport()) {
       return Optional.empty();
     }
     try {
-      String path = exchange.call().path().replaceFirst("[?&](cursor|" + parameter + ")=.*", "");
       return exchange
           .reply()
           .json()
           .path(field)
           .stringValueOpt()
-          .map(cursor ->
-              Traffic.with(
-                  path, parameter + "=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8)));
+          .map(token -> URLEncoder.encode(token, StandardCharsets.UTF_8));
     } catch (JacksonException _) {
       return Optional.empty(); // the checker reports it
     }

@@ -22,6 +22,7 @@ public final class Traffic {
 
   private final SplittableRandom random;
   private final World world;
+  private final Refreshes refreshes;
 
   /** The latest header of each session that has no call out. */
   private final Map<Long, String> idleSessions = new HashMap<>();
@@ -36,8 +37,14 @@ public final class Traffic {
 
   /** {@code unixMillis} gives event times, and has to be near the gateways' time. */
   public Traffic(long seed, LongSupplier unixMillis) {
+    this(seed, unixMillis, unixMillis);
+  }
+
+  /** Where clocks may jump, {@code fastestMillis} is the time by the fastest gateway's. */
+  public Traffic(long seed, LongSupplier unixMillis, LongSupplier fastestMillis) {
     random = new SplittableRandom(seed);
     world = new World(random.split(), unixMillis);
+    refreshes = new Refreshes(random.split(), fastestMillis);
     World.USERS.subList(0, SESSIONS).forEach(user -> idleSessions.put(user, ""));
   }
 
@@ -76,11 +83,12 @@ public final class Traffic {
               .getOrDefault(
                   Call.SESSION_HEADER, call.headers().getOrDefault(Call.SESSION_HEADER, "")));
     }
+    if (call.chain() != null) {
+      refreshes.answered(exchange, call.chain());
+      return;
+    }
     if (!call.isWrite()) {
       FinalReads.nextPage(exchange).ifPresent(this::keepNextPage);
-      if (oneIn(3)) {
-        FinalReads.refresh(exchange).ifPresent(this::keepNextPage);
-      }
       return;
     }
     writesOut--;
@@ -116,8 +124,10 @@ public final class Traffic {
       return sessionCall(dc, mayWrite);
     } else if (dice < 45) {
       return Call.get(dc, Call.STATUS_PATH);
-    } else if (dice < 53 && !nextPages.isEmpty()) {
+    } else if (dice < 51 && !nextPages.isEmpty()) {
       return Call.get(dc, world.any(nextPages));
+    } else if (dice < 60) {
+      return refreshes.next(dc);
     }
     return Call.get(dc, readOf(world.pastEvent(), oneIn(4) ? world.any(World.USERS) : -1));
   }

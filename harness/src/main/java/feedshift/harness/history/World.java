@@ -15,6 +15,7 @@ final class World {
   static final List<Long> RESTAURANTS = ids(12);
 
   private static final int RECENT = 40;
+  private static final long MOST_AHEAD_MILLIS = 3 * 3_600_000;
 
   /** Now and then comes a spell of texts near the size limit, which makes for large answers. */
   private static final int SPELL_PERIOD = 2000;
@@ -144,7 +145,7 @@ final class World {
     return new Event(
         actor,
         id,
-        time(),
+        time() + (random.nextInt(50) == 0 ? random.nextLong(MOST_AHEAD_MILLIS) : 0),
         type,
         any(RESTAURANTS),
         0,

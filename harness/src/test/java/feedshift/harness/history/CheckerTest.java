@@ -36,6 +36,8 @@ class CheckerTest {
   private static final String HOME = "/v1/users/2/feed";
   private static final String RATING = "/v1/restaurants/7/rating";
   private static final String COUNTERS = "/v1/users/1/counters";
+  private static final long HOUR = 3_600_000;
+  private static final Reply NOTHING_NEW = ModelCluster.read(POSTS, List.of(), "s");
 
   private static final Event P = new Event(1, 10, 1000, Event.Type.CHECKIN, 7, 0, 0, "p", "");
   private static final Event RIVAL =
@@ -427,23 +429,52 @@ class CheckerTest {
   @Test
   void aRefreshThatRepeatsItsTop() {
     save(EAST, Q);
-    read(EAST, POSTS, Q);
-    add(
-        Call.get(EAST, POSTS + "?newer_than=" + ModelCluster.token(Q)),
-        ModelCluster.read(POSTS, List.of(Q), "s"));
-    expect(FEED_ORDER);
+    String top = beginChain(Q);
+    refresh(top, 0, ModelCluster.read(POSTS, List.of(Q), "s"));
+    expect(RIGHT_ENTRIES);
   }
 
   @Test
   void aRefreshThatMissesANewerPost() {
-    String refresh = POSTS + "?viewer=1&newer_than=" + ModelCluster.token(Q);
     save(EAST, Q);
-    read(EAST, POSTS, Q);
-    read(EAST, refresh, Q);
+    String top = beginChain(Q);
+    refresh(top, HOUR, NOTHING_NEW);
     expect();
 
     save(EAST, P);
-    read(EAST, refresh, Q);
+    refresh(top, HOUR, NOTHING_NEW);
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aRefreshThatMissesALatePostBelowItsTop() {
+    save(EAST, P);
+    String top = beginChain(P);
+    save(EAST, Q);
+    refresh(top, Q.time() + 120_000, NOTHING_NEW);
+    expect(OWN_WRITES);
+  }
+
+  @Test
+  void aRefreshMayMissAPostThatIsOverTwoMinutesLate() {
+    save(EAST, P);
+    String top = beginChain(P);
+    save(EAST, Q);
+    refresh(top, Q.time() + 120_001, NOTHING_NEW);
+    expect();
+  }
+
+  @Test
+  void aTopThatCoversWhatItsRefreshNeverShows() {
+    Event oldest = new Event(1, 8, 1000, Event.Type.CHECKIN, 7, 0, 0, "oldest", "");
+    save(EAST, oldest);
+    String top = beginChain(oldest);
+    save(EAST, P, Q);
+    Reply first =
+        ModelCluster.read(POSTS + "?limit=1&newer_than=" + top, List.of(oldest, P, Q), "s");
+    refresh(top + "&limit=1", 0, first);
+    refresh(top + "&limit=1&cursor=" + first.json().get("next").asString(), 0, NOTHING_NEW);
+    refresh(first.json().get("top").asString(), 0, NOTHING_NEW);
     expect(OWN_WRITES);
   }
 
@@ -506,6 +537,20 @@ class CheckerTest {
   /** Answers from a state of just these events. */
   private void read(int dc, String path, Event... state) {
     add(Call.get(dc, path), ModelCluster.read(path, List.of(state), "s"));
+  }
+
+  /** Reads a first page from a state of just these events, and gives its top. */
+  private String beginChain(Event... state) {
+    Reply page = ModelCluster.read(POSTS, List.of(state), "s");
+    add(Call.get(EAST, POSTS + "?viewer=1").inChain(new Call.Chain(0, 0)), page);
+    return page.json().get("top").asString();
+  }
+
+  private void refresh(String top, long keptAtMillis, Reply reply) {
+    add(
+        Call.get(EAST, POSTS + "?viewer=1&newer_than=" + top)
+            .inChain(new Call.Chain(0, keptAtMillis)),
+        reply);
   }
 
   private void finalRead(int dc, String path, Event... state) {

@@ -36,8 +36,11 @@ final class ModelCluster {
       return reply(200, "{\"shards\":[{\"shard\":0,\"epoch\":1,\"serving\":\"list\"}]}", "0");
     }
     // A session's header is the time of its last call, and it waits until all of that has spread.
-    if (now - Long.parseLong(call.headers().getOrDefault(Call.SESSION_HEADER, "-1000000"))
-        < LAG_ABROAD) {
+    String[] cursor = parameter(call.path(), "cursor", "").split("-", -1);
+    String session =
+        call.headers()
+            .getOrDefault(Call.SESSION_HEADER, cursor.length > 1 ? cursor[2] : "-1000000");
+    if (now - Long.parseLong(session) < LAG_ABROAD) {
       return Reply.none("not caught up");
     }
     long viewer =
@@ -132,9 +135,7 @@ final class ModelCluster {
               : counters(counts, parts[0], parts[1]);
     } else if (parts[2].equals("rating")) {
       List<Event> reviews =
-          feed(parts, Place.TOP, Place.BOTTOM, events).stream()
-              .filter(post -> post.type() == Event.Type.REVIEW)
-              .toList();
+          feed(parts, events).stream().filter(post -> post.type() == Event.Type.REVIEW).toList();
       body.put("reviews", reviews.size())
           .put("stars", reviews.stream().mapToInt(Event::rating).sum());
     } else if (parts[2].equals("follows")) {
@@ -150,33 +151,40 @@ final class ModelCluster {
       body = entry(post, events, counts);
     } else {
       int limit = Integer.parseInt(parameter(path, "limit", "50"));
+      // A top lists every entry of the feed. A refresh's cursor adds the new top and the session.
+      String[] cursor = parameter(path, "cursor", "").split("-", -1);
+      Place after = cursor[0].isEmpty() ? Place.TOP : place(cursor[0]);
+      String had = parameter(path, "newer_than", "");
+      List<Event> whole = feed(parts, events);
+      String top =
+          cursor.length > 1
+              ? cursor[1]
+              : whole.stream()
+                  .map(ModelCluster::token)
+                  .filter(token -> !had.contains(token))
+                  .collect(Collectors.joining("", had, ""));
       List<Event> feed =
-          feed(
-              parts,
-              place(path, "cursor", Place.TOP),
-              place(path, "newer_than", Place.BOTTOM),
-              events);
+          whole.stream()
+              .filter(post -> after.isAbove(post.place()))
+              .filter(post -> top.contains(token(post)) && !had.contains(token(post)))
+              .toList();
       ArrayNode entries = body.putArray("entries");
       feed.stream().limit(limit).forEach(post -> entries.add(entry(post, events, counts)));
-      Event last = feed.size() > limit ? feed.get(limit - 1) : null;
-      body.put("next", last == null ? null : token(last));
+      String rest = had.isEmpty() ? "" : "-" + top + "-" + session;
+      body.put("next", feed.size() > limit ? token(feed.get(limit - 1)) + rest : null);
       if (!feed.isEmpty()) {
-        body.put("top", token(feed.getFirst()));
+        body.put("top", top);
       }
     }
     return reply(200, body.toString(), session);
   }
 
   static String token(Event post) {
-    return post.time() + "_" + post.id() + "_" + post.actor();
+    return "_" + post.time() + "_" + post.id() + "_" + post.actor() + "_";
   }
 
-  private static Place place(String path, String name, Place otherwise) {
-    String token = parameter(path, name, "");
-    if (token.isEmpty()) {
-      return otherwise;
-    }
-    long[] parts = Arrays.stream(token.split("_")).mapToLong(Long::parseLong).toArray();
+  private static Place place(String token) {
+    long[] parts = Arrays.stream(token.split("_")).skip(1).mapToLong(Long::parseLong).toArray();
     return new Place(parts[0], parts[1], parts[2]);
   }
 
@@ -189,7 +197,7 @@ final class ModelCluster {
     return follows;
   }
 
-  private static List<Event> feed(String[] parts, Place top, Place floor, List<Event> events) {
+  private static List<Event> feed(String[] parts, List<Event> events) {
     long owner = Long.parseLong(parts[1]);
     Map<Long, Boolean> follows = follows(owner, parts[2].equals("feed") ? events : List.of());
     follows.put(owner, true);
@@ -199,10 +207,7 @@ final class ModelCluster {
             parts[0].equals("restaurants")
                 ? post.target() == owner
                 : follows.getOrDefault(post.actor(), false))
-        .filter(post ->
-            !deleted.contains(post.identity())
-                && top.isAbove(post.place())
-                && post.place().isAbove(floor))
+        .filter(post -> !deleted.contains(post.identity()))
         .sorted(Comparator.comparing(Event::place).reversed())
         .toList();
   }

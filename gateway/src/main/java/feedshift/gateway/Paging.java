@@ -1,0 +1,160 @@
+package feedshift.gateway;
+
+import feedshift.core.FeedEntries;
+import feedshift.core.FeedKey;
+import feedshift.core.StoreApi.Stretch;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which entries a page reads and shows, and its {@code top} and {@code next}.
+ *
+ * <p>A first page's {@code top} marks every recent entry that the feed has at the page's cut, on
+ * the page or below it. A refresh shows what its {@code top} does not cover. Its later pages keep
+ * to the entries that the new {@code top} covers, and leave later arrivals to the next refresh.
+ */
+final class Paging {
+  /** The two minutes in which a post may arrive, and a margin for stale cuts and for clocks. */
+  private static final long RECENT_MILLIS = Duration.ofSeconds(150).toMillis();
+
+  private final int limit;
+  private final @Nullable FeedKey after;
+
+  /** What the reader had before this refresh; null if the page is not part of one. */
+  private final @Nullable Coverage had;
+
+  /** What a later page of a refresh keeps to; null once it is past the recent entries. */
+  private final @Nullable Coverage planned;
+
+  /** The entries above this place are the recent ones. */
+  private final FeedKey horizon;
+
+  Paging(int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, long nowMillis) {
+    this.limit = limit;
+    after = cursor == null ? null : cursor.place();
+    planned = cursor == null || newerThan == null ? null : cursor.seen();
+    FeedKey byClock = new FeedKey(Math.max(0, nowMillis - RECENT_MILLIS), 0, 0);
+    Coverage seen = newerThan == null ? null : newerThan.seen();
+    had = seen == null && newerThan != null ? new Coverage(newerThan.place()) : seen;
+    // A slow clock must not uncover the entries whose marks were dropped.
+    horizon = seen == null ? byClock : higher(byClock, seen.floor());
+  }
+
+  int limit() {
+    return limit;
+  }
+
+  /** What to read first. One entry more than the page tells whether the feed goes on. */
+  Stretch stretch(long[] deleted) {
+    FeedKey end = had == null ? null : after == null ? lower(had.floor(), horizon) : had.floor();
+    return new Stretch(after, end, usualCount(), deleted);
+  }
+
+  /** Whether the entries of {@link #stretch} fall short, so that the long stretch must be read. */
+  boolean needsMore(long[] read) {
+    int count = FeedEntries.count(read);
+    if (count < usualCount()) {
+      return false;
+    }
+    return after == null
+        ? FeedEntries.key(read, count - 1).compareTo(horizon) < 0
+        : planned != null && FeedEntries.count(pick(read, this::isPlanned)) <= limit;
+  }
+
+  /** It has room for as many more entries as a {@code top} can mark. */
+  Stretch longStretch(long[] deleted) {
+    FeedKey end = after == null ? horizon : Objects.requireNonNull(had).floor();
+    return new Stretch(after, end, longCount(), deleted);
+  }
+
+  /** The page's entries among those read. Any beyond its limit only say that the feed goes on. */
+  long[] select(long[] read) {
+    if (had == null) {
+      return read;
+    }
+    long[] picked = pick(read, this::isPlanned);
+    // When too much has arrived in mid-refresh to read past, it is shown now and again next time.
+    return FeedEntries.count(picked) <= limit && FeedEntries.count(read) == longCount()
+        ? pick(read, entry -> !had.covers(entry))
+        : picked;
+  }
+
+  /** The {@code top} of a page that has entries. That of a later page is only a place. */
+  Cursor top(long[] read, FeedKey first) {
+    if (after != null) {
+      return new Cursor(first);
+    }
+    Coverage seen = new Coverage(lower(horizon, FeedEntries.key(read, 0)));
+    for (int i = 0; i < FeedEntries.count(read); i++) {
+      FeedKey entry = FeedEntries.key(read, i);
+      if (entry.compareTo(seen.floor()) >= 0) {
+        break;
+      }
+      seen.add(Coverage.Mark.of(entry));
+    }
+    if (had != null) {
+      // This data center may lack them so far, or an unfollow may hide them for a while.
+      had.marks().forEach(seen::add);
+    }
+    return new Cursor(first, seen, "");
+  }
+
+  /**
+   * The {@code next} of a page that ends at {@code last}. In a refresh it carries the session, lest
+   * the other data center leave out an entry that {@code top} has marked.
+   */
+  Cursor next(Cursor top, FeedKey last, Supplier<String> session) {
+    Coverage whole = after == null ? top.seen() : planned;
+    if (had == null || whole == null) {
+      return new Cursor(last);
+    }
+    // A full top may have left out entries, from the millisecond of its last mark down.
+    Coverage rest =
+        new Coverage(
+            whole.marks().size() < Coverage.MOST_MARKS
+                ? whole.floor()
+                : new FeedKey(whole.marks().getLast().time() + 1, 0, 0));
+    whole.marks().stream()
+        .filter(mark -> mark.time() <= last.time() && !had.marks().contains(mark))
+        .forEach(rest::add);
+    return last.compareTo(rest.floor()) < 0
+        ? new Cursor(last, rest, session.get())
+        : new Cursor(last);
+  }
+
+  private int usualCount() {
+    return limit + 1 + (had == null ? 0 : had.marks().size());
+  }
+
+  private int longCount() {
+    return usualCount() + Coverage.MOST_MARKS;
+  }
+
+  private boolean isPlanned(FeedKey entry) {
+    return (had == null || !had.covers(entry)) && (planned == null || planned.covers(entry));
+  }
+
+  private long[] pick(long[] read, Predicate<FeedKey> isWanted) {
+    long[] picked = new long[Math.min(read.length, (limit + 1) * FeedEntries.WIDTH)];
+    int filled = 0;
+    for (int i = 0; i < FeedEntries.count(read) && filled < picked.length; i++) {
+      if (isWanted.test(FeedEntries.key(read, i))) {
+        System.arraycopy(read, i * FeedEntries.WIDTH, picked, filled, FeedEntries.WIDTH);
+        filled += FeedEntries.WIDTH;
+      }
+    }
+    return Arrays.copyOf(picked, filled);
+  }
+
+  private static FeedKey higher(FeedKey one, FeedKey other) {
+    return one.compareTo(other) < 0 ? one : other;
+  }
+
+  private static FeedKey lower(FeedKey one, FeedKey other) {
+    return one.compareTo(other) > 0 ? one : other;
+  }
+}

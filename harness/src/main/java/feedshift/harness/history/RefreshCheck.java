@@ -1,0 +1,164 @@
+package feedshift.harness.history;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The rule for a chain of refreshes: it shows, once, every post that enters the feed within two
+ * minutes of its time, and every post above all that it has shown.
+ */
+final class RefreshCheck {
+  private static final long TIMELY_MILLIS = 120_000;
+
+  /** A feed may repeat entries if it has so many, dated ahead or in the last three minutes. */
+  private static final int BUSY_POSTS = 1000;
+
+  private static final long BUSY_MILLIS = 180_000;
+
+  private final Ledger ledger;
+  private final Scoreboard score;
+  private final Map<Long, Chain> chains = new HashMap<>();
+
+  RefreshCheck(Ledger ledger, Scoreboard score) {
+    this.ledger = ledger;
+    this.score = score;
+  }
+
+  /** Reports repeats, and has the rest of the read checked against its span. */
+  void check(Read read, Place cursor, Consumer<Span> checkState) {
+    Call.Chain tag = read.exchange.call().chain();
+    Chain chain = tag == null ? null : chains.remove(tag.id());
+    if (read.newerThan.isEmpty()) {
+      checkState.accept(new Span(cursor, _ -> true, _ -> true));
+      if (tag != null) {
+        chains.put(tag.id(), new Chain(read));
+      }
+    } else if (tag != null && chain != null && chain.goesOnWith(read)) {
+      chain.check(read, cursor, tag.keptAtMillis(), checkState);
+      chains.put(tag.id(), chain);
+    } else {
+      // An answer of the chain was lost with its data center, so what it has shown is unknown.
+      checkState.accept(new Span(cursor, _ -> true, _ -> false));
+    }
+  }
+
+  private final class Chain {
+    /** The ordinary page that began the chain. */
+    private final Read origin;
+
+    private final Set<Place> shown = new HashSet<>();
+
+    /** The first page of the refresh that is under way, or else of the last one. */
+    private Read first;
+
+    private String top = "";
+    private String cursor = "";
+
+    /** The highest place that was shown before the refresh that is under way. */
+    private Place highest = Place.BOTTOM;
+
+    private long keptAtMillis;
+    private long lastLaterPageEnd = Long.MIN_VALUE;
+    private boolean wasBusy;
+
+    Chain(Read origin) {
+      this.origin = origin;
+      first = origin;
+      origin.entries.forEach(entry -> shown.add(Place.of(entry)));
+      endRefresh();
+    }
+
+    boolean goesOnWith(Read page) {
+      return page.newerThan.equals(top) && page.cursor.equals(cursor);
+    }
+
+    void check(Read page, Place below, long keptAt, Consumer<Span> checkState) {
+      boolean isFirst = page.cursor.isEmpty();
+      first = isFirst ? page : first;
+      keptAtMillis = Math.max(keptAtMillis, keptAt);
+      wasBusy = wasBusy || isBusy(page, keptAt);
+      checkState.accept(
+          new Span(
+              below,
+              post -> wasBusy || !shown.contains(post.event.place()),
+              post -> isOwed(post) && (isFirst || wasInFirstPagesState(post, page))));
+      for (Place place : page.entries.stream().map(Place::of).toList()) {
+        if (!shown.add(place) && !wasBusy) {
+          score.broken(Promise.RIGHT_ENTRIES, page.exchange, "a refresh repeats " + place);
+        }
+      }
+      lastLaterPageEnd = isFirst ? lastLaterPageEnd : page.exchange.end();
+      cursor = page.next;
+      if (cursor.isEmpty()) {
+        endRefresh();
+      }
+    }
+
+    private void endRefresh() {
+      if (!first.entries.isEmpty()) {
+        top = first.top;
+        Place start = Place.of(first.entries.getFirst());
+        highest = start.isAbove(highest) ? start : highest;
+      }
+    }
+
+    private boolean isOwed(Fate post) {
+      Place place = post.event.place();
+      return !shown.contains(place)
+          && (place.isAbove(highest)
+              || (place.time() >= keptAtMillis - TIMELY_MILLIS
+                  && cameAfterOrigin(post)
+                  && !mayHaveLeftInMidRefresh(post)));
+    }
+
+    /** What the feed had below the chain's first page is not new. */
+    private boolean cameAfterOrigin(Fate post) {
+      long end = origin.exchange.end();
+      return origin.next.isEmpty()
+          || post.event.place().isAbove(Place.of(origin.entries.getLast()))
+          || ledger.versions(post.event.identity()).stream()
+              .allMatch(version -> version.firstOffered() > end)
+          || (needsFollow(post)
+              && follows(post).stream().allMatch(follow -> follow.firstOffered() > end));
+    }
+
+    private boolean mayHaveLeftInMidRefresh(Fate post) {
+      Identity identity = post.event.identity();
+      return post.firstOffered() <= lastLaterPageEnd
+          && Stream.of(ledger.deletes(identity), ledger.versions(identity), follows(post))
+              .flatMap(List::stream)
+              .filter(other -> other != post && other.event.type() != Event.Type.FOLLOW)
+              .anyMatch(other -> other.firstOffered() <= lastLaterPageEnd);
+    }
+
+    /** A post that arrives between two pages may wait for the next refresh. */
+    private boolean wasInFirstPagesState(Fate post, Read page) {
+      return Stream.concat(ledger.versions(post.event.identity()).stream(), follows(post).stream())
+          .allMatch(fate ->
+              fate.firstOffered() > page.exchange.end()
+                  || fate.visible(first.exchange.dc()) < first.exchange.start());
+    }
+
+    private boolean isBusy(Read page, long keptAt) {
+      return ledger.postsBelow(Place.TOP).stream()
+              .takeWhile(post -> post.event.time() >= keptAt - BUSY_MILLIS)
+              .filter(post -> post.firstOffered() <= page.exchange.end() && page.covers(post.event))
+              .filter(post -> !needsFollow(post) || !follows(post).isEmpty())
+              .count()
+          >= BUSY_POSTS;
+    }
+
+    private boolean needsFollow(Fate post) {
+      return origin.isHome && post.event.actor() != origin.owner;
+    }
+
+    private List<Fate> follows(Fate post) {
+      return needsFollow(post) ? ledger.follows(origin.owner, post.event.actor()) : List.of();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package feedshift.harness.history;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+
+/** A few screens, each of which reads a feed's first page and then keeps refreshing it. */
+final class Refreshes {
+  private static final int SCREENS = 4;
+  private static final int REFRESHES_OF_A_SCREEN = 30;
+
+  /** The next call of a chain, and the {@code top} that it will keep once this refresh ends. */
+  private record Screen(Call.Chain chain, String path, String newTop) {}
+
+  private final SplittableRandom random;
+  private final LongSupplier unixMillis;
+  private final ArrayDeque<Screen> idle = new ArrayDeque<>();
+  private final Map<Long, Screen> out = new HashMap<>();
+  private long chains;
+
+  Refreshes(SplittableRandom random, LongSupplier unixMillis) {
+    this.random = random;
+    this.unixMillis = unixMillis;
+  }
+
+  Call next(int dc) {
+    Screen screen = idle.isEmpty() || idle.size() + out.size() < SCREENS ? open() : idle.remove();
+    out.put(screen.chain.id(), screen);
+    return Call.get(dc, screen.path).inChain(screen.chain);
+  }
+
+  void answered(Exchange exchange, Call.Chain chain) {
+    Screen screen = Objects.requireNonNull(out.remove(chain.id()));
+    if (idle.size() >= SCREENS) {
+      return;
+    }
+    if (exchange.reply().isUnknown()) {
+      idle.add(screen);
+      return;
+    }
+    String top =
+        screen.newTop.isEmpty() ? FinalReads.token(exchange, "top").orElse("") : screen.newTop;
+    var nextPage = FinalReads.nextPage(exchange).filter(_ -> screen.path.contains("newer_than"));
+    if (nextPage.isPresent()) {
+      idle.addFirst(new Screen(chain, nextPage.get(), top));
+    } else if (exchange.reply().status() == 200 && random.nextInt(REFRESHES_OF_A_SCREEN) > 0) {
+      idle.add(
+          top.isEmpty()
+              ? screen
+              : new Screen(
+                  new Call.Chain(chain.id(), unixMillis.getAsLong()),
+                  screen.path.replaceFirst("&newer_than=.*", "") + "&newer_than=" + top,
+                  ""));
+    }
+  }
+
+  private Screen open() {
+    long user = World.USERS.get(random.nextInt(World.USERS.size()));
+    long restaurant = World.RESTAURANTS.get(random.nextInt(World.RESTAURANTS.size()));
+    String feed =
+        switch (random.nextInt(4)) {
+          case 0 -> "/v1/users/" + user + "/posts?viewer=" + user + "&";
+          case 1 -> "/v1/restaurants/" + restaurant + "/feed?";
+          default -> "/v1/users/" + user + "/feed?";
+        };
+    int limit = random.nextInt(4) == 0 ? 50 : 1 + random.nextInt(2);
+    return new Screen(new Call.Chain(chains++, 0), feed + "limit=" + limit, "");
+  }
+}

@@ -1,0 +1,258 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.READER;
+import static feedshift.simulation.Scenario.READERS_FEED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.harness.history.Fault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A chain of refreshes shows, once, every post that arrives within two minutes of its time. */
+class RefreshTest {
+  private static final long HOUR = 3_600_000;
+  private static final List<String> FEEDS =
+      List.of(
+          READERS_FEED,
+          Scenario.OF_AUTHOR + "/posts",
+          "/v1/restaurants/" + App.RESTAURANT + "/feed");
+
+  @Test
+  void aFriendsPostComesAlthoughMineWasShownFirst() {
+    play(s -> {
+      s.app.save(EAST, post(s, READER, 1, -5000));
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      List<Long> shown = new ArrayList<>();
+      for (long id = 10; id < 70; id += 2) {
+        s.app.save(WEST, post(s, AUTHOR, id, 0));
+        s.app.save(EAST, post(s, READER, id + 1, 0));
+        shown.addAll(screen.refresh(EAST));
+      }
+      s.runMillis(3000);
+      shown.addAll(screen.refresh(EAST));
+      assertThat(shown).containsExactlyInAnyOrderElementsOf(ids(10, 60));
+    });
+  }
+
+  @Test
+  void aPostDatedAheadHidesNothingAndComesOnce() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 1, 5 * HOUR));
+      List<Screen> screens = FEEDS.stream().map(feed -> new Screen(s, feed, 1)).toList();
+      show(s, post(s, AUTHOR, 2, 0), post(s, AUTHOR, 3, 9 * HOUR), post(s, AUTHOR, 4, -115_000));
+      screens.forEach(screen -> assertThat(screen.refresh(WEST)).containsExactly(3L, 2L, 4L));
+      s.operator.reach("start", "moved");
+      jumpAllClocks(s, Duration.ofHours(2));
+      screens.forEach(screen -> assertThat(screen.refresh(EAST)).isEmpty());
+      show(s, post(s, AUTHOR, 5, -HOUR), post(s, AUTHOR, 6, 0));
+      screens.forEach(screen -> assertThat(screen.refresh(EAST)).containsExactly(6L, 5L));
+      screens.forEach(screen -> assertThat(screen.refresh(WEST)).isEmpty());
+    });
+  }
+
+  @Test
+  void whatLayBelowTheFirstPageIsNotNewButALatePostThereIs() {
+    play(s -> {
+      show(s, App.each(1, 900, id -> post(s, AUTHOR, id, -100 * id)));
+      List<Screen> screens = FEEDS.stream().map(feed -> new Screen(s, feed, 2)).toList();
+      show(s, post(s, AUTHOR, 901, -70_000), s.app.delete(AUTHOR, 902, 1));
+      for (Screen screen : screens) {
+        assertThat(screen.refresh(WEST)).containsExactly(901L);
+        assertThat(screen.refresh(EAST)).isEmpty();
+      }
+    });
+  }
+
+  @Test
+  void postsThatArriveBetweenPagesComeOnce() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 0, -HOUR));
+      Screen screen = new Screen(s, READERS_FEED, 3);
+      SplittableRandom random = new SplittableRandom(1);
+      List<Long> shown = new ArrayList<>();
+      for (long id = 1; id < 600; id += 3) {
+        s.app.save(
+            Dc.values()[random.nextInt(2)],
+            App.each(
+                id,
+                3,
+                next -> post(s, next % 5 == 0 ? READER : AUTHOR, next, -random.nextLong(110_000))));
+        shown.addAll(screen.nextPage(Dc.values()[random.nextInt(2)]));
+        s.runMillis(random.nextInt(100));
+      }
+      s.runMillis(3000);
+      shown.addAll(screen.refresh(EAST));
+      shown.addAll(screen.refresh(WEST));
+      assertThat(shown).containsExactlyInAnyOrderElementsOf(ids(1, 600));
+    });
+  }
+
+  @Test
+  void aRefreshWaitsForWhatItsFirstPageCoveredInTheOtherDataCenter() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 1, 0));
+      Screen screen = new Screen(s, READERS_FEED, 1);
+      s.clients.excusing(
+          Fault.Reach.PARTITION,
+          () -> {
+            s.cluster.cutLink();
+            show(s, post(s, AUTHOR, 2, -20_000), post(s, AUTHOR, 3, 0));
+            assertThat(screen.nextPage(EAST)).containsExactly(3L);
+            assertThat(s.app.once(WEST, App.read(screen.path())).status()).isEqualTo(503);
+            s.world.heal();
+          });
+      assertThat(screen.refresh(WEST)).containsExactly(2L);
+    });
+  }
+
+  @Test
+  void aNewFollowBringsRecentPostsAndASecondOneDoesNotRepeatThem() {
+    play(s -> {
+      long other = Scenario.CROWD;
+      show(s, App.each(10, 300, id -> post(s, other, id, -100 * id)));
+      s.app.save(EAST, post(s, READER, 1, 0));
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      s.app.save(EAST, s.app.follow(READER, 2, other));
+      assertThat(screen.refresh(EAST)).isEqualTo(ids(10, 300));
+      s.app.save(EAST, s.app.unfollow(READER, 3, other), post(s, READER, 4, 0));
+      assertThat(screen.refresh(EAST)).containsExactly(4L);
+      s.app.save(EAST, s.app.follow(READER, 5, other));
+      assertThat(screen.refresh(EAST)).isEmpty();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void aGatewaysClockMayBeOff(int minutes) {
+    play(s -> {
+      show(s, post(s, AUTHOR, 1, -HOUR / 2), post(s, AUTHOR, 2, 0));
+      for (int gateway : s.east(Role.GATEWAY)) {
+        s.world.jumpClock(gateway, Duration.ofMinutes(minutes));
+      }
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      for (long id = 3; id < 7; id++) {
+        show(s, post(s, AUTHOR, id, -15_000 * id));
+        assertThat(screen.refresh(Dc.values()[(int) id % 2])).containsExactly(id);
+      }
+    });
+  }
+
+  @Test
+  void aFeedTooBusyToRememberLosesNothingAndRecovers() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 0, 0));
+      Screen screen = new Screen(s, READERS_FEED, 200);
+      show(s, App.each(1, 1500, id -> post(s, AUTHOR, id, -id / 7)));
+      List<Long> shown = new ArrayList<>(screen.nextPage(EAST));
+      assertThat(screen.path()).hasSizeLessThan(20_000);
+      show(s, App.each(1501, 1500, id -> post(s, AUTHOR, id, -3100)));
+      shown.addAll(screen.refresh(EAST));
+      shown.addAll(screen.refresh(WEST));
+      assertThat(shown).containsAll(ids(1, 3000));
+
+      jumpAllClocks(s, Duration.ofMinutes(3));
+      screen.refresh(EAST);
+      assertThat(screen.refresh(EAST)).isEmpty();
+    });
+  }
+
+  /** Release 0.2.0 gave only such tops, and today a later page does. */
+  @Test
+  void aTopThatIsOnlyAPlaceBeginsAChain() {
+    play(s -> {
+      show(s, App.each(1, 3, id -> post(s, AUTHOR, id, -1000 * id)));
+      Screen screen = new Screen(s, READERS_FEED, 1);
+      String next = s.app.get(EAST, READERS_FEED + "?limit=1").json().get("next").asString();
+      screen.top = s.app.get(EAST, READERS_FEED + "?cursor=" + next).json().get("top").asString();
+      assertThat(screen.refresh(EAST)).containsExactly(1L);
+      show(s, post(s, AUTHOR, 4, -60_000));
+      assertThat(screen.refresh(EAST)).containsExactly(4L);
+    });
+  }
+
+  /** An app that reads a feed's first page in the east, and then refreshes with no session. */
+  private static final class Screen {
+    private final Scenario s;
+    private final String feed;
+    private String top;
+    private String newTop = "";
+    private String cursor = "";
+
+    Screen(Scenario s, String feed, int limit) {
+      this.s = s;
+      this.feed = feed + "?limit=" + limit;
+      top = s.app.get(EAST, this.feed).json().required("top").asString();
+    }
+
+    String path() {
+      return feed + "&newer_than=" + top + "&cursor=" + cursor;
+    }
+
+    List<Long> nextPage(Dc dc) {
+      JsonNode page = s.app.get(dc, path()).json();
+      newTop = cursor.isEmpty() ? page.path("top").asString(top) : newTop;
+      cursor = page.required("next").stringValueOpt().orElse("");
+      top = cursor.isEmpty() ? newTop : top;
+      return page.findValuesAsString("id").stream().map(Long::valueOf).toList();
+    }
+
+    /** Ends the refresh that is under way, or else makes a whole one. */
+    List<Long> refresh(Dc dc) {
+      List<Long> ids = new ArrayList<>();
+      do {
+        ids.addAll(nextPage(dc));
+      } while (!cursor.isEmpty());
+      return ids;
+    }
+  }
+
+  private static void play(Consumer<Scenario> script) {
+    Scenario.play(
+        1,
+        64 << 20,
+        s -> {
+          show(s, s.app.follow(READER, 5000, AUTHOR));
+          script.accept(s);
+        });
+  }
+
+  /** Stands for time that passes. */
+  private static void jumpAllClocks(Scenario s, Duration by) {
+    for (int node : s.cluster.all()) {
+      s.world.jumpClock(node, by);
+    }
+    s.runMillis(1000);
+  }
+
+  private static void show(Scenario s, String... events) {
+    show(s, List.of(events));
+  }
+
+  private static void show(Scenario s, List<String> events) {
+    s.app.save(EAST, events);
+    s.runMillis(3000);
+  }
+
+  private static String post(Scenario s, long author, long id, long millisFromNow) {
+    long now = s.world.host(s.east(Role.CONTROL)[0]).wallMillis();
+    return "{\"actor\":%d,\"id\":%d,\"time\":%d,\"type\":\"checkin\",\"restaurant\":%d}"
+        .formatted(author, id, now + millisFromNow, App.RESTAURANT);
+  }
+
+  private static List<Long> ids(long from, int count) {
+    return LongStream.range(from, from + count).boxed().toList();
+  }
+}

@@ -88,8 +88,7 @@ final class Leader {
             .filter(node -> node != host.node())
             .toArray();
     publisher = new VisiblePublisher(loop, register, peers);
-    remoteCuts =
-        new RemoteCuts(loop, ControlRole.replicas(layout, dc.other()), controller.planner());
+    remoteCuts = new RemoteCuts(host, loop, layout, controller.planner());
     remoteReplicas = ControlRole.replicas(layout, dc.other());
     flow = controller.flow();
   }

@@ -1,5 +1,8 @@
 package feedshift.control;
 
+import feedshift.core.Layout;
+import feedshift.core.PullWatch;
+import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 
@@ -11,17 +14,20 @@ final class RemoteCuts {
   private final Loop loop;
   private final int[] replicas;
   private final CutPlanner planner;
+  private final PullWatch watch;
   private int replica;
   private boolean stopped;
 
-  RemoteCuts(Loop loop, int[] replicas, CutPlanner planner) {
+  RemoteCuts(Host host, Loop loop, Layout layout, CutPlanner planner) {
     this.loop = loop;
-    this.replicas = replicas;
+    replicas = ControlRole.replicas(layout, layout.node(host.node()).dc().other());
     this.planner = planner;
+    watch = new PullWatch(host, loop, layout, () -> replicas.length > 0 && planner.hasRoom());
   }
 
   void stop() {
     stopped = true;
+    watch.stop();
   }
 
   void poll() {
@@ -39,6 +45,10 @@ final class RemoteCuts {
         TIMEOUT,
         answer -> {
           planner.offer(answer.cuts());
+          // A control that answers but makes no cuts keeps its side's events away too.
+          if (!answer.cuts().isEmpty() || !planner.lacksRemoteCut()) {
+            watch.succeeded();
+          }
           if (answer.cuts().isEmpty()) {
             scout();
           }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the harness's traffic through the gateways, and has its checker judge the record. */
 final class Clients {
@@ -79,11 +80,23 @@ final class Clients {
 
   /** The same for a fault that excuses less. */
   void excusing(Fault.Reach reach, Runnable breakAndMend) {
+    excusing(reach, null, breakAndMend);
+  }
+
+  /** The same for a data center that is slow, full or stuck. It may give no stale answer. */
+  void stalling(Dc dc, boolean hasWrites, Runnable breakAndMend) {
+    traffic.setQuiet(hasWrites ? -1 : dc.ordinal());
+    world.runFor(Duration.ofMillis(500));
+    excusing(Fault.Reach.STALL, dc.ordinal(), breakAndMend);
+    traffic.setQuiet(-1);
+  }
+
+  private void excusing(Fault.Reach reach, @Nullable Integer dc, Runnable breakAndMend) {
     long start = micros();
     breakAndMend.run();
     cluster.awaitReady(PATIENCE);
     cluster.diary.note("all nodes are ready");
-    faults.add(new Fault("simulated", reach, start, micros()));
+    faults.add(new Fault("simulated", reach, start, micros(), dc));
     if (reach != Fault.Reach.MINORITY) {
       settleFor(CATCH_UP.multipliedBy(Math.ceilDiv(micros() - start + 1, 60 * Exchange.SECOND)));
     }

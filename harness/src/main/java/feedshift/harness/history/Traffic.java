@@ -34,6 +34,7 @@ public final class Traffic {
 
   private final List<String> nextPages = new ArrayList<>();
   private int writesOut;
+  private int quietDc = -1;
 
   /** {@code unixMillis} gives event times, and has to be near the gateways' time. */
   public Traffic(long seed, LongSupplier unixMillis) {
@@ -46,6 +47,11 @@ public final class Traffic {
     world = new World(random.split(), unixMillis);
     refreshes = new Refreshes(random.split(), fastestMillis);
     World.USERS.subList(0, SESSIONS).forEach(user -> idleSessions.put(user, ""));
+  }
+
+  /** Sends a data center's writes to the other one from now on, or nobody's if it is -1. */
+  public void setQuiet(int dc) {
+    quietDc = dc;
   }
 
   /** About three calls in ten are writes. */
@@ -102,7 +108,9 @@ public final class Traffic {
 
   private Call sent(Call call) {
     writesOut += call.isWrite() ? 1 : 0;
-    return call;
+    return call.isWrite() && call.dc() == quietDc
+        ? new Call(1 - quietDc, call.path(), call.body(), call.headers(), call.session(), false)
+        : call;
   }
 
   private Call choose() {

@@ -22,6 +22,7 @@ import static feedshift.harness.history.Promise.WRITES_TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -274,11 +275,18 @@ class CheckerTest {
     faults.add(new Fault("cut", Fault.Reach.PARTITION, Exchange.SECOND, 20 * Exchange.SECOND));
     save(EAST, P);
     pass(29);
-    read(WEST, POSTS);
+    readBehind(WEST, POSTS);
     expect();
     pass(1);
-    read(WEST, POSTS);
+    readBehind(WEST, POSTS);
     expect(FRESH_ABROAD);
+  }
+
+  private void readBehind(int dc, String path) {
+    Reply reply = ModelCluster.read(path, List.of(), "s");
+    var headers = new HashMap<>(reply.headers());
+    headers.put("Feedshift-Behind", "30");
+    add(Call.get(dc, path), new Reply(reply.status(), headers, reply.body()));
   }
 
   @Test

@@ -29,7 +29,10 @@ public final class Feed implements Iterable<Entry> {
     return new Feed(session, path, entries, newerThan);
   }
 
-  /** The part of the feed above a {@link Page#top}, for a refresh. Null gives the whole feed. */
+  /**
+   * What has entered the feed since a {@link Page#top}. Read it to its end, and keep its first
+   * page's top for the next refresh. Null gives the whole feed.
+   */
   public Feed newerThan(@Nullable String top) {
     return new Feed(session, path, pageSize, top);
   }

@@ -42,6 +42,22 @@ class ClientIT {
   }
 
   @Test
+  void aChainOfRefreshesBringsLatePostsOnce() {
+    Session session = client.session().viewer(user);
+    Instant now = Instant.now();
+    session.save(Event.of(user, 1, now.plusSeconds(3600)).checkin(restaurant, null));
+    String top = session.homeFeed(user).page(null).top();
+    session.save(
+        List.of(
+            Event.of(user, 2, now).checkin(restaurant, null),
+            Event.of(user, 3, now.minusSeconds(30)).checkin(restaurant, null)));
+
+    var refresh = session.homeFeed(user).newerThan(top).pageSize(1);
+    assertThat(refresh.stream().map(Entry::id)).containsExactly(2L, 3L);
+    assertThat(refresh.newerThan(refresh.page(null).top())).isEmpty();
+  }
+
+  @Test
   void refreshesAFeedAndReadsARatingAndAFollow() {
     long other = newId();
     Session session = client.session().viewer(user);

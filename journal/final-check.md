@@ -35,7 +35,7 @@ Every run is listed. **No answer was wrong and no saved event was lost. Four of 
 | 7 | A write that needs the archive gets 503 if its leader hands over just then, since `PartitionWriter.sendAlone` does not retry | seed -7399788 | **open** |
 | 8 | With a heap of 16 KiB, a long run's export outlasts the simulated client's 8 s | seed 7400601 | open, in the test |
 | 9 | The simulator took a power cut inside a future for a crash, and the sweep could not play a foreign folder | seed 7100283 | fixed in d83319a and 7430786 |
-| 10 | One simulated read broke "reads served" | seed 7401002 | **open**, and not diagnosed |
+| 10 | With one log node cut off, each brief refusal by a sound replica sent the stores back to the silent one for 400 ms. Cuts trailed, and a read that waited for one took 1.008 s | seed 7401002 | fixed: see [a silent replica](silent-replica.md) |
 
 A replay's estimate of its size was 12% too low on the benchmark's data, since it leaves most counters out. The heap's reserve has to cover that.
 

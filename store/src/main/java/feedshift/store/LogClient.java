@@ -74,6 +74,9 @@ final class LogClient implements ChangeSource {
 
   private final int[] replay;
 
+  /** For each partition, the replica that last left a call unanswered, or -1. */
+  private final int[] silent;
+
   /** For each partition, oldest first. */
   private final List<ArrayDeque<Early>> early;
 
@@ -86,6 +89,8 @@ final class LogClient implements ChangeSource {
     liveTimeout = LIVE_TIMEOUT.plusMillis(layout.slackMillis());
     live = new int[layout.partitions()];
     replay = new int[layout.partitions()];
+    silent = new int[layout.partitions()];
+    Arrays.fill(silent, -1);
     early = Stream.generate(ArrayDeque<Early>::new).limit(layout.partitions()).toList();
     boolean isLarge = layout.nodes(dc, Role.ROW).length > NODES_FOR_ONE_REPLICA;
     boolean isRow = layout.node(node).roles().contains(Role.ROW);
@@ -207,7 +212,15 @@ final class LogClient implements ChangeSource {
         call.onAnswer,
         refusal -> {
           int timedOut = refusal.reason() == Refused.Reason.TIMEOUT ? 1 : 0;
-          choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
+          if (refusal.reason().leavesDoubt()) {
+            silent[partition] = choice;
+          }
+          // A refusal mostly passes at once, and a silent replica costs a whole timeout. So that
+          // one is asked only when the others have refused for as long.
+          int next = (choice + 1) % Layout.RAFT_REPLICAS;
+          boolean skips =
+              next == silent[partition] && failures < liveTimeout.dividedBy(RETRY_DELAY);
+          choices[partition] = (skips ? next + 1 : next) % Layout.RAFT_REPLICAS;
           loop.schedule(
               failures == 0 ? Duration.ZERO : RETRY_DELAY,
               () -> ask(call, failures + 1, timeouts + timedOut));

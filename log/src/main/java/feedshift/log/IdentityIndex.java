@@ -319,8 +319,9 @@ final class IdentityIndex {
     twins = new TreeMap<>();
     startBatch();
     // A follower cannot slow its leader, so it bounds its memory by doing the work itself.
+    // On a full disk the batch stays, and Raft soon takes no more entries.
     if (unsaved.size() > MAX_BATCHES) {
-      saveOldest();
+      saveOldestOrKeepIt();
     }
     partition.host().workers().execute(this::saveOldestOrKeepIt);
   }

@@ -34,7 +34,8 @@ final class SimCall<Q, R> {
 
   void start(Q request) {
     byte[] bytes = traced(method.request().encode(request));
-    if (!connection.canSend()) {
+    if (!connection.canSend()
+        || world.loss().loses(connection.callerNode(), connection.target(), method.name())) {
       return;
     }
     world.tap().sent(connection.callerNode(), connection.target(), method.name(), bytes.length);

@@ -83,6 +83,15 @@ public final class SimDisk implements Disk {
     volume.setCapacity(bytes);
   }
 
+  /** While it hangs, a loop that changes the disk stands still after that task. */
+  public void setHung(boolean hung) {
+    volume.setHung(hung);
+  }
+
+  Volume volume() {
+    return volume;
+  }
+
   /** Flips every bit of a range, lastingly and in every mapping. */
   public void damage(String path, long position, int length) {
     file(path).damage(Math.toIntExact(position), length);

@@ -3,37 +3,58 @@ package feedshift.simhost;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** A loop whose tasks are events of the world. */
 final class SimLoop implements Loop {
   private static final long TASK_DELAY_NANOS = 20_000;
+  private static final long DISK_POLL_NANOS = 10_000_000;
 
   private final SimWorld world;
   private final SimHost host;
   private final SplittableRandom random;
   private final Map<Integer, SimConnection> connections = new HashMap<>();
+  private final Volume volume;
+  private final ArrayDeque<Runnable> behindTheDisk = new ArrayDeque<>();
+  private boolean waitsForDisk;
   private long lastTaskDue;
 
   SimLoop(SimWorld world, SimHost host) {
     this.world = world;
     this.host = host;
     random = world.random().split();
+    volume = world.disk(host.node()).volume();
   }
 
   @Override
   public void execute(Runnable task) {
     long due = world.nanoTime() + 1 + world.random().nextLong(TASK_DELAY_NANOS);
     lastTaskDue = Math.max(lastTaskDue, due);
-    world.agenda().add(lastTaskDue, host, task);
+    world.agenda().add(lastTaskDue, host, () -> run(task));
   }
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    return world.agenda().add(world.nanoTime() + Math.max(1, delay.toNanos()), host, task);
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable unlessCancelled =
+        () -> {
+          if (!isCancelled.get()) {
+            task.run();
+          }
+        };
+    Timer timer =
+        world
+            .agenda()
+            .add(world.nanoTime() + Math.max(1, delay.toNanos()), host, () -> run(unlessCancelled));
+    return () -> {
+      isCancelled.set(true);
+      timer.cancel();
+    };
   }
 
   @Override
@@ -44,7 +65,11 @@ final class SimLoop implements Loop {
   @Override
   public <Q, R> void call(
       int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
-    SimCall<Q, R> call = new SimCall<>(world, connection(node), method, reply);
+    Reply<R> onThisLoop =
+        Reply.of(
+            answer -> run(() -> reply.answered(answer)),
+            refusal -> run(() -> reply.refused(refusal)));
+    SimCall<Q, R> call = new SimCall<>(world, connection(node), method, onThisLoop);
     call.expireWith(schedule(timeout, call::timeOut));
     call.start(request);
   }
@@ -56,6 +81,30 @@ final class SimLoop implements Loop {
 
   @Override
   public void keepWarm(int node) {}
+
+  private void run(Runnable task) {
+    if (waitsForDisk) {
+      behindTheDisk.add(task);
+      return;
+    }
+    long before = volume.changesWhileHung();
+    task.run();
+    if (volume.changesWhileHung() > before) {
+      waitsForDisk = true;
+      awaitDisk();
+    }
+  }
+
+  private void awaitDisk() {
+    if (volume.isHung()) {
+      world.agenda().add(world.nanoTime() + DISK_POLL_NANOS, host, this::awaitDisk);
+      return;
+    }
+    waitsForDisk = false;
+    while (host.isAlive() && !behindTheDisk.isEmpty()) {
+      behindTheDisk.remove().run();
+    }
+  }
 
   private SimConnection connection(int node) {
     return connections.computeIfAbsent(node, _ -> new SimConnection(world, host, node));

@@ -28,6 +28,13 @@ public final class SimWorld {
     void sent(int from, int to, String method, int bytes);
   }
 
+  /** Picks requests that are silently lost. */
+  @FunctionalInterface
+  public interface Loss {
+    boolean loses(int from, int to, String method);
+  }
+
+  private Loss loss = (_, _, _) -> false;
   private Tap tap = (_, _, _, _) -> {};
   private final long seed;
   private final SplittableRandom random;
@@ -168,6 +175,10 @@ public final class SimWorld {
     onCrash = hook;
   }
 
+  public void setLoss(Loss loss) {
+    this.loss = loss;
+  }
+
   public void setTap(Tap tap) {
     this.tap = tap;
   }
@@ -224,6 +235,10 @@ public final class SimWorld {
 
   long backgroundDelayNanos() {
     return backgroundDelayNanos;
+  }
+
+  Loss loss() {
+    return loss;
   }
 
   Tap tap() {

@@ -14,6 +14,20 @@ final class Volume {
   private FolderData root = new FolderData();
   private long capacity = UNLIMITED;
   private long changesUntilPowerCut = Long.MAX_VALUE;
+  private boolean isHung;
+  private long changesWhileHung;
+
+  synchronized void setHung(boolean hung) {
+    isHung = hung;
+  }
+
+  synchronized boolean isHung() {
+    return isHung;
+  }
+
+  synchronized long changesWhileHung() {
+    return changesWhileHung;
+  }
 
   synchronized FolderData resolve(List<String> path) {
     FolderData folder = root;
@@ -62,6 +76,7 @@ final class Volume {
   }
 
   synchronized void beforeChange() {
+    changesWhileHung += isHung ? 1 : 0;
     if (changesUntilPowerCut-- <= 0) {
       throw new SimDisk.PowerCut();
     }

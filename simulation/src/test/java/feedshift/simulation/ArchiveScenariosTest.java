@@ -170,6 +170,33 @@ class ArchiveScenariosTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldEventFromAbroadNeedsNoArchive(boolean isDown) {
+    play(
+        -2,
+        s -> {
+          s.clients.stop();
+          s.runMillis(3000);
+          for (int id = 0; id < 3; id++) {
+            // The likes have the time of id 1, and the east saves this while it has its archive.
+            s.world.setLoss((_, _, method) -> method.equals("mirror_pull"));
+            s.runMillis(400);
+            s.app.save(EAST, s.app.checkin(CROWD - 1 - id, 1, 7777777));
+            s.cluster.archive.setState(isDown ? State.DOWN : State.UP);
+            s.cluster.archive.setDelay(Duration.ofSeconds(isDown ? 0 : 10));
+            s.world.setLoss((_, _, _) -> false);
+            s.runMillis(3001);
+            Http.Reply reply = s.app.once(WEST, App.read("/v1/restaurants/7777777/counters"));
+            assertThat(reply.json().path("checkins").asInt(-1)).isEqualTo(id + 1);
+            assertThat(reply.headerMap()).doesNotContainKey("Feedshift-Behind");
+            s.cluster.archive.setState(State.UP);
+            s.cluster.archive.setDelay(Duration.ofMillis(2));
+            s.runMillis(11_000);
+          }
+        });
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {-1, -2, -3, -4})
   void everyPromiseHoldsUnderRandomFaults(long seed) {
     assertThat(Trial.random(seed).cluster.diary.counts().get("checked: same in the end"))

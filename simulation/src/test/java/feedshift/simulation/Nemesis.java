@@ -42,7 +42,9 @@ final class Nemesis {
     OLD_DISK,
     FULL_DISK,
     DAMAGE,
-    FOREIGN_FOLDER
+    FOREIGN_FOLDER,
+    HUNG_DISK,
+    STARVE
   }
 
   private static final long UNLIMITED = 1L << 40;
@@ -54,6 +56,7 @@ final class Nemesis {
   private final Function<Dc, String> migrationStates;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<Integer, SimDisk.Snapshot> oldDisks = new HashMap<>();
+  private final List<Runnable> stalls = new ArrayList<>();
   private final int longestGapMillis;
 
   /** Where foreign folders come from, if the run has them. */
@@ -113,6 +116,7 @@ final class Nemesis {
     world.heal();
     cluster.resetDelays();
     mendArchive();
+    stalls.forEach(Runnable::run);
     List.copyOf(refusing).forEach(this::empty);
     for (int node : cluster.all()) {
       world.disk(node).setCapacity(UNLIMITED);
@@ -146,6 +150,8 @@ final class Nemesis {
           case OLD_DISK -> restoreOldDisk(local);
           case FOREIGN_FOLDER -> giveForeignFolder(node);
           case FULL_DISK -> fillDisks(sometimesAll(local, node));
+          case HUNG_DISK -> stall(Stall.HUNG_DISKS, sometimesAll(local, node));
+          case STARVE -> stall(Stall.STARVED, sometimesAll(local, node));
           case DAMAGE -> damage(pick(local)) + damage(pick(local)) + damage(node);
         };
     if (!what.isEmpty()) {
@@ -188,6 +194,13 @@ final class Nemesis {
     world.pause(node);
     undoLater(() -> world.resume(node));
     return names(node);
+  }
+
+  private String stall(Stall kind, int[] nodes) {
+    Runnable end = kind.begin(world, nodes);
+    stalls.add(end);
+    undoLater(end);
+    return names(nodes);
   }
 
   private String cut(int[] senders, int[] receivers, boolean bothWays) {

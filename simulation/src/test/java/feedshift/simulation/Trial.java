@@ -92,6 +92,7 @@ final class Trial {
     switch (random.nextInt(10)) {
       case 0 -> cutTheLink(random);
       case 1, 2 -> loseOneNode(nemesis, random);
+      case 3 -> stallOneSide(random);
       default -> {
         int[] spare = cluster.spareRowNodes(Dc.EAST);
         if (spare.length > 0 && random.nextBoolean()) {
@@ -144,6 +145,24 @@ final class Trial {
           cluster.cutLink();
           world.runFor(Duration.ofMillis(random.nextInt(6000)));
           world.heal();
+        });
+  }
+
+  /** With the link up, the stalled side must give no stale answer, marked or not. */
+  private void stallOneSide(RandomGenerator random) {
+    Dc dc = random.nextBoolean() ? Dc.EAST : Dc.WEST;
+    Stall kind = Stall.values()[random.nextInt(Stall.values().length)];
+    int[] nodes =
+        random.nextBoolean() ? cluster.nodes(dc) : cluster.nodes(dc, cluster.anyRole(random));
+    clients.stalling(
+        dc,
+        random.nextBoolean(),
+        () -> {
+          cluster.diary.note(kind + " " + Arrays.stream(nodes).mapToObj(cluster::name).toList());
+          cluster.diary.count("fault: one side has " + kind, 1);
+          Runnable end = kind.begin(world, nodes);
+          world.runFor(Duration.ofSeconds(random.nextInt(4, 18)));
+          end.run();
         });
   }
 

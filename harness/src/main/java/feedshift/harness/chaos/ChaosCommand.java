@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -56,8 +57,9 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       converter = KindConverter.class,
-      description = "The kinds of fault.")
-  private List<Saboteur.Kind> kinds = new ArrayList<>(List.of(Saboteur.Kind.values()));
+      description = "The kinds of fault. hung_disks needs strace and the right to trace.")
+  private List<Saboteur.Kind> kinds =
+      new ArrayList<>(EnumSet.complementOf(EnumSet.of(Saboteur.Kind.HUNG_DISKS)));
 
   @Option(
       names = "--dir",

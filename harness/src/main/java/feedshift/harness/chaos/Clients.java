@@ -66,6 +66,11 @@ final class Clients {
     traffic.repeat(Losses.writesToRepeat(recorder.history().exchanges(), loss));
   }
 
+  /** See {@link Traffic#setQuiet}. */
+  synchronized void setQuiet(int dc) {
+    traffic.setQuiet(dc);
+  }
+
   void resendUnanswered() {
     repeat(
         "some writes were never answered",

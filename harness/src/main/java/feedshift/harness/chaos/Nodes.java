@@ -142,7 +142,7 @@ final class Nodes {
     return names;
   }
 
-  private List<ProcessHandle> handles(List<ClusterFile.Node> nodes) {
+  List<ProcessHandle> handles(List<ClusterFile.Node> nodes) {
     return nodes.stream()
         .map(node -> processes.get(node.name()))
         .filter(handle -> handle != null && handle.isAlive())

@@ -42,7 +42,10 @@ final class Saboteur {
     DRAIN,
     RESTART_IN_TURN,
     FOREIGN_FOLDER,
-    LOSE_DC
+    LOSE_DC,
+    STARVE,
+    FULL_DISKS,
+    HUNG_DISKS
   }
 
   private static final int ROW_COPIES = 3;
@@ -53,7 +56,7 @@ final class Saboteur {
   private final Recorder recorder;
   private final SplittableRandom random;
   private final Consumer<String> log;
-  private final Consumer<Fault> onLoss;
+  private final Clients clients;
   private final List<String> crashes = new ArrayList<>();
 
   /** The nodes whose disks have an old copy. */
@@ -67,13 +70,13 @@ final class Saboteur {
       Recorder recorder,
       SplittableRandom random,
       Consumer<String> log,
-      Consumer<Fault> onLoss) {
+      Clients clients) {
     this.cluster = cluster;
     this.nodes = nodes;
     this.recorder = recorder;
     this.random = random;
     this.log = log;
-    this.onLoss = onLoss;
+    this.clients = clients;
   }
 
   /** Goes through the kinds in shuffled rounds, with calm spells in which only shards move. */
@@ -101,6 +104,10 @@ final class Saboteur {
 
   private interface Action {
     void run() throws IOException;
+  }
+
+  private interface Stall {
+    void run(List<ClusterFile.Node> victims, Duration time) throws IOException;
   }
 
   private void cause(Kind kind) throws IOException {
@@ -151,6 +158,11 @@ final class Saboteur {
                 nodes.kill(nodes.all());
                 nodes.startAll();
               });
+      case STARVE -> stall(kind, dc, this::starve);
+      case FULL_DISKS ->
+          stall(kind, dc, (victims, time) -> Stalls.fillDisks(nodes.handles(victims), time));
+      case HUNG_DISKS ->
+          stall(kind, dc, (victims, time) -> Stalls.hangDisks(nodes.handles(victims), time));
       case DRAIN -> drain(dc);
       case RESTART_IN_TURN -> {
         List<ClusterFile.Node> all = group(dc, any(List.of("gateway", "log", "row")));
@@ -265,7 +277,7 @@ final class Saboteur {
       copied.removeAll(all); // after the refill they are foreign, and not merely old
       nodes.refill(dc);
       nodes.awaitReady();
-      onLoss.accept(loss);
+      clients.repeatAfter(loss);
     } finally {
       recorder.add(
           new Fault(name(Kind.LOSE_DC), Fault.Reach.OUTAGE, start, recorder.now(), number));
@@ -307,6 +319,32 @@ final class Saboteur {
           pause(500, 7000);
           nodes.signal("CONT", victims);
         });
+  }
+
+  /** Holds a data center's log nodes up with the link intact. Mostly no app writes there. */
+  private void stall(Kind kind, String dc, Stall stall) throws IOException {
+    int number = Call.DATA_CENTERS.indexOf(dc);
+    boolean isQuiet = random.nextInt(3) > 0;
+    clients.setQuiet(isQuiet ? number : -1);
+    pause(500, 1000);
+    long start = recorder.now();
+    log.accept(name(kind) + " in the " + dc + (isQuiet ? ", which has no writes" : ""));
+    try {
+      stall.run(group(dc, "log"), Duration.ofSeconds(random.nextInt(14, 20)));
+      nodes.awaitReady();
+    } finally {
+      recorder.add(new Fault(name(kind), Fault.Reach.STALL, start, recorder.now(), number));
+      clients.setQuiet(-1);
+    }
+    log.accept("all ready");
+  }
+
+  private void starve(List<ClusterFile.Node> victims, Duration time) {
+    for (long end = recorder.now() + time.toNanos() / 1000; recorder.now() < end; pause(5, 25)) {
+      nodes.signal("STOP", victims);
+      pause(300, 2000);
+      nodes.signal("CONT", victims);
+    }
   }
 
   private void partition(Action whileCut) throws IOException {

@@ -48,7 +48,10 @@ record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements P
       case SESSION -> session.contains(fate);
       case FRESH_AT_HOME ->
           fate.due[dc] < start && fate.acknowledged[dc] <= fate.acknowledged[1 - dc];
-      case FRESH_ABROAD -> fate.due[dc] < start;
+      case FRESH_ABROAD ->
+          fate.due[dc] < start
+              || (!read.exchange.reply().isBehind()
+                  && fate.acknowledged[1 - dc] < start - Ledger.FRESH);
       case NEVER_REORDERED -> fate.visible(dc) < start;
       default -> false;
     };

@@ -15,7 +15,7 @@ final class Fate {
 
   final long[] acknowledged = {NEVER, NEVER};
 
-  /** When everyone has to see it. */
+  /** When everyone has to see it, even in an answer that says that it is behind. */
   final long[] due = {NEVER, NEVER};
 
   /** The end of the first read that showed it to someone other than its actor. */

@@ -6,12 +6,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Every event that was sent, indexed by what it affects. */
 final class Ledger {
-  private static final long FRESH = 3 * Exchange.SECOND;
+  static final long FRESH = 3 * Exchange.SECOND;
 
   private record Pair(long follower, long followed) {}
 
@@ -56,7 +57,8 @@ final class Ledger {
         long saved = fate.acknowledged[home];
         if (saved != Fate.NEVER) {
           fate.due[home] = Math.min(fate.due[home], saved + FRESH);
-          fate.due[1 - home] = Math.min(fate.due[1 - home], dueAbroad(saved, separations));
+          fate.due[1 - home] =
+              Math.min(fate.due[1 - home], dueAbroad(saved, 1 - home, separations));
         }
       }
     }
@@ -67,10 +69,11 @@ final class Ledger {
     follows.values().forEach(list -> list.sort(newestFirst));
   }
 
-  private static long dueAbroad(long saved, List<Fault> separations) {
+  private static long dueAbroad(long saved, int dc, List<Fault> separations) {
     long due = saved + FRESH;
     for (Fault fault : separations) {
-      if (fault.start() <= due) {
+      boolean isOwnStall = fault.reach() == Fault.Reach.STALL && Objects.equals(fault.dc(), dc);
+      if (fault.start() <= due && !isOwnStall) {
         due = Math.max(due, fault.caughtUp());
       }
     }

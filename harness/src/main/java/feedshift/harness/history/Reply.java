@@ -23,6 +23,11 @@ public record Reply(int status, Map<String, String> headers, String body) {
     return status == 0 || status == 429 || status == 503;
   }
 
+  /** Whether the answer admits that it may lack the other data center's events. */
+  boolean isBehind() {
+    return headers.containsKey("feedshift-behind");
+  }
+
   String header(String name) {
     return headers.getOrDefault(name, "");
   }

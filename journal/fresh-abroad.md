@@ -27,16 +27,35 @@ Each is one run. `FreshAbroadTest` holds the mirror or the cuts back in the simu
 | Let control say how far it trails | A stalled control says nothing, and that is the case to catch |
 | The gateway samples the other side's log too | Chosen. It is the home rule again, and it fails safe |
 
-The hard part is when *not* to wait, since a slow peer and a cut link look alike.
-
-- Silence is counted in completed samples of the home log, five of them. With a timeout, a gateway that was itself
-  starved would have called that a partition and served stale answers, just when it matters.
-- The sample includes the other side's control. Without it, that side's log goes on acknowledging events that can
-  never cross, and its outage would have taken this side's reads down too.
-- A link that is cut for the log alone would block reads for ever, so 10 s without any progress counts as a partition.
+The hard part is when *not* to wait, since a slow peer and a cut link look alike. The sample includes the other side's control.
+Without it, that side's log goes on acknowledging events that can never cross, and its outage would have taken this side's reads down too.
 
 On 968 simulated nodes, asking all three replicas of both sides cost each gateway about 950 of its 3,000 messages a
 second. So it asks two, and a large cluster samples the other side less often, which leaves about 500.
 
-What remains: if the other side stalls completely for 1.5 s, that is an outage there, and its events may be late for
-up to 10 s. A gateway that starts during a partition holds its first reads for those 1.5 s.
+## What counts as a partition
+
+Release 0.2.0 also took 10 s without a mirrored event for a partition, for the sake of a link that is cut for the log alone. That was a wrong
+guess. With hung or full log disks, starved log nodes or an absent archive, a side answered 503 from 3 s on, and from 12 s on 200 with a deleted post.
+
+| option | verdict |
+| --- | --- |
+| Remove each cause of a standstill | Tried once, for flow control. Four more were found |
+| Only the gateway's own silence counts | A link that is cut for the log or control alone would stop reads for good |
+| Only failed pulls count | A lone replica of a log that is down still answers pulls, with no news. The gateway could then neither prove freshness nor serve |
+| Both, and nothing else | Chosen. Each is a call that failed, which a node that is stuck cannot report |
+
+The pullers tell the gateways directly, and only while they fail. Through control's status, the news would have needed a working control leader, and two more fields in every report.
+
+A starved node's calls time out too. So silence counts only while the node has looked at its clock at least every 500 ms, which is shorter than any timeout
+across the link. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
+
+## The mirror and the archive
+
+The mirror looked old events up in the archive, so one such event stopped it while the archive was away. Just trusting the home's verdict would count
+an event twice: both sides may save it during a partition, and its identity here may be archived before the link returns.
+
+So the home says how far it had mirrored this side when it saved the event, and which events are twins. Only later events of this side can be repeated,
+and their identities are held back from the archive. If the home had seen less than is archived, or does not answer, the archive is still asked, so the
+count never depends on that holding back. The question is a call of its own, made only when an archived file covers the event's time, since the pull's answer
+is shared with release 0.1.0 and cannot gain a field.

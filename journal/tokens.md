@@ -26,3 +26,23 @@ existing `origin` text instead, so old records need no migration and a data cent
 
 Entries have no numbers, and old checkpoints do not say how many were dropped. So a page's cursor is its oldest time,
 looked up by equality, and a page never splits a millisecond. That holds when leaders' clocks disagree.
+
+## What a client's file holds
+
+Release 0.2.0 made a client's file by taking the known secrets out of the cluster file. The archive came later than that
+list, so both data centers' S3 keys went to every client. The file also had every token's hash, and a key if the operator's
+`certificate` text had one appended.
+
+| option | for | against |
+| --- | --- | --- |
+| take the archive out too | one line | the next secret leaks in the same way |
+| build a cluster file from chosen fields | one format | it must pass the cluster's rules, so it needs a made-up secret, admin hash and key |
+| a format of its own, with five fields | the record is the list of what it may hold | commands of 0.2.0 cannot read it |
+
+I chose the third. The authority is parsed and written anew, so nothing that stood beside it is copied.
+
+The same search found two messages that passed on foreign text: an S3 service's error, which may quote the access key, and the
+JDK's complaint about a header, which quotes the token. Both are now built from a status or a file's name.
+
+All nodes still get one file, with both archives' keys. A file for each role would hide them from gateways, but every edit
+would then have to be spread as several files, and `nodes list` could no longer compare them.

@@ -73,15 +73,14 @@ final class Certificates {
   }
 
   /** Makes this process accept the gateways' authority, and no other. */
-  static void trustGateways(ClusterConfig config) {
-    Tls tls = config.gatewayTls();
-    if (tls == null) {
+  static void trust(@Nullable String authority) {
+    if (authority == null) {
       return;
     }
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
-      anchors.setCertificateEntry("cluster", Pem.certificate(tls.authority()));
+      anchors.setCertificateEntry("cluster", Pem.certificate(authority));
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(anchors);

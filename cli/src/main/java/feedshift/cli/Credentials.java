@@ -31,7 +31,7 @@ record Credentials(
     String adminToken,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String previousAdminToken) {
   private static final int FORMAT = 1;
-  private static final JsonMapper JSON =
+  static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -49,10 +49,13 @@ record Credentials(
 
   /** From the cluster file if it has them, and else from the file beside it. */
   static Credentials of(ClusterConfig config, Path clusterFile) {
-    if (!config.adminToken().isEmpty()) {
-      return new Credentials(
-          config.tokens(), config.previous() == null ? null : config.previous().adminToken());
-    }
+    return config.adminToken().isEmpty()
+        ? readBeside(clusterFile)
+        : new Credentials(
+            config.tokens(), config.previous() == null ? null : config.previous().adminToken());
+  }
+
+  static Credentials readBeside(Path clusterFile) {
     Path file = file(clusterFile);
     try {
       var tree = JSON.readTree(Files.readAllBytes(file));
@@ -60,13 +63,17 @@ record Credentials(
       if (!tree.path("app_token").isString() || !tree.path("admin_token").isString()) {
         throw Failure.usage(file + " needs app_token and admin_token");
       }
+      // The JDK would refuse such a header later, with the token in its message.
+      if (tree.valueStream().anyMatch(it -> it.isString() && !it.asString().matches("[!-~]+"))) {
+        throw Failure.usage(file + ": a token is printable ASCII, without spaces or a line end");
+      }
       return JSON.treeToValue(tree, Credentials.class);
     } catch (NoSuchFileException e) {
       throw Failure.usage(
           "this command needs "
               + file
-              + ", which deploy wrote, since the cluster file has only the"
-              + " hashes of its tokens. Run it where that file is kept. If the file is lost, tokens rotate makes a new one");
+              + ", which deploy or tokens add wrote. Run it where that file is kept."
+              + " If the file that deploy wrote is lost, tokens rotate makes a new one");
     } catch (JacksonException e) {
       throw Failure.usage(file + " is not a file of tokens"); // Jackson's message may quote one
     } catch (IOException e) {

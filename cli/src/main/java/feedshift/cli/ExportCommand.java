@@ -1,6 +1,5 @@
 package feedshift.cli;
 
-import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.PrivateFiles;
 import java.io.FileDescriptor;
@@ -56,10 +55,9 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = target.read();
     Gateways gateways =
         new Gateways(
-            Gateways.urls(config, dc),
+            target.client().gateways(dc),
             target.credentials().adminToken(),
             Duration.ofSeconds(60),
             Duration.ofSeconds(10));

@@ -1,6 +1,5 @@
 package feedshift.cli;
 
-import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,14 +63,12 @@ final class ImportCommand implements Callable<Integer> {
       System.out.println(check.describe());
       return 0;
     }
-    ClusterConfig config = target.read();
+    List<String> urls = target.client().gateways(dc);
     if (!partial && EventBatches.canBeReadTwice(files)) {
       requireWhole(EventBatches.scan(files, idsAreExact), position, "Nothing is saved. ");
     }
     Importer importer =
-        new Importer(
-            senders(config),
-            gateways(Gateways.urls(config, dc), target.credentials().adminToken()));
+        new Importer(senders(urls), gateways(urls, target.credentials().adminToken()));
     EventBatches batches = new EventBatches(files, idsAreExact);
     try (batches;
         ProgressLine progress = new ProgressLine()) {
@@ -103,8 +100,8 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   /** Each sender starts at another gateway, which spreads the load. */
-  private List<Gateways> senders(ClusterConfig config) {
-    List<String> urls = new ArrayList<>(Gateways.urls(config, dc));
+  private List<Gateways> senders(List<String> all) {
+    List<String> urls = new ArrayList<>(all);
     List<Gateways> senders = new ArrayList<>();
     for (int i = 0; i < parallel; i++) {
       senders.add(gateways(List.copyOf(urls), target.credentials().appToken()));

@@ -1,7 +1,6 @@
 package feedshift.cli;
 
 import feedshift.cli.MigrationStatus.Shard;
-import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import java.util.BitSet;
 import java.util.List;
@@ -41,9 +40,8 @@ final class MigrateCommand {
     boolean json;
 
     Migration open() {
-      ClusterConfig config = target.read();
-      BitSet chosen =
-          ShardList.parse(shards == null ? "0-" + (config.shards() - 1) : shards, config.shards());
+      int count = target.client().shards();
+      BitSet chosen = ShardList.parse(shards == null ? "0-" + (count - 1) : shards, count);
       return new Migration(target, dc == null ? List.of(Dc.values()) : List.of(dc), chosen, json);
     }
   }

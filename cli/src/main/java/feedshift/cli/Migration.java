@@ -1,7 +1,6 @@
 package feedshift.cli;
 
 import feedshift.cli.MigrationStatus.Shard;
-import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,15 +31,14 @@ final class Migration {
   }
 
   Migration(Target target, List<Dc> dcs, BitSet shards, boolean json) {
-    ClusterConfig config = target.read();
+    ClientFile client = target.client();
     String token = target.credentials().adminToken();
     this.shards = shards;
     this.json = json;
     for (Dc dc : dcs) {
       gateways.put(
           dc,
-          new Gateways(
-              Gateways.urls(config, dc), token, Duration.ofSeconds(6), Duration.ofSeconds(10)));
+          new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), Duration.ofSeconds(10)));
     }
   }
 

@@ -17,7 +17,10 @@ final class Target {
   @Option(names = "--dir", paramLabel = "D", description = "The folder of a local cluster.")
   @Nullable Path dir;
 
-  @Option(names = "--config", paramLabel = "FILE", description = "A cluster file.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A cluster file, or a client file.")
   @Nullable Path config;
 
   Path file() {
@@ -31,9 +34,22 @@ final class Target {
   }
 
   ClusterConfig read() {
+    if (ClientFile.read(file()) != null) {
+      throw Failure.usage("this command needs the cluster file, and " + file() + " is a client's");
+    }
     ClusterConfig read = ClusterFile.read(file());
-    Certificates.trustGateways(read);
+    Certificates.trust(ClientFile.of(read).authority());
     return read;
+  }
+
+  /** For the commands that call only gateways, and so take either kind of file. */
+  ClientFile client() {
+    ClientFile client = ClientFile.read(file());
+    if (client == null) {
+      return ClientFile.of(read());
+    }
+    Certificates.trust(client.authority());
+    return client;
   }
 
   /** Changes the file, in turn with any other command that does. */
@@ -49,7 +65,9 @@ final class Target {
   }
 
   Credentials credentials() {
-    return Credentials.of(ClusterFile.read(file()), file());
+    return ClientFile.read(file()) != null
+        ? Credentials.readBeside(file())
+        : Credentials.of(ClusterFile.read(file()), file());
   }
 
   static void printHowToSpread(ClusterConfig edited) {

@@ -28,7 +28,9 @@ final class TlsCommand {
 
   @Command(description = "Prints the certificate that clients of https gateways should trust.")
   void authority(@Mixin Target target) {
-    System.out.print(anyOf(target.read()).authority());
+    String authority = target.client().authority();
+    System.out.print(
+        authority != null ? authority : Pem.onlyCertificates(anyOf(target.read()).authority()));
   }
 
   private static Tls anyOf(ClusterConfig config) {

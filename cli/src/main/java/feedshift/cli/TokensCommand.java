@@ -1,7 +1,6 @@
 package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
-import feedshift.core.ClusterConfig.Tls;
 import feedshift.core.ClusterConfig.Tokens;
 import feedshift.core.ClusterFile;
 import feedshift.core.Token;
@@ -61,7 +60,7 @@ final class TokensCommand {
           ClusterFile.check(next);
           if (clientFile != null) {
             new Credentials(new Tokens(text, text), null).writeBeside(clientFile);
-            ClusterFile.write(clientFile, withoutSecrets(next));
+            ClientFile.of(next).write(clientFile);
           }
           return next;
         });
@@ -142,21 +141,7 @@ final class TokensCommand {
   /** Saves a cluster's tokens beside its file, and gives the cluster with only their hashes. */
   static ClusterConfig moveOut(ClusterConfig config, Path clusterFile) {
     Credentials.of(config, clusterFile).writeBeside(clusterFile);
-    return withOnlyHashes(config);
-  }
-
-  private static ClusterConfig withOnlyHashes(ClusterConfig config) {
     return config.withTokens(LEFT_OUT, null).withTokenHashes(Token.acceptedBy(config));
-  }
-
-  /** Enough to find and trust the gateways, but not to speak to a node directly. */
-  private static ClusterConfig withoutSecrets(ClusterConfig config) {
-    Tls gateways = config.gatewayTls();
-    return withOnlyHashes(config)
-        .withoutSecret()
-        .withTls(
-            null,
-            gateways == null ? null : new Tls(gateways.authority(), gateways.certificate(), ""));
   }
 
   private static Token aged(Token token) {

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.ArchiveConfig;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The commands that edit a cluster file. None of them here calls a node. */
 class OperationsTest {
@@ -104,10 +106,31 @@ class OperationsTest {
   @Test
   void aClientFileKnowsNoSecretButItsOwnToken() throws IOException {
     deploy();
+    var bucket = new ArchiveConfig(64, null, "https://s3.test", "r", "b", "AKIA-1", "hush-1");
+    ClusterConfig.Tls own = read().gatewayTls();
+    ClusterFile.write(
+        file,
+        read()
+            .withLog(null, new ArchiveConfig.PerDc(bucket, bucket))
+            .withTls(
+                read().tls(),
+                new ClusterConfig.Tls(
+                    "password hush-2\n" + own.authority(),
+                    own.certificate() + own.key(),
+                    own.key())));
     Path client = dir.resolve("backup.json");
     assertThat(run("tokens", "add", "backup", "--scope=read", "--client-file=" + client)).isZero();
-    assertThat(Files.readString(client)).doesNotContain(read().secret(), "PRIVATE KEY");
-    String token = Credentials.of(ClusterFile.read(client), client).adminToken();
+    assertThat(Files.readString(client))
+        .doesNotContain("AKIA", "hush", read().secret(), "PRIVATE KEY", "sha256");
+    assertThat(JsonMapper.shared().readTree(client).propertyNames())
+        .containsExactly("format", "east_gateways", "west_gateways", "shards", "authority");
+    Target target = new Target();
+    target.config = client;
+    assertThat(target.client().authority()).isEqualTo(own.authority());
+    assertThat(target.client().gateways(Dc.WEST)).isEqualTo(Gateways.urls(read(), Dc.WEST));
+    assertThat(execute(Stream.of("tokens", "list", "--config=" + client))).isEqualTo(Failure.USAGE);
+    assertThat(errors.toString()).contains("needs the cluster file");
+    String token = target.credentials().adminToken();
     assertThat(nameOf(token)).isEqualTo("backup");
 
     assertRefused("two tokens are named backup", "tokens", "add", "backup", "--scope=app");
@@ -115,6 +138,14 @@ class OperationsTest {
     assertRefused("rotate", "tokens", "remove", "admin");
     assertThat(run("tokens", "remove", "backup")).isZero();
     assertThat(nameOf(token)).isEqualTo("refused");
+  }
+
+  @Test
+  void aTokenThatCannotBeSentIsNotPrinted() throws IOException {
+    deploy();
+    new Credentials(new ClusterConfig.Tokens("a", "hush\nhush"), null).writeBeside(file);
+    assertRefused("a token is printable ASCII", "migrate", "status");
+    assertThat(errors.toString()).doesNotContain("hush");
   }
 
   @Test

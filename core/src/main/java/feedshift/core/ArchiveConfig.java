@@ -76,6 +76,6 @@ public record ArchiveConfig(
 
   @Override
   public String toString() {
-    return folder != null ? folder : endpoint + "/" + bucket; // never the keys
+    return folder != null ? folder : "bucket " + bucket; // even the endpoint may hold a password
   }
 }

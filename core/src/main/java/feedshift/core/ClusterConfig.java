@@ -2,6 +2,7 @@ package feedshift.core;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,98 +254,57 @@ public record ClusterConfig(
   }
 
   public ClusterConfig withId(String id) {
-    return copy(id, tokens(), previous, nodes, drained, tls, gatewayTls);
+    return copy(it -> it.id = id);
   }
 
   public ClusterConfig withTokens(Tokens tokens, @Nullable Tokens previous) {
-    return copy(id, tokens, previous, nodes, drained, tls, gatewayTls);
+    return copy(it -> it.tokens = tokens).copy(it -> it.previous = previous);
   }
 
   public ClusterConfig withTokenHashes(List<Token> hashes) {
-    return withAccess(List.copyOf(hashes), secret);
-  }
-
-  /** For a client's copy of the file. No node takes this secret. */
-  public ClusterConfig withoutSecret() {
-    return withAccess(tokenHashes, "withheld");
-  }
-
-  private ClusterConfig withAccess(@Nullable List<Token> tokenHashes, String secret) {
-    return new ClusterConfig(
-        format,
-        id,
-        appToken,
-        adminToken,
-        tokenHashes,
-        secret,
-        partitions,
-        shards,
-        contentShards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls,
-        recentIdentities,
-        archive);
+    return copy(it -> it.tokenHashes = List.copyOf(hashes));
   }
 
   public ClusterConfig withNodes(List<Node> nodes) {
-    return copy(id, tokens(), previous, List.copyOf(nodes), drained, tls, gatewayTls);
+    return copy(it -> it.nodes = List.copyOf(nodes));
   }
 
   public ClusterConfig withDrained(List<String> drained) {
-    return copy(id, tokens(), previous, nodes, List.copyOf(drained), tls, gatewayTls);
+    return copy(it -> it.drained = List.copyOf(drained));
   }
 
   public ClusterConfig withTls(@Nullable Tls tls, @Nullable Tls gatewayTls) {
-    return copy(id, tokens(), previous, nodes, drained, tls, gatewayTls);
-  }
-
-  /** Takes the fields that commands change, and keeps the rest. */
-  private ClusterConfig copy(
-      String id,
-      Tokens tokens,
-      @Nullable Tokens previous,
-      List<Node> nodes,
-      List<String> drained,
-      @Nullable Tls tls,
-      @Nullable Tls gatewayTls) {
-    return new ClusterConfig(
-        format,
-        id,
-        tokens.appToken(),
-        tokens.adminToken(),
-        tokenHashes,
-        secret,
-        partitions,
-        shards,
-        contentShards,
-        rowCopies,
-        cutIntervalMs,
-        listLatencyMicros,
-        rowLatencyMicros,
-        nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls,
-        recentIdentities,
-        archive);
+    return copy(it -> it.tls = tls).copy(it -> it.gatewayTls = gatewayTls);
   }
 
   public ClusterConfig withLog(
       @Nullable Long recentIdentities, ArchiveConfig.@Nullable PerDc archive) {
+    return copy(it -> it.recentIdentities = recentIdentities).copy(it -> it.archive = archive);
+  }
+
+  /** The fields that a copy may change. */
+  private final class Draft {
+    String id = id();
+    Tokens tokens = tokens();
+    @Nullable List<Token> tokenHashes = tokenHashes();
+    List<Node> nodes = nodes();
+    List<String> drained = drained();
+    @Nullable Tokens previous = previous();
+    @Nullable Tls tls = tls();
+    @Nullable Tls gatewayTls = gatewayTls();
+    @Nullable Long recentIdentities = recentIdentities();
+    ArchiveConfig.@Nullable PerDc archive = archive();
+  }
+
+  private ClusterConfig copy(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
     return new ClusterConfig(
         format,
-        id,
-        appToken,
-        adminToken,
-        tokenHashes,
+        draft.id,
+        draft.tokens.appToken(),
+        draft.tokens.adminToken(),
+        draft.tokenHashes,
         secret,
         partitions,
         shards,
@@ -353,13 +313,13 @@ public record ClusterConfig(
         cutIntervalMs,
         listLatencyMicros,
         rowLatencyMicros,
-        nodes,
-        drained,
-        previous,
-        tls,
-        gatewayTls,
-        recentIdentities,
-        archive);
+        draft.nodes,
+        draft.drained,
+        draft.previous,
+        draft.tls,
+        draft.gatewayTls,
+        draft.recentIdentities,
+        draft.archive);
   }
 
   public @Nullable ArchiveConfig archiveOf(Dc dc) {

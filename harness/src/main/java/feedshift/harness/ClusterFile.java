@@ -45,7 +45,7 @@ public record ClusterFile(String appToken, String adminToken, List<ClusterFile.N
       ClusterFile tokens = Json.MAPPER.readValue(beside, ClusterFile.class);
       return new ClusterFile(tokens.appToken, tokens.adminToken, cluster.nodes);
     } catch (JacksonException e) {
-      throw new RunFailed(file + " is not a cluster file", e);
+      throw new RunFailed(file + " is not a cluster file"); // Jackson's message may quote a token
     }
   }
 

@@ -30,6 +30,19 @@ public final class Pem {
     return certificates(text).getFirst();
   }
 
+  /** The text's certificates written anew, without any key or note that stood beside them. */
+  public static String onlyCertificates(String text) {
+    StringBuilder all = new StringBuilder();
+    try {
+      for (X509Certificate each : certificates(text)) {
+        all.append(encode("CERTIFICATE", each.getEncoded()));
+      }
+    } catch (CertificateException | IOException e) {
+      throw new IllegalStateException(e);
+    }
+    return all.toString();
+  }
+
   /** Every certificate in the text, which must have at least one. */
   static List<X509Certificate> certificates(String text) {
     try {

@@ -121,9 +121,17 @@ public final class S3Store implements ObjectStore {
     return SILENCE_TIMEOUT.plusSeconds(bytes / LEAST_BYTES_PER_SECOND);
   }
 
+  /** A service's own message may quote the request's key and signature, so it is not passed on. */
   private UncheckedIOException failure(String key, SdkException cause) {
-    return new UncheckedIOException(
-        bucket + "/" + key + ": " + cause.getMessage(), new IOException(cause));
+    String why =
+        cause instanceof S3Exception refusal
+            ? "status " + refusal.statusCode() + " " + codeOf(refusal)
+            : cause.getMessage();
+    return new UncheckedIOException(bucket + "/" + key + ": " + why, new IOException(why));
+  }
+
+  private static String codeOf(S3Exception refusal) {
+    return Objects.requireNonNullElse(refusal.awsErrorDetails().errorCode(), "with no error code");
   }
 
   private static final class SourceStream extends InputStream {

@@ -29,6 +29,24 @@ lines. With 4 partitions the first line grows by about 480 bytes. Two further th
 of stamps: each chunk stops inside a line, so a stream that breaks between chunks is invalid JSON, and the gateway resets
 an HTTP/1.0 connection. With the gateway killed in mid-export, curl exited with 56 directly and with 18 behind nginx.
 
+## Covering the content
+
+Release 0.2.0's stamps only counted lines. A flipped bit in an id, or 500 lines replaced by repeats of others, passed as whole
+unless gzip's own checksum caught it.
+
+| option | for | against |
+| --- | --- | --- |
+| one digest of the bytes | the usual way | breaks sorted and split backups, and Windows line ends, which the docs allow |
+| a checksum on each line | names the bad line | 32 more bytes a line in white space, and it misses repeats |
+| a sum of the lines' hashes in the end stamp | any order; one more byte a line | cannot say which line is wrong |
+
+I chose the sum, by reasoning. An exclusive or would miss a line that is added twice. Lines that have only changed places
+still pass, since they restore the same data.
+
+A restore may join a full export of 0.2.0 with later pieces and an app's own events, in one stream. So each covered line
+carries a tab. That also shows up an export that has lost both its first and its last line, which used to pass for one of 0.1.0.
+For the same reason an export of one event has two stamps: one damaged stamp would have left no trace.
+
 ## Positions
 
 A position holds the streams' offsets, which are the same in both data centers. I first meant it to work in either. But

@@ -28,6 +28,9 @@ final class BackupCheck {
   private String file = "";
   private long events;
   private long exportedEvents;
+  private long coveredEvents;
+  private long checksum;
+  private long stampedCoveredEvents;
 
   /** The events and stamps that follow come from this file. */
   void nextFile(String name) {
@@ -39,6 +42,11 @@ final class BackupCheck {
     noteContent();
     events++;
     exportedEvents += event.endsLikeAnExport() ? 1 : 0;
+    byte[] json = event.json();
+    if (ExportStamp.isCovered(json)) {
+      coveredEvents++;
+      checksum += ExportStamp.hash(json, 0, ExportStamp.startOfBlanks(json, json.length - 1));
+    }
   }
 
   void note(ExportStamp stamp) {
@@ -48,6 +56,7 @@ final class BackupCheck {
     }
     if (stamp.end() != null) {
       ends.add(new Ended(file, stamp.end()));
+      stampedCoveredEvents += stamp.hasChecksum() ? stamp.end().events() : 0;
     }
   }
 
@@ -67,7 +76,12 @@ final class BackupCheck {
       return count + ", with no export's stamp that could show them to be whole";
     }
     long latest = starts.stream().mapToLong(start -> start.stamp.millis()).max().orElseThrow();
-    return count + ", whole through the export of " + Instant.ofEpochSecond(latest / 1000);
+    String doubt =
+        coveredEvents == events
+            ? ""
+            : String.format(
+                Locale.ROOT, "; no checksum covers %,d of them", events - coveredEvents);
+    return count + ", whole through the export of " + Instant.ofEpochSecond(latest / 1000) + doubt;
   }
 
   /** Why some export is not whole, or null. */
@@ -90,13 +104,20 @@ final class BackupCheck {
       return "the export in " + unmatched.getFirst().file + " lacks its first line";
     }
     long expected = ends.stream().mapToLong(end -> end.stamp.events()).sum();
-    return exportedEvents < expected
-        ? String.format(
-            Locale.ROOT,
-            "the input has only %,d of the %,d exported events",
-            exportedEvents,
-            expected)
-        : null;
+    if (exportedEvents < expected) {
+      return String.format(
+          Locale.ROOT,
+          "the input has only %,d of the %,d exported events",
+          exportedEvents,
+          expected);
+    }
+    if (ends.isEmpty() && coveredEvents > 0) {
+      return "the input is part of an export, without its first and last lines";
+    }
+    return coveredEvents == stampedCoveredEvents
+            && checksum == ends.stream().mapToLong(end -> end.stamp.checksum()).sum()
+        ? null
+        : "the input does not match its exports' checksums: lines were changed, repeated or replaced";
   }
 
   /** Names an export that goes on from one which is neither here nor at {@code since}, or null. */

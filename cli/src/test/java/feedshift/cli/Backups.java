@@ -13,15 +13,20 @@ final class Backups {
   static String export(String since, String position, int events) {
     int follows = since.isEmpty() ? ExportStamp.FROM_THE_START : ExportStamp.fingerprint(since);
     var start = new ExportStamp.Start(follows, position, 1_800_000_000_000L);
-    var end = new ExportStamp.End(ExportStamp.fingerprint(position), events);
+    int fingerprint = ExportStamp.fingerprint(position);
     if (events == 0) {
-      return blanks(new ExportStamp(start, end)) + "\n";
+      return blanks(new ExportStamp(start, new ExportStamp.End(fingerprint, 0, 0))) + "\n";
     }
     StringBuilder text = new StringBuilder();
+    long checksum = 0;
     for (int i = 1; i <= events; i++) {
-      ExportStamp stamp = new ExportStamp(i == 1 ? start : null, i == events ? end : null);
-      text.append("{\"id\":\"%d\",\"actor\":\"7\",\"text\":\"%s\"".formatted(i, position));
-      text.append(i == 1 || i == events ? blanks(stamp) : " ").append("}\n");
+      String line = "{\"id\":\"%d\",\"actor\":\"7\",\"text\":\"%s\"".formatted(i, position);
+      checksum += ExportStamp.hash(line.getBytes(UTF_8), 0, line.length());
+      String end =
+          blanks(new ExportStamp(null, new ExportStamp.End(fingerprint, events, checksum)));
+      text.append(line)
+          .append(i == 1 ? blanks(new ExportStamp(start, null)) : i == events ? end : "\t ");
+      text.append('}').append(events == 1 ? end : "").append('\n');
     }
     return text.toString();
   }

@@ -123,6 +123,50 @@ class InputFilesTest {
     assertThat(verdict(null, lines.getFirst(), export("", "AAAA", 4))).contains("is cut short");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void anExportWithAnyBitFlippedIsNotWhole(int events) throws IOException {
+    byte[] whole = bytes(export("", "AAAA", events));
+    for (int bit = 0; bit < whole.length * Byte.SIZE; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      Path file = Files.write(temp.resolve("damaged"), damaged);
+      assertThat(verdict(null, List.of(file))).as("bit %d", bit).isNotNull();
+    }
+  }
+
+  @Test
+  void linesThatAreRepeatedReplacedOrMixedUpAreNoticed() throws IOException {
+    String whole = export("", "AAAA", 5);
+    List<String> lines = whole.lines().toList();
+    for (String damaged :
+        List.of(
+            whole + lines.get(1),
+            whole + lines.get(1) + lines.get(1),
+            whole.replace(lines.get(1), lines.get(2)),
+            whole.replace(lines.get(1), export("", "BBBB", 5).lines().toList().get(1)),
+            whole.replace(lines.get(1), lines.get(1).replace("\t", "")))) {
+      assertThat(verdict(null, damaged)).contains("does not match");
+    }
+    assertThat(verdict(null, lines.get(1), lines.get(2))).contains("part of an export");
+    assertThat(verdict(null, whole, whole)).isNull();
+    assertThat(verdict(null, "\uFEFF" + whole.replace("\n", "\r\n"))).isNull();
+    assertThat(verdict(null, whole, "{\"id\":1 }\n{\n\t  \"id\":2\n\t }")).isNull();
+  }
+
+  @Test
+  void anExportOfVersion1GoesOnWithLaterOnes() throws IOException {
+    String old = Files.readString(Path.of("src/test/resources/export-version-1.ndjson"));
+    String next = export("AAAA", "BBBB", 3);
+    assertThat(verdict(null, old)).isNull();
+    assertThat(verdict(null, old + next)).isNull();
+    assertThat(EventBatches.scan(List.of(temp.resolve("piece0")), false).describe())
+        .isEqualTo(
+            "6 events, whole through the export of 2027-01-15T08:00:00Z; no checksum covers 3 of them");
+    assertThat(verdict(null, old.replaceFirst("\n.*", ""), next)).contains("only 5 of the 6");
+    assertThat(verdict(null, old, next.replace("\"2\"", "\"6\""))).contains("does not match");
+  }
+
   @Test
   void anExportWithoutStampsIsTakenAsItIs() throws IOException {
     assertThat(verdict(null, "{\"id\":\"1\",\"actor\":\"7\",\"text\":\"by 0.1.0\" }\n")).isNull();
@@ -149,6 +193,11 @@ class InputFilesTest {
     for (String content : contents) {
       files.add(Files.writeString(temp.resolve("piece" + files.size()), content));
     }
+    return verdict(since, files);
+  }
+
+  private static @Nullable String verdict(@Nullable String since, List<Path> files)
+      throws IOException {
     try {
       BackupCheck check = EventBatches.scan(files, false);
       return check.flaw() != null ? check.flaw() : check.gap(since);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ExportLines {
   private final ExportStamp.Start start;
   private long events;
+  private long checksum;
 
   ExportLines(ExportStamp.Start start) {
     this.start = start;
@@ -25,11 +26,12 @@ final class ExportLines {
     EventView event = new EventView();
     for (ByteReader in = new ByteReader(sizedEvents); in.hasRemaining(); events++) {
       if (events > 0) {
-        endLine(out, events == 1 ? new ExportStamp(start, null) : null);
+        closeEvent(out, events == 1 ? new ExportStamp(start, null) : null).putByte('\n');
       }
       EventJson.writeOpenEvent(json.clear(), event.wrapNext(in).toEvent());
       ByteBuffer line = json.view();
       out.put(line.array(), line.arrayOffset(), line.limit());
+      checksum += ExportStamp.hash(line.array(), line.arrayOffset(), line.limit());
     }
     return out.toArray();
   }
@@ -37,21 +39,25 @@ final class ExportLines {
   /** The last chunk. An export of no events is one blank line, which holds its stamp. */
   byte[] finish() {
     ByteWriter out = new ByteWriter();
-    var end = new ExportStamp.End(ExportStamp.fingerprint(start.position()), events);
-    endLine(out, new ExportStamp(events <= 1 ? start : null, end));
-    return out.toArray();
+    var end = new ExportStamp.End(ExportStamp.fingerprint(start.position()), events, checksum);
+    if (events == 0) {
+      new ExportStamp(start, end).writeTo(out);
+    } else if (events == 1) {
+      // With one stamp for both, damage to it would leave a file that passes for plain events.
+      closeEvent(out, new ExportStamp(start, null));
+      new ExportStamp(null, end).writeTo(out);
+    } else {
+      closeEvent(out, new ExportStamp(null, end));
+    }
+    return out.putByte('\n').toArray();
   }
 
-  /** The space before the brace tells {@code feedshift import} that an export wrote the line. */
-  private void endLine(ByteWriter out, @Nullable ExportStamp stamp) {
+  private static ByteWriter closeEvent(ByteWriter out, @Nullable ExportStamp stamp) {
     if (stamp == null) {
-      out.putByte(' ');
+      ExportStamp.writeMark(out);
     } else {
       stamp.writeTo(out);
     }
-    if (events > 0) {
-      out.putByte('}');
-    }
-    out.putByte('\n');
+    return out.putByte('}');
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,7 +95,7 @@ class BackupIT {
   }
 
   private static String withoutStamp(String line) {
-    return line.replaceFirst("[ \t]+}$", " }");
+    return line.replaceFirst("[ \t]+}[ \t]*$", " }");
   }
 
   private static List<JsonNode> answersAbout(Gateway gateway, JsonNode post, JsonNode rival) {
@@ -149,6 +150,26 @@ class BackupIT {
     assertThat(cluster.command("import", file, "--partial").succeeded().out())
         .startsWith("0 saved, 10 duplicates");
     cluster.command("import", Files.write(file, Events.gzip(""))).failed(1, "holds no events");
+  }
+
+  @Test
+  void aBackupWhoseContentHasChangedIsNotImported(Cluster cluster) throws IOException {
+    cluster.east().save(new Town().next(20));
+    Path file = temp.resolve("backup.ndjson");
+    cluster.command("export", "--output", file).succeeded();
+    List<String> lines = Files.readAllLines(file);
+    Files.writeString(file, "\uFEFF" + String.join("\r\n", lines.reversed()));
+    assertThat(Shell.feedshift("import", "--check", file).succeeded().out()).contains("whole");
+
+    char[] flipped = lines.get(1).toCharArray();
+    flipped[lines.get(1).indexOf("\",\"actor\"") - 1] ^= 1;
+    for (String line : List.of(new String(flipped), lines.get(2))) {
+      List<String> damaged = new ArrayList<>(lines);
+      damaged.set(1, line);
+      Files.write(file, damaged);
+      Shell.feedshift("import", "--check", file).failed(1, "does not match");
+      cluster.command("import", file).failed(1, "does not match", "Nothing is saved");
+    }
   }
 
   @Test

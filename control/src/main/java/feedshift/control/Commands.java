@@ -11,6 +11,9 @@ final class Commands {
   private Commands() {}
 
   static Shard apply(Command command, Shard shard) {
+    if (command.ifVersion() > 0 && shard.version() > command.ifVersion()) {
+      return shard;
+    }
     Wish wish = shard.wish();
     return switch (command.action()) {
       case START -> start(command, shard);

@@ -114,9 +114,13 @@ final class Bench {
   }
 
   void command(Action action, boolean cutover) {
-    Command command = new Command(action, Layouts.allShards(), cutover, true, "test");
-    controller.vet(command);
-    step(List.of(command));
+    commands(new Command(action, Layouts.allShards(), cutover, true, "test", 0));
+  }
+
+  /** Puts the commands into one record. */
+  void commands(Command... commands) {
+    Arrays.stream(commands).forEach(controller::vet);
+    step(List.of(commands));
   }
 
   Status status() {

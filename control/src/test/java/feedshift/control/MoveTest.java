@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.AuditEntry;
+import feedshift.core.ControlApi.Command;
+import feedshift.core.ControlApi.ShardGoal;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.Role;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,30 @@ class MoveTest {
     }
     bench.runUntil(state);
     return bench;
+  }
+
+  @Test
+  void aCommandWithAVersionLeavesAloneWhatHasChangedSince() {
+    for (Action action : EnumSet.complementOf(EnumSet.of(Action.REBALANCE))) {
+      for (ShardState state : List.of(ShardState.IDLE, ShardState.READY, ShardState.MOVED)) {
+        Bench steered = benchIn(state);
+        long shown = steered.status().version();
+        // The colleague's command is in the same record, so no check before that could see it.
+        steered.commands(
+            new Command(Action.PAUSE, new int[] {0}, true, true, "colleague", 0),
+            new Command(action, new int[] {0}, true, true, "late", shown));
+        assertThat(steered.status().audit().getLast().shards())
+            .as("%s, %s", action, state)
+            .isEmpty();
+      }
+    }
+
+    long shown = bench.status().version();
+    bench.commands(new Command(Action.START, new int[] {0}, false, true, "colleague", 0));
+    bench.runUntil(() -> bench.shard(0).state() == ShardState.READY);
+    bench.commands(new Command(Action.START, new int[] {0, 1}, true, true, "late", shown));
+    bench.runUntil(() -> bench.shard(1).state() == ShardState.MOVED);
+    assertThat(bench.shard(0).goal()).isEqualTo(ShardGoal.READY);
   }
 
   @Test

@@ -148,7 +148,7 @@ final class SimCluster {
     Status command(Action action) {
       for (int attempt = 0; ; attempt++) {
         try {
-          Command command = new Command(action, Layouts.allShards(), true, true, "test");
+          Command command = new Command(action, Layouts.allShards(), true, true, "test", 0);
           Status status =
               world.call(gateway, finder.leader(), ControlApi.COMMAND, command, TIMEOUT);
           shards = status.shards();

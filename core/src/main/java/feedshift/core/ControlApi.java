@@ -316,7 +316,14 @@ public final class ControlApi {
    * @param cutover for START: whether to go on from ready
    * @param throttle for START: false runs the backfill flat out, as a control run
    * @param origin who asked, for the audit trail
+   * @param ifVersion if above 0, it leaves alone any shard that has changed since the {@link
+   *     Status} of this version
    */
   public record Command(
-      Action action, int[] shards, boolean cutover, boolean throttle, String origin) {}
+      Action action,
+      int[] shards,
+      boolean cutover,
+      boolean throttle,
+      String origin,
+      long ifVersion) {}
 }

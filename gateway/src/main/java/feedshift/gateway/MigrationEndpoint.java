@@ -68,10 +68,13 @@ final class MigrationEndpoint {
     int[] shards = IntStream.range(0, node.layout().shards()).toArray();
     boolean cutover = true;
     boolean throttle = true;
+    long ifVersion = 0;
     for (Map.Entry<String, JsonNode> member : members(request.body())) {
       String name = member.getKey();
       if (action != Action.REBALANCE && name.equals("shards")) {
         shards = shards(member.getValue());
+      } else if (action != Action.REBALANCE && name.equals("if_version")) {
+        ifVersion = version(name, member.getValue());
       } else if (action == Action.START && name.equals("cutover")) {
         cutover = flag(name, member.getValue());
       } else if (action == Action.START && name.equals("throttle")) {
@@ -85,7 +88,8 @@ final class MigrationEndpoint {
         shards,
         cutover,
         throttle,
-        sender + " via " + node.layout().node(node.host().node()).name());
+        sender + " via " + node.layout().node(node.host().node()).name(),
+        ifVersion);
   }
 
   static void checkSize(byte[] command) {
@@ -117,6 +121,13 @@ final class MigrationEndpoint {
       throw Problem.invalid("shards", "must list one or more integers from 0 to " + (count - 1));
     }
     return list.valueStream().mapToInt(JsonNode::intValue).distinct().sorted().toArray();
+  }
+
+  private static long version(String name, JsonNode value) {
+    if (!(value.isInt() || value.isLong()) || value.longValue() < 1) {
+      throw Problem.invalid(name, "must be the version of a status");
+    }
+    return value.longValue();
   }
 
   private static boolean flag(String name, JsonNode value) {

@@ -22,20 +22,24 @@ class AdminTest {
   void commandsReachControlsLeader() {
     cluster.leader = 3;
     assertThat(
-            sim.post("/v1/admin/migration/start", "{\"shards\":[3,0],\"cutover\":false}").status())
+            sim.post(
+                    "/v1/admin/migration/start",
+                    "{\"shards\":[3,0],\"cutover\":false,\"if_version\":7}")
+                .status())
         .isEqualTo(202);
     assertThat(sim.post("/v1/admin/migration/rollback", "").status()).isEqualTo(202);
     assertThat(cluster.commands)
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactly(
             new ControlApi.Command(
-                ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0"),
+                ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0", 7),
             new ControlApi.Command(
                 ControlApi.Action.ROLLBACK,
                 new int[] {0, 1, 2, 3},
                 true,
                 true,
-                "admin@test via n0"));
+                "admin@test via n0",
+                0));
   }
 
   @ParameterizedTest
@@ -46,6 +50,8 @@ class AdminTest {
         "{'shards':[1.5]}",
         "{'shard':[1]}",
         "{'cutover':'no'}",
+        "{'if_version':0}",
+        "{'if_version':'7'}",
         "[]",
         "null",
         "{",

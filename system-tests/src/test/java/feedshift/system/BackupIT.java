@@ -1,6 +1,7 @@
 package feedshift.system;
 
 import static feedshift.system.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -161,9 +162,9 @@ class BackupIT {
     Files.writeString(file, "\uFEFF" + String.join("\r\n", lines.reversed()));
     assertThat(Shell.feedshift("import", "--check", file).succeeded().out()).contains("whole");
 
-    char[] flipped = lines.get(1).toCharArray();
+    byte[] flipped = lines.get(1).getBytes(UTF_8);
     flipped[lines.get(1).indexOf("\",\"actor\"") - 1] ^= 1;
-    for (String line : List.of(new String(flipped), lines.get(2))) {
+    for (String line : List.of(new String(flipped, UTF_8), lines.get(2))) {
       List<String> damaged = new ArrayList<>(lines);
       damaged.set(1, line);
       Files.write(file, damaged);

@@ -141,6 +141,48 @@ class DashboardIT {
   }
 
   @Test
+  void startUnderAnOpenDialogLeavesAColleaguesHoldAlone() {
+    open();
+    awaitCount(".shard.idle", 2 * Cluster.SHARDS);
+    click("#east .shard:nth-child(1)");
+    click("#east .shard:nth-child(2)");
+    click("[data-action=start]");
+    assertThat(text("#confirm[open]")).contains("east: 0");
+    // The hold arrives when the page has already sent its command, so only control can see it.
+    browser.executeScript(
+        """
+        const send = fetch;
+        fetch = async (url, request) => {
+          if (request.method === "POST") {
+            fetch = send;
+            await send(url, { ...request, body: '{"shards":[0],"cutover":false}' });
+          }
+          return send(url, request);
+        };
+        """);
+    click("#confirm-yes");
+    eventually(() -> assertThat(text("#outcome")).contains("start is recorded"));
+    assertThat(cluster.shards("east", "goal")).startsWith("ready", "row", "list");
+    assertThat(text("#outcome")).contains("recorded for shards 1", "did nothing to shards 0");
+  }
+
+  @Test
+  void aRollbackUnderAnOpenDialogAllowsForProgressButNotForAFinish() {
+    cluster.ask("start", "{\"shards\":[0,1]}");
+    open();
+    awaitCount(".shard.moved", 4);
+    click("[data-action=rollback]");
+    cluster.ask("verify", "{\"shards\":[0]}");
+    cluster.ask("finish", "{\"shards\":[1]}");
+    awaitCount(".shard.finished", 2);
+    click("#confirm-yes");
+    eventually(() -> assertThat(text("#outcome")).contains("west: rollback is recorded"));
+    for (String dc : Cluster.DCS) {
+      assertThat(cluster.shards(dc, "goal")).startsWith("list", "finished");
+    }
+  }
+
+  @Test
   void aMismatchAStopAndFailingReadsAreUnmissable(@TempDir Path temp) throws IOException {
     long author = Events.newId();
     String feed = "/v1/users/" + author + "/posts";

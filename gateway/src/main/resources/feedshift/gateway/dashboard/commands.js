@@ -1,8 +1,11 @@
-// The buttons. A click fixes a plan, shows it, and sends exactly the shards that it showed.
+// The buttons. A click fixes a plan, shows it, and sends only the shards for which it still holds.
 
 import { ACTIONS } from "./actions.js";
 import { call } from "./api.js";
 import { byId, element, ranges } from "./dom.js";
+
+/** How often a command is sent for shards that make progress while it is on its way. */
+const TRIES = 4;
 
 const numbers = (shards) => shards.map((shard) => shard.shard);
 
@@ -22,7 +25,7 @@ export function wireCommands(dcs, selection) {
       byId("outcome").replaceChildren();
       if (!question || (await confirmed(`${button.textContent}?`, question))) {
         byId("commands").ariaBusy = true;
-        byId("outcome").replaceChildren(...(await Promise.all(plans.map((each) => send(each, name, rules)))));
+        byId("outcome").replaceChildren(...(await Promise.all(plans.map((each) => send(each, name, rules)))).flat());
         byId("commands").ariaBusy = false;
       }
       isBusy = false;
@@ -35,7 +38,14 @@ function plan(dc, rules, selection) {
   const effectOn = (shard) => rules.effects.find((effect) => effect.fits(shard));
   const known = dc.isStale ? [] : (dc.status?.shards ?? []);
   const shards = known.filter((shard) => selection.covers(dc.name, shard.shard) && effectOn(shard));
-  return { dc, shards, effectOn, isBlind: known.length === 0 };
+  // A shard may make progress under an open dialog, as long as all of this stays the same.
+  const gist = (shard) => {
+    const warned = rules.warnings?.map(({ fits }) => Boolean(fits(shard, dc)));
+    return JSON.stringify([rules.effects.indexOf(effectOn(shard)), warned, shard.goal, shard.paused, shard.mismatch]);
+  };
+  const shown = new Map(shards.map((shard) => [shard.shard, gist(shard)]));
+  const isAsShown = (number) => gist(dc.status.shards[number]) === shown.get(number);
+  return { dc, shards, effectOn, isAsShown, isBlind: known.length === 0 };
 }
 
 /** What to ask the operator, or "" if no effect needs asking. */
@@ -59,23 +69,34 @@ function describe(plans, rules) {
   ].join("\n\n");
 }
 
-async function send({ dc, shards, isBlind }, name, rules) {
+/** Returns the outcomes to show. */
+async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
   const outcome = (tone, text) => element("span", tone, `${dc.name}: ${name} ${text}`);
   // A command sent into a cut link might arrive long after the operator has changed their mind.
-  if (isBlind || dc.isStale) return outcome("bad", "was not sent, since it cannot be reached");
-  if (shards.length === 0) return outcome("warn", `did nothing: ${rules.otherwise}`);
+  if (isBlind || dc.isStale) return [outcome("bad", "was not sent, since it cannot be reached")];
+  if (shards.length === 0) return [outcome("warn", `did nothing: ${rules.otherwise}`)];
   const { action, fields } = rules.sends ?? { action: name };
+  // Pause and Verify mean the same in every state, and a pause must never lose a race.
+  const dependsOnState = rules.effects.some((effect) => effect.asks);
+  const left = new Set(numbers(shards));
+  let trouble;
   try {
-    const status = await call(`migration/${action}`, { dc: dc.name }, { ...fields, shards: numbers(shards) });
-    dc.takeStatus(status);
-    const changed = status.audit.findLast((entry) => entry.action === action).shards;
-    return changed.length === 0
-      ? outcome("warn", "did nothing: the shards had changed meanwhile")
-      : outcome("good", `is recorded for shards ${ranges(changed)}`);
+    for (let tries = dependsOnState ? TRIES : 1; tries > 0; tries--) {
+      const sent = [...left].filter((number) => !dependsOnState || isAsShown(number));
+      if (sent.length === 0) break;
+      // Control leaves out any shard that has changed since the status that was just checked.
+      const condition = dependsOnState ? { if_version: dc.status.version } : {};
+      const status = await call(`migration/${action}`, { dc: dc.name }, { ...fields, ...condition, shards: sent });
+      dc.takeStatus(status);
+      status.audit.findLast((entry) => entry.action === action).shards.forEach((number) => left.delete(number));
+    }
+    if (left.size > 0) trouble = outcome("warn", `did nothing to shards ${ranges(left)}, which had changed meanwhile`);
   } catch (failure) {
     const fate = [0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused";
-    return outcome("bad", `${fate}: ${failure.message}`);
+    trouble = outcome("bad", `${fate}: ${failure.message}`);
   }
+  const done = numbers(shards).filter((number) => !left.has(number));
+  return [done.length > 0 && outcome("good", `is recorded for shards ${ranges(done)}`), trouble].filter(Boolean);
 }
 
 function confirmed(title, text) {

@@ -18,7 +18,7 @@ public final class PullWatch {
   /** For how long the pull has had no success. */
   public record Failing(long millis) {}
 
-  private static final Duration REPEAT_EVERY = Duration.ofMillis(300);
+  private static final int LOOKS_PER_REPORT = 3;
 
   /** This leaves time to try a second replica, and to tell the gateways before a read must wait. */
   private static final Duration LIMIT = Duration.ofSeconds(2);
@@ -29,6 +29,7 @@ public final class PullWatch {
   private final BooleanSupplier isAsking;
   private final Silence silence;
   private long succeededAt;
+  private long failingLooks;
   private Loop.Timer timer;
 
   /** {@code isAsking} is false while this side has no room for more, which is no failed pull. */
@@ -56,13 +57,13 @@ public final class PullWatch {
     if (!isAsking.getAsBoolean()) {
       silence.end(now);
     }
-    boolean isFailing = silence.isLong(now);
-    if (isFailing) {
+    failingLooks = silence.isLong(now) ? failingLooks + 1 : 0;
+    if (failingLooks % LOOKS_PER_REPORT == 1) {
       Failing news = new Failing(Duration.ofNanos(now - succeededAt).toMillis());
       for (int gateway : layout.nodes(layout.node(host.node()).dc(), Role.GATEWAY)) {
         loop.send(gateway, FAILING, news);
       }
     }
-    timer = loop.schedule(isFailing ? REPEAT_EVERY : Silence.LOOK_EVERY, this::look);
+    timer = loop.schedule(Silence.LOOK_EVERY, this::look);
   }
 }

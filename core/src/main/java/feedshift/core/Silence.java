@@ -3,14 +3,14 @@ package feedshift.core;
 import java.time.Duration;
 
 /**
- * Tells whether the other data center has been silent for long. Only time that this node has
- * watched without a break counts, because a node that is starved or stuck misses answers too.
+ * Tells whether the other data center has been silent for long. Only time that this node has been
+ * awake counts, because a node that is starved or stuck misses answers too.
  */
 public final class Silence {
   /** How often {@link #isLong} is to be called. */
   public static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
-  /** A shorter break makes no call across the link time out. */
+  /** A longer break may have made a call time out, so the count starts again. */
   private static final long BREAK_NANOS = Duration.ofMillis(500).toNanos();
 
   private final long limitNanos;
@@ -28,9 +28,9 @@ public final class Silence {
   }
 
   public boolean isLong(long now) {
-    if (now - lookedAt > BREAK_NANOS) {
-      since = now;
-    }
+    long gap = now - lookedAt;
+    long late = Math.max(0, gap - LOOK_EVERY.toNanos());
+    since += gap > BREAK_NANOS ? now - since : Math.min(late, now - since);
     lookedAt = now;
     return now - since > limitNanos;
   }

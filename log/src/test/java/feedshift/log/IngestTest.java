@@ -19,11 +19,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import feedshift.core.LogApi;
 import feedshift.runtime.Refused;
+import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class IngestTest {
@@ -113,6 +116,27 @@ class IngestTest {
     Arrays.stream(EAST_LOG)
         .forEach(node -> cluster.world.disk(node).setCapacity(8 * DiskReserve.BYTES));
     assertEquals(List.of(SAVED), outcomes(cluster.append(EAST, checkIns(0, 1))));
+  }
+
+  @Test
+  void aReplicaWhoseDiskIsFullWhileItRebuildsItsIndexStaysUp() {
+    SimWorld world = new SimWorld(1);
+    world.setMachine(2, 16 << 10);
+    TestCluster small = new TestCluster(world, UnaryOperator.identity());
+    for (int first = 0; first < 10_000; first += 200) {
+      small.append(EAST, checkIns(first, 200));
+    }
+    int node = EAST_LOG[2];
+    world.kill(node);
+    world.disk(node).folder("log-0").delete(IdentityIndex.FOLDER);
+    world.disk(node).setCapacity(world.disk(node).usedBytes() + 2000);
+    small.boot(node);
+    world.runFor(Duration.ofSeconds(5));
+
+    world.disk(node).setCapacity(8 * DiskReserve.BYTES);
+    small.awaitReady();
+    world.kill(EAST_LOG[0]);
+    assertEquals(Set.of(DUPLICATE), Set.copyOf(outcomes(small.append(EAST, checkIns(0, 10_000)))));
   }
 
   @Test

@@ -34,9 +34,11 @@ since its own start goes on. If neither has, both stop.
 A deposed leader always looks short, and a false halt is a whole outage. A halt is therefore a record in control's log,
 which a deposed leader cannot commit. A log leader first asks a second replica, since any two hold all that is committed.
 
-A restarted data center waits up to 3 s for the other one. Waiting for ever would close the last gap, in which a side
-that went back in time starts during a partition. But it would make every restart during a partition an outage, and
-both sides must serve then. A **new** cluster does wait for ever: it has nothing to serve yet.
+In 0.2.0 a restarted data center waited 3 s for the other one, so that a restart during a partition was no outage. That was the
+wrong trade. A west that was put back during a partition showed a counter of 100 after 300, and a deleted post. It now waits until the
+other side, an operator, or a control replica that has kept running vouches for it. The last keeps single and rolling restarts
+free. Running log nodes are no witness for control, whose old disks would use cut numbers again. A **new** cluster cannot be vouched for:
+it has nothing to serve yet.
 
 ## Refill
 
@@ -58,6 +60,35 @@ fault keeps from hearing of a refill can cause one needless 409.
 
 My first refill on real processes never ended. After a start, a leader appended nothing until control had confirmed
 its log, and control makes no cuts until the refill is done. Only home writes wait for that now.
+
+## What only the refilled side holds
+
+In the same trial, the 100 events that the west then took were on sound disks, and the refill dropped them.
+
+| option | for | against |
+| --- | --- | --- |
+| the command exports the old logs and imports them | little server code | the command must live to the end, and reach every disk; reads go backward meanwhile |
+| keep the longer log where it only extends the survivor's | offsets and sessions stay | a log that went back has forked, so a second way is needed anyway |
+| each replica sends its old log's tail as a restore | repeats are ignored, so no replica is chosen and a crash only starts it over | the tail is sent three times, and gets new offsets |
+
+I built the last. A replica finds the tail by the entries' stream checksums, looking back in doubling steps. A log begun by 0.1.0 has
+none, and is sent whole. It takes entries that were not known to be committed, since the last acknowledged one is always such an entry.
+Until it is done it tells nobody how far its log reaches. A read asks two replicas, so none is answered without the events.
+
+Another cluster's log must not be carried over. Control does not keep earlier lineages, and a list of them would change two stored
+formats. A refill's lineage keeps the upper half of the one before instead.
+
+Two limits remain. Partitions carry over independently, so the survivor can show different actors' events in a new order. And an
+identity that already has two rival contents takes no third.
+
+## Cuts of an earlier lineage
+
+A hub that slept through a refill handed out its old cut, and control's register took it for its higher number. I first meant to put the
+lineage in `Cut`, but checkpoints store cuts, and 0.2.0 could not have read a peer's during an upgrade. The calls name it instead: a
+gateway's and a hub's reads of the visible cut, a store's report and its calls to a relay. A node keeps the first lineage that it
+hears of for life. Store reads needed nothing, since they name an epoch, and no two lineages share one.
+
+## Cost
 
 A refill of a million events took 17 s from the command to ready, on eight processes with TLS on one very busy machine, in one
 run. The survivor answered all 105 reads that were made meanwhile. I did not measure one at scale. Each partition copies one answer

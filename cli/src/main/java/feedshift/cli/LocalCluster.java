@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Both data centers as processes on this machine. Each change holds the folder's lock. */
@@ -67,7 +68,12 @@ final class LocalCluster {
         }
         startMissing(config, running, startup);
         List<String> waiting =
-            awaitReady(config, config.nodes(), running, Duration.ofSeconds(flags.timeoutSeconds));
+            awaitReady(
+                config,
+                config.nodes(),
+                running,
+                Duration.ofSeconds(flags.timeoutSeconds),
+                probe -> requireWayForward(probe, startup));
         if (!waiting.isEmpty()) {
           throw Failure.failed(
               "not ready after "
@@ -121,7 +127,7 @@ final class LocalCluster {
       }
       ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
     }
-    return awaitReady(config, List.of(node), running, NODE_WAIT).isEmpty();
+    return awaitReady(config, List.of(node), running, NODE_WAIT, _ -> {}).isEmpty();
   }
 
   boolean isDown() {
@@ -264,7 +270,11 @@ final class LocalCluster {
    * The nodes that are still not ready when time runs out. Fails if one of them or the relay exits.
    */
   private List<String> awaitReady(
-      ClusterConfig config, List<Node> nodes, Map<String, ProcessHandle> running, Duration wait)
+      ClusterConfig config,
+      List<Node> nodes,
+      Map<String, ProcessHandle> running,
+      Duration wait,
+      Consumer<Probe> whileWaiting)
       throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(wait);
     try (Probe probe = new Probe(config);
@@ -283,14 +293,23 @@ final class LocalCluster {
         if (waiting.isEmpty() || deadline.hasPassed()) {
           return waiting;
         }
-        for (Dc dc : nodes.size() > 1 ? Dc.values() : new Dc[0]) {
-          DcState state = probe.state(dc);
-          if (state != null && state.phase() == DcState.Phase.STOPPED) {
-            throw Failure.failed(state.why());
-          }
-        }
+        whileWaiting.accept(probe);
         progress.show((nodes.size() - waiting.size()) + " of " + nodes.size() + " nodes are ready");
         Thread.sleep(150);
+      }
+    }
+  }
+
+  /** Fails if a data center needs an operator. One that waits for the link goes on running. */
+  private void requireWayForward(Probe probe, Startup startup) {
+    for (Dc dc : Dc.values()) {
+      DcState state = probe.state(dc);
+      if (state != null && state.phase() == DcState.Phase.STOPPED) {
+        throw Failure.failed(state.why());
+      }
+      if (state != null && state.phase() == DcState.Phase.FOUNDING && link.wanted().cut()) {
+        startup.succeed();
+        throw Failure.failed("the link is cut, and " + state.why());
       }
     }
   }

@@ -39,6 +39,7 @@ public final class Main {
           DeployCommand.class,
           NodesCommand.class,
           RefillCommand.class,
+          VouchCommand.class,
           TokensCommand.class,
           TlsCommand.class,
           NodeCommand.class,

@@ -89,7 +89,7 @@ final class Probe implements AutoCloseable {
     firstAnswer(new int[] {config.nodes().indexOf(node)}, NodeApi.STOP, Method.NONE);
   }
 
-  private <Q, R> @Nullable R firstAnswer(int[] nodes, Method<Q, R> method, Q request) {
+  <Q, R> @Nullable R firstAnswer(int[] nodes, Method<Q, R> method, Q request) {
     for (int node : nodes) {
       try {
         return client.call(node, method, request, TIMEOUT);

@@ -26,11 +26,15 @@ import picocli.CommandLine.Option;
     name = "refill",
     description = {
       "Fills a lost data center again from the other, which goes on serving.",
-      "Its nodes must be running, on empty or old disks. They set their logs aside and restart."
+      "Its nodes must be running, on empty or old disks. They set their logs aside and restart.",
+      "Events that only those logs hold are saved again."
     })
 final class RefillCommand implements Callable<Integer> {
   /** Covers an election, and a restarted data center's wait for the other one. */
   private static final Duration VERDICT_WAIT = Duration.ofSeconds(15);
+
+  /** How long a data center may take to find out what it has lost, once the link is back. */
+  private static final Duration DISCOVERY_WAIT = Duration.ofSeconds(6);
 
   private static final Duration START_WAIT = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(250);
@@ -63,13 +67,13 @@ final class RefillCommand implements Callable<Integer> {
         local.launch(local.isDown() ? config.nodes() : nodes);
       }
       List<Node> running = requireRunning(probe, nodes, local == null ? Duration.ZERO : START_WAIT);
-      requireSource(probe);
+      DcState source = requireSource(probe);
       DcState before = stateOfLost(probe, running);
       long lineage;
       if (before != null && before.phase() == DcState.Phase.REFILLING && !again) {
         lineage = before.lineage();
       } else {
-        lineage = DcApi.RefillOrder.draw(new SecureRandom()).lineage();
+        lineage = DcApi.RefillOrder.draw(new SecureRandom(), source).lineage();
         restartEmpty(probe, running, lineage, local);
       }
       report(awaitRefilled(probe, running, lineage));
@@ -94,7 +98,7 @@ final class RefillCommand implements Callable<Integer> {
     return running;
   }
 
-  private void requireSource(Probe probe) {
+  private DcState requireSource(Probe probe) {
     DcState source = awaitState(probe, lost.other());
     if (source == null) {
       throw new Failure(
@@ -112,6 +116,7 @@ final class RefillCommand implements Callable<Integer> {
                   source.why(),
                   hasData ? ". If both have stopped, --from-stopped overrides this" : ""));
     }
+    return source;
   }
 
   /** Its state, if its control has one. It fails if the data center is not lost at all. */
@@ -123,6 +128,7 @@ final class RefillCommand implements Callable<Integer> {
     DcState state = controlHasData ? awaitState(probe, lost) : null;
     if (state != null
         && state.isServing()
+        && !Deadline.after(DISCOVERY_WAIT).await(() -> hasStopped(probe.state(lost)))
         && Deadline.after(VERDICT_WAIT).await(() -> probe.hasWholeLog(lost))) {
       throw Failure.failed(
           "the " + lost + " is serving and has its whole log, so it is left alone");
@@ -130,12 +136,16 @@ final class RefillCommand implements Callable<Integer> {
     return state;
   }
 
+  private static boolean hasStopped(@Nullable DcState state) {
+    return state != null && state.phase() == DcState.Phase.STOPPED;
+  }
+
   private static @Nullable DcState awaitState(Probe probe, Dc dc) {
     @Nullable DcState[] state = new DcState[1];
     Deadline.after(VERDICT_WAIT)
         .await(() -> {
           state[0] = probe.state(dc);
-          return state[0] != null;
+          return state[0] != null && state[0].phase() != DcState.Phase.FOUNDING;
         });
     return state[0];
   }
@@ -185,7 +195,9 @@ final class RefillCommand implements Callable<Integer> {
         } else if (!state.isServing()) {
           progress.show("copying the log from the " + lost.other());
         } else if (!waiting.isEmpty()) {
-          progress.show("rebuilding the stores; waiting for " + names(waiting));
+          progress.show(
+              "saving what only the old logs hold, and rebuilding the stores; waiting for "
+                  + names(waiting));
         } else {
           return state;
         }
@@ -197,9 +209,9 @@ final class RefillCommand implements Callable<Integer> {
   private void report(DcState state) {
     long kept = Arrays.stream(Objects.requireNonNull(state.refills().getLast()).kept()).sum();
     System.out.printf(
-        "The %1$s serves again, with the %2$d of its own events that had reached the %3$s.%n"
-            + "Whatever else the %1$s had acknowledged is gone. Have apps send their writes to it again,%n"
-            + "from before it was last connected; repeats are harmless.%n",
+        "The %1$s serves again, with the %2$d of its own events that had reached the %3$s,%n"
+            + "and all that its own disks still held. Only what was on neither is gone. If disks were lost,%n"
+            + "have apps send their writes again, from before it was last connected; repeats are harmless.%n",
         lost, kept, lost.other());
   }
 

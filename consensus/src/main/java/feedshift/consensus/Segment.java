@@ -211,7 +211,7 @@ final class Segment implements Records {
     }
   }
 
-  private void close() {
+  void close() {
     DiskFile open = file;
     file = null;
     index = null;

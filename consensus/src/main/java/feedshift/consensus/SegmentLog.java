@@ -165,6 +165,11 @@ final class SegmentLog {
     }
   }
 
+  /** Lets go of every descriptor. No read may be under way. */
+  void releaseAll() {
+    opened.forEach(Segment::close);
+  }
+
   /** The local log's size when it was last measured. Safe on any thread. */
   long bytes() {
     return bytes;

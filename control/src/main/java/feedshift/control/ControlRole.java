@@ -43,7 +43,7 @@ public final class ControlRole {
   private final Host host;
   private final Layout layout;
   private final Loop loop;
-  private final VisibleRegister register = new VisibleRegister();
+  private final VisibleRegister register;
   private final Checkpoints checkpoints;
   private final Ledger ledger;
   private final ControlMetrics metrics;
@@ -92,6 +92,7 @@ public final class ControlRole {
             checkpoint.index(),
             new Follower());
     warden = new Warden(host, layout, loop, log, ledger, this::leadIfAllowed);
+    register = new VisibleRegister(warden::lineage);
     built.complete(warden);
   }
 
@@ -130,13 +131,13 @@ public final class ControlRole {
           warden.requireServing();
           return CompletableFuture.completedFuture(register.answer(query));
         });
+    onLoop(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state()));
     onLoop(
-        DcApi.STATE,
+        DcApi.VOUCH,
         (_, _, answer) -> {
-          if (!warden.leads()) {
-            throw notLeader();
-          }
-          answer.complete(warden.state());
+          leadingWarden().vouch();
+          LOG.info("An operator has vouched for this data center's disks");
+          answer.complete(Method.NONE);
         });
     onLoop(
         DcApi.LOG_STATE,
@@ -147,7 +148,12 @@ public final class ControlRole {
     onLoop(PeerApi.INTRODUCE, (_, _, answer) -> answer.complete(warden.introduction()));
     onLoop(
         ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
-    onLoop(ControlApi.FOLLOW, (from, report, answer) -> leader().follow(from, report, answer));
+    onLoop(
+        ControlApi.FOLLOW,
+        (from, report, answer) -> {
+          DcState.requireLineage(report.lineage(), warden.lineage());
+          leader().follow(from, report, answer);
+        });
     onLoop(ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report)));
     onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
     onLoop(ControlApi.AUDIT, (_, query, answer) -> answer.complete(leader().audit(query)));
@@ -218,7 +224,7 @@ public final class ControlRole {
           JOIN_TIMEOUT,
           cut -> {
             register.open(cut);
-            warden.inheritCheck();
+            warden.vouch();
           },
           _ -> loop.schedule(TICK, this::openRegister));
     }
@@ -242,6 +248,13 @@ public final class ControlRole {
       leader = new Leader(host, layout, loop, log, ledger, register);
       leader.begin();
     }
+  }
+
+  private Warden leadingWarden() {
+    if (!warden.leads()) {
+      throw notLeader();
+    }
+    return warden;
   }
 
   private Leader leader() {
@@ -294,7 +307,7 @@ public final class ControlRole {
 
     @Override
     public long newLineage() {
-      return DcState.drawLineage(loop.random(), false);
+      return DcState.drawLineage(loop.random());
     }
 
     private Warden warden() {

@@ -58,7 +58,7 @@ final class VisiblePublisher {
     loop.call(
         peer.node,
         ControlApi.VISIBLE,
-        new VisibleQuery(own.number(), own),
+        new VisibleQuery(own.number(), own, register.lineage()),
         TIMEOUT,
         answer -> {
           Cut theirs = Objects.requireNonNullElse(answer.cut(), own);

@@ -3,8 +3,10 @@ package feedshift.control;
 import feedshift.core.ControlApi.Visible;
 import feedshift.core.ControlApi.VisibleQuery;
 import feedshift.core.Cut;
+import feedshift.core.DcState;
 import feedshift.runtime.Refused;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class VisibleRegister {
   private final AtomicReference<@Nullable Cut> visible = new AtomicReference<>();
+  private final LongSupplier lineage;
+
+  VisibleRegister(LongSupplier lineage) {
+    this.lineage = lineage;
+  }
+
+  /** The history that its cuts are of. */
+  long lineage() {
+    return lineage.getAsLong();
+  }
 
   /** The cut, or null until the register is open. */
   @Nullable Cut get() {
@@ -30,6 +42,7 @@ final class VisibleRegister {
   }
 
   Visible answer(VisibleQuery query) {
+    DcState.requireLineage(query.lineage(), lineage());
     Cut cut = query.raiseTo() == null ? get() : raise(query.raiseTo());
     if (cut == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");

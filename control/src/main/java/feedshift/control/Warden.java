@@ -5,6 +5,7 @@ import feedshift.control.Origin.Cause;
 import feedshift.control.Origin.Halt;
 import feedshift.control.PeerApi.HomeCut;
 import feedshift.control.PeerApi.Introduction;
+import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.DcApi.LogState;
@@ -33,11 +34,8 @@ final class Warden {
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final long COMPLAINT_PERIOD_MILLIS = 10_000;
 
-  /** After a start, how long the other data center may be silent before the link counts as cut. */
-  private static final long SILENT_GRACE_MILLIS = 3000;
-
-  /** The same while its nodes answer, but are still starting. */
-  private static final long STARTING_GRACE_MILLIS = 8000;
+  /** How long a leader's check may take before the nodes and the operator are told of it. */
+  private static final long QUIET_MILLIS = 3000;
 
   private final Host host;
   private final Layout layout;
@@ -47,17 +45,17 @@ final class Warden {
   private final Runnable onChange;
   private final Dc dc;
   private final int[] others;
-
-  /** The start, or the last answer of the other data center. */
-  private long silentSince;
-
-  private long graceMillis;
+  private final int[] replicas;
+  private long leadsSince;
   private long complainAt;
   private int turn;
   private boolean leads;
   private boolean isRecording;
 
-  /** Whether the other data center has had its say on this replica's ledger, or its time for it. */
+  /**
+   * Whether the ledger is known not to have gone back in time. Disks cannot show that, so it takes
+   * the word of the other data center, of a replica that has kept running, or of an operator.
+   */
   private boolean isChecked;
 
   private boolean isConfirmed;
@@ -74,9 +72,9 @@ final class Warden {
     this.onChange = onChange;
     dc = layout.node(host.node()).dc();
     others = ControlRole.replicas(layout, dc.other());
-    silentSince = now();
-    complainAt = now() + SILENT_GRACE_MILLIS;
-    graceMillis = others.length == 0 ? 0 : SILENT_GRACE_MILLIS;
+    replicas = ControlRole.replicas(layout, dc);
+    complainAt = now() + QUIET_MILLIS;
+    isChecked = others.length == 0;
     refilling = new Refilling(layout, dc);
   }
 
@@ -90,6 +88,12 @@ final class Warden {
   boolean isServing() {
     Origin origin = ledger.origin();
     return origin != null && origin.isServing();
+  }
+
+  /** That of the ledger. Safe on any thread. */
+  long lineage() {
+    Origin origin = ledger.origin();
+    return origin == null ? DcState.UNKNOWN_LINEAGE : origin.lineage();
   }
 
   /** Safe on any thread. */
@@ -114,14 +118,15 @@ final class Warden {
     return leads && !isRecording && isChecked && isServing();
   }
 
-  /** An earlier leader has served since this replica started, so it has made the check. */
-  void inheritCheck() {
+  /** Someone who knows has said that the ledger has not gone back in time. */
+  void vouch() {
     isChecked = true;
     onChange.run();
   }
 
   void leading(boolean leading) {
     leads = leading;
+    leadsSince = now();
     isRecording = false;
     refilling = new Refilling(layout, dc);
     if (leading && ledger.origin() == null) {
@@ -148,12 +153,9 @@ final class Warden {
     if (origin == null || !log.isCurrent()) {
       return;
     }
-    if (!origin.isServing() && now() >= complainAt) {
+    if ((!origin.isServing() || isWaiting()) && now() >= complainAt) {
       complainAt = now() + COMPLAINT_PERIOD_MILLIS;
       LOG.warn("No read or write is answered, because {}", why(origin));
-    }
-    if (!isChecked && now() - silentSince >= graceMillis) {
-      inheritCheck();
     }
     if (leads && !isRecording && origin.phase() == Phase.REFILLING) {
       Decision firstCut = refilling.firstCut(ledger, origin.refills().size(), now());
@@ -168,19 +170,28 @@ final class Warden {
   /** Call on the leader. */
   DcState state() {
     Origin origin = ledger.origin();
-    if (origin == null || isRecording || (origin.isServing() && !isChecked)) {
+    if (origin == null || isRecording || (origin.isServing() && !isChecked && !isWaiting())) {
       throw new Refused(Refused.Reason.NOT_READY, "control is checking its data");
     }
     return new DcState(
         origin.version(),
         origin.lineage(),
-        origin.halt() != null || (isTurnedAway && !origin.isServing())
-            ? Phase.STOPPED
-            : origin.phase(),
+        phase(origin),
         why(origin),
         origin.peer(),
         isLinked(),
         origin.refills());
+  }
+
+  private Phase phase(Origin origin) {
+    if (origin.isServing()) {
+      return isChecked ? Phase.SERVING : Phase.FOUNDING;
+    }
+    return origin.halt() != null || isTurnedAway ? Phase.STOPPED : origin.phase();
+  }
+
+  private boolean isWaiting() {
+    return leads && !isChecked && now() - leadsSince >= QUIET_MILLIS;
   }
 
   Introduction introduction() {
@@ -214,6 +225,9 @@ final class Warden {
   }
 
   private void poll() {
+    if (leads && !isChecked) {
+      askOwnReplicas();
+    }
     loop.call(
         others[turn++ % others.length],
         PeerApi.INTRODUCE,
@@ -223,16 +237,16 @@ final class Warden {
           heard(other);
           loop.schedule(isSettled(other.origin()) ? PERIOD : RETRY, this::poll);
         },
-        refusal -> {
-          Origin origin = ledger.origin();
-          if (refusal.reason() == Refused.Reason.NOT_READY
-              && origin != null
-              && origin.peer() != 0) {
-            graceMillis = STARTING_GRACE_MILLIS;
-          }
-          loop.schedule(RETRY.multipliedBy(isChecked ? 4 : 1), this::poll);
-        });
+        _ -> loop.schedule(RETRY.multipliedBy(isChecked ? 4 : 1), this::poll));
     turn %= others.length;
+  }
+
+  /** A replica has a visible cut only if a checked leader has served since that replica started. */
+  private void askOwnReplicas() {
+    var query = new ControlApi.VisibleQuery(Long.MAX_VALUE, null, lineage());
+    for (int replica : replicas) {
+      loop.call(replica, ControlApi.VISIBLE, query, TIMEOUT, _ -> vouch(), _ -> {});
+    }
   }
 
   private boolean isSettled(Origin theirs) {
@@ -240,7 +254,6 @@ final class Warden {
   }
 
   private void heard(Introduction other) {
-    silentSince = now();
     Origin own = ledger.origin();
     if (own == null || !log.isCurrent()) {
       return;
@@ -254,7 +267,7 @@ final class Warden {
       if (next.version() != own.version()) {
         record(next);
       } else {
-        inheritCheck();
+        vouch();
       }
     }
     isConfirmed |= Pairing.arePaired(own, other.origin());
@@ -289,7 +302,11 @@ final class Warden {
               : "the %s has started as part of a new cluster, and waits for the %s to say that it is new too"
                   .formatted(dc, dc.other());
       case REFILLING -> "the %s is being refilled from the %s".formatted(dc, dc.other());
-      case SERVING, STOPPED -> "";
+      case SERVING, STOPPED ->
+          isChecked
+              ? ""
+              : "the %s has restarted, and waits for the %s to confirm that its disks have not gone back in time. If they are its newest, run: feedshift vouch --dc %s"
+                  .formatted(dc, dc.other(), dc);
     };
   }
 

@@ -12,6 +12,10 @@ public final class DcApi {
   public static final Method<Method.None, DcState> STATE =
       Method.of(57, "dc_state", Method.None.class, DcState.class);
 
+  /** An operator tells control's leader to stop waiting for the other data center. */
+  public static final Method<Method.None, Method.None> VOUCH =
+      Method.of(56, "vouch", Method.None.class, Method.None.class);
+
   /**
    * A log replica tells control's leader of a loss, or of its progress while the data center does
    * not serve.
@@ -54,8 +58,8 @@ public final class DcApi {
 
   /** The lineage that the data center is to have. */
   public record RefillOrder(long lineage) {
-    public static RefillOrder draw(RandomGenerator random) {
-      return new RefillOrder(DcState.drawLineage(random, true));
+    public static RefillOrder draw(RandomGenerator random, DcState source) {
+      return new RefillOrder(DcState.drawSuccessor(random, source.peerLineage()));
     }
   }
 }

@@ -26,11 +26,11 @@ public record DcState(
     List<Refill> refills) {
 
   /** What a node names until control has told it its lineage. It matches none. */
-  static final long UNKNOWN_LINEAGE = -1;
+  public static final long UNKNOWN_LINEAGE = -1;
 
   /** Control's log stores ordinals, so add only at the end. */
   public enum Phase {
-    /** It has started from nothing, and the other data center has not said that it has too. */
+    /** It has started, and waits to hear that the other data center knows no more of it. */
     FOUNDING,
     /** It is copying the log from the other data center. */
     REFILLING,
@@ -46,9 +46,23 @@ public record DcState(
    */
   public record Refill(Dc dc, long[] kept) {}
 
-  /** A refill's lineage is odd, so that every replica which has it knows how it began. */
-  public static long drawLineage(RandomGenerator random, boolean isOfRefill) {
-    return 2 * random.nextLong(1, Long.MAX_VALUE / 2) + (isOfRefill ? 1 : 0);
+  /** The lineage of a new cluster's data center, which is even. */
+  public static long drawLineage(RandomGenerator random) {
+    return 2 * random.nextLong(1L << Integer.SIZE, Long.MAX_VALUE / 2);
+  }
+
+  /**
+   * A refill's lineage is odd, so that every replica which has it knows how it began. It keeps the
+   * upper half of the one that it replaces, if there is one.
+   */
+  public static long drawSuccessor(RandomGenerator random, long replaced) {
+    long upper = (replaced == 0 ? drawLineage(random) : replaced) >>> Integer.SIZE;
+    return upper << Integer.SIZE | Integer.toUnsignedLong(random.nextInt()) | 1;
+  }
+
+  /** Whether both are histories of the same data center of the same cluster. */
+  public static boolean areRelated(long one, long other) {
+    return one >>> Integer.SIZE == other >>> Integer.SIZE;
   }
 
   public static boolean isOfRefill(long lineage) {

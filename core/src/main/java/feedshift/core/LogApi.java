@@ -134,8 +134,14 @@ public final class LogApi {
    * A range of a partition.
    *
    * @param replay true for a backfill or rebuild, which yields to live work
+   * @param lineage for a relay, whose cache may have outlived a refill: the caller's history
    */
-  public record ChangesQuery(int partition, Place from, Place to, int[] shards, boolean replay) {}
+  public record ChangesQuery(
+      int partition, Place from, Place to, int[] shards, boolean replay, long lineage) {
+    public ChangesQuery(int partition, Place from, Place to, int[] shards, boolean replay) {
+      this(partition, from, to, shards, replay, 0);
+    }
+  }
 
   /**
    * The changes from the query's start to {@code reached}, which falls short of its end if the

@@ -4,6 +4,8 @@ import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Visible;
 import feedshift.core.ControlApi.VisibleQuery;
 import feedshift.core.Cut;
+import feedshift.core.DcState;
+import feedshift.core.DcWatch;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
@@ -27,6 +29,7 @@ final class CutBatcher {
   private final Replicas<VisibleQuery, Visible> replicas;
   private final Route control;
   private final Cadence cadence;
+  private final DcWatch watch;
   private List<Caller> waiting = new ArrayList<>();
   private Cut highest;
 
@@ -38,9 +41,11 @@ final class CutBatcher {
     cadence =
         new Cadence(host, loop, Duration.ofSeconds(hubs).dividedBy(READS_PER_SECOND), this::fetch);
     highest = Cut.first(layout);
+    watch = DcWatch.start(host, loop, layout);
   }
 
   void read(VisibleQuery query, CompletableFuture<Visible> answer) {
+    DcState.requireLineage(query.lineage(), watch.lineage());
     waiting.add(new Caller(query.known(), answer));
     cadence.want();
   }
@@ -52,7 +57,7 @@ final class CutBatcher {
         replicas,
         control,
         (int) highest.number() & 0xffff,
-        new VisibleQuery(highest.number(), null),
+        new VisibleQuery(highest.number(), null, watch.lineage()),
         answers -> answer(callers, answers),
         refusal -> {
           Refused why = new Refused(Refused.Reason.NOT_READY, "control: " + refusal.getMessage());

@@ -40,7 +40,7 @@ final class CutSource {
 
   /** The answers of a majority, or a hub's one answer that stands for them. */
   void read(long known, Consumer<List<Visible>> onAnswers, Consumer<Refused> onFailure) {
-    VisibleQuery query = new VisibleQuery(known, null);
+    VisibleQuery query = new VisibleQuery(known, null, node.lineage());
     if (hubRoute.nodes().length == 0 || node.host().nanoTime() - directUntil < 0) {
       ask(query, onAnswers, onFailure);
       return;

@@ -16,7 +16,7 @@ public final class HubApi {
    * Reads the visible cut from a majority of control, in a read that begins after this call. The
    * answer's number is the lowest that they hold, and its cut is at least the highest.
    */
-  static final Method<ControlApi.VisibleQuery, ControlApi.Visible> VISIBLE =
+  public static final Method<ControlApi.VisibleQuery, ControlApi.Visible> VISIBLE =
       Method.of(110, "hub_visible", ControlApi.VisibleQuery.class, ControlApi.Visible.class);
 
   /** Passes appends on to the log, and answers soon with the results that it has by then. */

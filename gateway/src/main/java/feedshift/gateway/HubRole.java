@@ -6,6 +6,7 @@ import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -45,7 +46,13 @@ public final class HubRole {
         method,
         (_, request) -> {
           CompletableFuture<R> answer = new CompletableFuture<>();
-          loop.execute(() -> handler.accept(request, answer));
+          loop.execute(() -> {
+            try {
+              handler.accept(request, answer);
+            } catch (Refused refusal) {
+              answer.completeExceptionally(refusal);
+            }
+          });
           return answer;
         });
   }

@@ -2,6 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
+import feedshift.consensus.Retention;
 import feedshift.core.LogApi.Append;
 import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Disk;
@@ -38,6 +39,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Witnesses witnesses;
   private final IndexCheck indexCheck;
   private final Provenance provenance;
+  private final CarryOver carryOver;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -79,6 +81,7 @@ final class Replica implements ReplicatedLog.Listener {
     indexCheck = new IndexCheck(partition, loop, folder, this::log, recent.committed());
     provenance = new Provenance(partition, loop, this::log, recent, witnesses, indexCheck);
     LogReader reader = new LogReader(this::log, recent);
+    carryOver = new CarryOver(partition, loop, recent, reader);
     lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
     directory = new DirectoryKeeper(partition, folder, recent, reader);
     ranges =
@@ -92,26 +95,27 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   void join(RaftGroups groups, int[] members) {
+    Retention retention = diskBudget.start();
     joined.complete(
         groups.open(
             partition.number(),
             members,
             loop,
             folder.folder("raft"),
-            diskBudget.start(),
+            retention,
             recent.committed().index(),
             this));
-    loop.execute(() -> loop.every(TICK, this::tick));
+    loop.execute(() -> loop.every(TICK, () -> tick(retention)));
     loop.execute(() -> loop.every(DIRECTORY_TICK, () -> directory.keepUp(ownWrites.isReady())));
   }
 
   OwnWritesService ownWrites() {
-    provenance.requireServing();
+    requireWhole();
     return ownWrites;
   }
 
   Lookups lookups() {
-    provenance.requireServing();
+    requireWhole();
     return lookups;
   }
 
@@ -122,8 +126,21 @@ final class Replica implements ReplicatedLog.Listener {
 
   /** The ranges, for a call from the other data center. */
   RangeService rangesAbroad() {
+    requireWhole();
     provenance.requireLinked();
     return ranges;
+  }
+
+  /**
+   * A read asks two replicas how far the log reaches, and one of any two held each acknowledged
+   * event. So no read is answered before that event is carried over.
+   */
+  private void requireWhole() {
+    provenance.requireServing();
+    if (carryOver.isPending()) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "the replica is saving its events from before the refill");
+    }
   }
 
   /** Safe on any thread. */
@@ -156,6 +173,7 @@ final class Replica implements ReplicatedLog.Listener {
 
   boolean isReady() {
     return provenance.isServing()
+        && !carryOver.isPending()
         && ownWrites.isReady()
         && indexKeeper.isComplete()
         && directory.isReady()
@@ -168,7 +186,11 @@ final class Replica implements ReplicatedLog.Listener {
     if (!isLeading()) {
       throw notLeader();
     }
-    provenance.requireServing();
+    if (isRestore) {
+      provenance.requireServing();
+    } else {
+      requireWhole();
+    }
     Inbox.Request request =
         new Inbox.Request(
             SizedEvents.checked(append.events(), partition),
@@ -273,7 +295,7 @@ final class Replica implements ReplicatedLog.Listener {
     }
   }
 
-  private void tick() {
+  private void tick(Retention retention) {
     waiters.wake();
     if (inquiry != null && inquiry.hasReported()) {
       inquiry.stop();
@@ -282,6 +304,9 @@ final class Replica implements ReplicatedLog.Listener {
       inquiry.report();
     }
     provenance.tick(isLeading(), isFilled);
+    if (provenance.isServing()) {
+      carryOver.startOnce(provenance.lineage(), retention);
+    }
     if (isLeading() && !isFilled && provenance.isRefilling()) {
       startCopyBack();
     } else if (copyBack != null && provenance.isServing()) {

@@ -18,8 +18,9 @@ public record Method<Q, R>(
     boolean storeRead,
     @Nullable Method<Q, R> inVersion1) {
   /**
-   * The calls that cross between data centers and have not changed since release 0.1.0:
-   * mirror_pull, saved, visible, home_cuts, trailing and admin_relay.
+   * The calls that cross between data centers and that release 0.1.0 understands: mirror_pull,
+   * saved, visible, home_cuts, trailing and admin_relay. The request of visible has gained a last
+   * field, which that release leaves unread.
    */
   private static final Set<Integer> SHARED_WITH_VERSION_1 = Set.of(24, 25, 40, 46, 47, 95);
 
@@ -31,7 +32,8 @@ public record Method<Q, R>(
   public static <Q, R> Method<Q, R> of(int id, String name, Class<Q> request, Class<R> answer) {
     Method<Q, R> inVersion1 =
         SHARED_WITH_VERSION_1.contains(id)
-            ? new Method<>(id, name, Codec.of(request), Codec.of(answer), false, null)
+            ? new Method<>(
+                id, name, Codec.of(request).paddedWithZeros(1), Codec.of(answer), false, null)
             : null;
     return new Method<>(
         id, name, Codec.ofMessage(request), Codec.ofMessage(answer), false, inVersion1);

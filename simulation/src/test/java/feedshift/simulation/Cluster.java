@@ -18,6 +18,7 @@ import feedshift.runtime.Method;
 import feedshift.simhost.SimObjectStore;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -169,11 +170,32 @@ final class Cluster {
 
   void refill(int[] running) {
     diary.note("refill");
-    var order = DcApi.RefillOrder.draw(world.random());
+    Dc source = layout.node(running[0]).dc().other();
+    var order = DcApi.RefillOrder.draw(world.random(), askControl(source, DcApi.STATE));
     for (int node : running) {
       world.call(readiness.length, node, DcApi.PREPARE_REFILL, order);
     }
     Arrays.stream(running).forEach(this::restart);
+  }
+
+  /** Does what {@code feedshift vouch} does. */
+  void vouch(Dc dc) {
+    diary.note("vouch for the " + dc);
+    askControl(dc, DcApi.VOUCH);
+  }
+
+  private <R> R askControl(Dc dc, Method<Method.None, R> method) {
+    List<R> answers = new ArrayList<>();
+    await(
+        () -> {
+          for (int node : answers.isEmpty() ? nodes(dc, Role.CONTROL) : new int[0]) {
+            clients.call(node, method, Method.NONE, CLIENT_TIMEOUT, answers::add, _ -> {});
+          }
+          return !answers.isEmpty();
+        },
+        CLIENT_TIMEOUT.multipliedBy(2),
+        () -> "control in the " + dc + " has no leader");
+    return answers.getFirst();
   }
 
   /** Marks a row node as drained in the cluster file. Running nodes keep the old file. */

@@ -56,6 +56,7 @@ class ForeignDataTest {
     saveRound(EAST);
     cluster.cutLink();
     restore(EAST, old);
+    cluster.vouch(EAST);
     app.save(
         EAST, App.each(0, 2 * USERS * CHECK_INS, id -> app.like(id % USERS, 1_000_000 + id, 1, 1)));
     world.heal();
@@ -279,16 +280,11 @@ class ForeignDataTest {
   }
 
   private List<SimDisk.Snapshot> snapshots(Dc dc) {
-    return Arrays.stream(cluster.nodes(dc)).mapToObj(node -> world.disk(node).snapshot()).toList();
+    return Disaster.snapshots(cluster, dc);
   }
 
   private void restore(Dc dc, List<SimDisk.Snapshot> disks) {
-    int[] nodes = cluster.nodes(dc);
-    cluster.kill(nodes);
-    for (int i = 0; i < nodes.length; i++) {
-      world.disk(nodes[i]).restore(disks.get(i));
-    }
-    cluster.start(nodes);
+    Disaster.restart(cluster, dc, disks);
   }
 
   /** From this moment on, with no time allowed for finding out. */

@@ -6,16 +6,21 @@ import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.VisibleQuery;
+import feedshift.core.Cut;
+import feedshift.runtime.Codec;
 import feedshift.runtime.Method;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Nodes of earlier releases must go on understanding what today's nodes send. */
-class MessageShapesTest {
+public class MessageShapesTest {
   private static final Path RECORDED = Path.of("src/test/resources/messages");
   private static final List<Field> METHODS =
       new ClassFileImporter()
@@ -34,7 +39,20 @@ class MessageShapesTest {
     List<Field> shared =
         METHODS.stream().filter(field -> MessageShapes.method(field).inVersion1() != null).toList();
     assertThat(MessageShapes.of(shared))
+        .map(line -> line.replace("Cut? raiseTo; long lineage;", "Cut? raiseTo;"))
         .containsExactlyElementsOf(Files.readAllLines(RECORDED.resolve("version-1.txt")));
+  }
+
+  public record FirstVisibleQuery(long known, @Nullable Cut raiseTo) {}
+
+  @Test
+  void theFirstReleaseAndTodaysReadEachOthersVisibleQuery() {
+    Codec<FirstVisibleQuery> first = Codec.of(FirstVisibleQuery.class);
+    Codec<VisibleQuery> today = ControlApi.VISIBLE.inVersion1().request();
+    assertThat(today.decode(first.encode(new FirstVisibleQuery(7, null))))
+        .isEqualTo(new VisibleQuery(7, null, 0));
+    assertThat(first.decode(today.encode(new VisibleQuery(7, null, 0))))
+        .isEqualTo(new FirstVisibleQuery(7, null));
   }
 
   /** Before a release, {@code -Dmessages.record} records today's shapes. */

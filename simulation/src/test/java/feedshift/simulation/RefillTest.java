@@ -2,17 +2,25 @@ package feedshift.simulation;
 
 import static feedshift.core.Dc.EAST;
 import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Disaster.snapshots;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import feedshift.core.ControlApi;
+import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
 import feedshift.core.Role;
+import feedshift.gateway.HubApi;
+import feedshift.runtime.Method;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +136,61 @@ class RefillTest {
         });
   }
 
+  /** The hub's cut has a far higher number than any of the new history. */
+  @Test
+  void aHubThatMissesTheRefillSpreadsNoOldCut() {
+    SimWorld world = new SimWorld(8);
+    Cluster cluster =
+        new Cluster(world, Shape.plain(HEAP).with(new Shape.Scale(0, 0, 0, 2)), new Diary(world));
+    App app = new App(cluster);
+    for (int id = 0; id < 200; id++) {
+      app.save(EAST, app.photo(AUTHOR, id));
+      world.runFor(Duration.ofMillis(50));
+    }
+    world.runFor(Duration.ofSeconds(3));
+    int[] hubs = cluster.nodes(EAST, Role.HUB);
+    int[] control = cluster.nodes(EAST, Role.CONTROL);
+    Arrays.stream(hubs).forEach(world::pause);
+    cluster.refill(
+        Arrays.stream(cluster.nodes(EAST)).filter(node -> !cluster.has(node, Role.HUB)).toArray());
+    assertThat(app.counter(EAST, OF_AUTHOR, "photos")).isEqualTo(200);
+    Arrays.stream(hubs).forEach(world::resume);
+    for (int id = 200; id < 220; id++) {
+      app.save(EAST, app.photo(AUTHOR, id));
+      world.runFor(Duration.ofMillis(500));
+      assertThat(app.once(EAST, App.read(COUNTERS)).json().path("photos").asInt(-1))
+          .isEqualTo(id + 1);
+    }
+
+    var query = new ControlApi.VisibleQuery(-1, null);
+    for (int replica : control) {
+      assertThat(world.call(hubs[0], replica, ControlApi.VISIBLE, query).number()).isLessThan(100);
+    }
+    assertThat(cluster.diary.text()).contains("its data center has been refilled");
+  }
+
+  @Test
+  void controlAndHubsRefuseCallersOfAnotherLineage() {
+    SimWorld world = new SimWorld(9);
+    Cluster cluster =
+        new Cluster(world, Shape.plain(HEAP).with(new Shape.Scale(0, 0, 0, 2)), new Diary(world));
+    int hub = cluster.nodes(EAST, Role.HUB)[0];
+    int leader = cluster.nodes(EAST, Role.CONTROL)[0];
+    long other = world.call(hub, leader, DcApi.STATE, Method.NONE).lineage() + 1;
+    Cut first = Cut.first(cluster.layout);
+    var raise =
+        new ControlApi.VisibleQuery(
+            0, new Cut(5_000_000, first.positions(), first.epochs()), other);
+    var report = new ControlApi.StoreReport(-1, -1, List.of(), 0, 0, other);
+
+    assertThat(
+            List.<ThrowingCallable>of(
+                () -> world.call(hub, leader, ControlApi.VISIBLE, raise),
+                () -> world.call(leader, hub, HubApi.VISIBLE, raise),
+                () -> world.call(hub, leader, ControlApi.FOLLOW, report)))
+        .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("of this history"));
+  }
+
   @Test
   void eachSideInTurnAndOneTwiceOver() {
     Scenario.play(
@@ -174,10 +237,11 @@ class RefillTest {
 
     cluster.refill(WEST);
     cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(3));
     for (Dc dc : Dc.values()) {
       assertThat(app.feed(dc, OF_AUTHOR + "/posts"))
           .extracting(entry -> entry.get("id").asString())
-          .containsExactly("1");
+          .containsExactly("2", "1");
     }
   }
 
@@ -232,12 +296,6 @@ class RefillTest {
     Arrays.stream(cluster.nodes(dc)).forEach(node -> cluster.world.disk(node).wipe());
     cluster.start(cluster.nodes(dc));
     cluster.world.runFor(Duration.ofMillis(100));
-  }
-
-  private static List<SimDisk.Snapshot> snapshots(Cluster cluster, Dc dc) {
-    return Arrays.stream(cluster.nodes(dc))
-        .mapToObj(node -> cluster.world.disk(node).snapshot())
-        .toList();
   }
 
   private static void restore(

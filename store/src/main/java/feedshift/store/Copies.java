@@ -1,5 +1,6 @@
 package feedshift.store;
 
+import feedshift.core.DcState;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
 import feedshift.runtime.DamagedData;
@@ -30,6 +31,7 @@ final class Copies {
 
   private boolean hasOpenedSaved;
   private IntToLongFunction ownerOfShard = _ -> Mark.NOBODY;
+  private volatile long lineage = DcState.UNKNOWN_LINEAGE;
 
   Copies(Loop loop, Layout layout, Supplier<Storage> storages) {
     this.loop = loop;
@@ -67,7 +69,13 @@ final class Copies {
 
   /** Says whose the copies must be. Call it before the first is opened. */
   void belongTo(long lineage, int node) {
+    this.lineage = lineage;
     ownerOfShard = shard -> Mark.ownerOf(lineage, node, shard);
+  }
+
+  /** Safe on any thread. */
+  long lineage() {
+    return lineage;
   }
 
   /**

@@ -2,6 +2,7 @@ package feedshift.store;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.DcState;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +53,7 @@ final class Relays implements ChangeSource {
   private final Layout layout;
   private final LogClient log;
   private final Throttle throttle;
+  private final LongSupplier lineage;
   private final Peers peers;
   private final int[] allShards;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
@@ -60,7 +63,9 @@ final class Relays implements ChangeSource {
   private int fetches;
   private long lastAsked;
 
-  Relays(Host host, Loop loop, Layout layout, LogClient log, Throttle throttle) {
+  Relays(
+      Host host, Loop loop, Layout layout, LogClient log, Throttle throttle, LongSupplier lineage) {
+    this.lineage = lineage;
     this.throttle = throttle;
     this.host = host;
     this.loop = loop;
@@ -75,6 +80,7 @@ final class Relays implements ChangeSource {
     host.serve(
         StoreApi.RELAY,
         (_, query) -> {
+          DcState.requireLineage(query.lineage(), lineage.getAsLong());
           CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
           loop.execute(() -> serve(query, answer));
           return answer;
@@ -110,7 +116,13 @@ final class Relays implements ChangeSource {
     loop.call(
         relay,
         StoreApi.RELAY,
-        query,
+        new LogApi.ChangesQuery(
+            query.partition(),
+            query.from(),
+            query.to(),
+            query.shards(),
+            query.replay(),
+            lineage.getAsLong()),
         TIMEOUT,
         onChanges,
         refusal -> {

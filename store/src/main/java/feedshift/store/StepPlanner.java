@@ -39,7 +39,7 @@ final class StepPlanner {
     this.log = log;
     this.throttle = throttle;
     host = node.host();
-    relays = new Relays(host, node.loop(), node.layout(), log, throttle);
+    relays = new Relays(host, node.loop(), node.layout(), log, throttle, copies::lineage);
   }
 
   /** A step for copies that stand at the same positions. */

@@ -101,7 +101,7 @@ class RelaysTest {
     Throttle throttle = new Throttle(host);
     throttle.setPace(pace, false);
     Relays relays =
-        new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), throttle);
+        new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), throttle, () -> 2);
     List<Long> received = new ArrayList<>();
     world.after(
         Duration.ofSeconds(1), () -> loop.execute(() -> fetch(relays, shard, place(0), received)));

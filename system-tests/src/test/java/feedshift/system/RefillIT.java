@@ -54,6 +54,53 @@ class RefillIT {
     }
   }
 
+  @Test
+  void aDataCenterOnOldDisksWaitsAndLosesNothingOnceVouchedFor(
+      @TempDir Path dir, @TempDir Path old) {
+    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
+      List<JsonNode> west =
+          cluster
+              .file()
+              .path("nodes")
+              .valueStream()
+              .filter(node -> node.path("dc").asString().equals("west"))
+              .toList();
+      for (JsonNode node : west) {
+        cluster.kill(node.path("name").asString());
+        Shell.run(
+                "cp",
+                "-r",
+                node.path("data_dir").asString(),
+                old.resolve(node.path("name").asString()))
+            .succeeded();
+      }
+      cluster.command("local", "up").succeeded();
+      ObjectNode mirrored = checkin(newId());
+      cluster.west().save(List.of(mirrored)).ok();
+      eventually(() -> cluster.east().get(pathOf(mirrored)).is(200));
+
+      cluster.partition();
+      for (JsonNode node : west) {
+        String folder = node.path("data_dir").asString();
+        cluster.kill(node.path("name").asString());
+        Shell.run("rm", "-r", folder).succeeded();
+        Shell.run("mv", old.resolve(node.path("name").asString()), folder).succeeded();
+      }
+      cluster.command("local", "up").failed(1, "feedshift vouch --dc west");
+      cluster.command("vouch", "--dc", "west").succeeded();
+      cluster.command("local", "up").succeeded();
+      ObjectNode onlyInTheWest = checkin(newId());
+      cluster.west().save(List.of(onlyInTheWest)).ok();
+
+      cluster.heal();
+      cluster.command("refill", "--dc", "west").succeeded();
+      for (ObjectNode event : List.of(mirrored, onlyInTheWest)) {
+        cluster.west().get(pathOf(event)).is(200);
+        eventually(() -> cluster.east().get(pathOf(event)).is(200));
+      }
+    }
+  }
+
   /** Leaves only the marker that {@code --new-cluster} writes. */
   private static void wipeAndMarkAsNew(Path folder) throws IOException {
     try (var entries = Files.list(folder)) {

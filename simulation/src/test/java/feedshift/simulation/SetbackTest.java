@@ -1,0 +1,174 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing acknowledged is lost while a disk still has it. */
+class SetbackTest {
+  private static final String FIRST_POST = OF_AUTHOR + "/posts/0";
+
+  private final SimWorld world = new SimWorld(11);
+  private final Cluster cluster = new Cluster(world, Shape.plain(32 << 10), new Diary(world));
+  private final App app = new App(cluster);
+
+  @Test
+  void aSideThatRestartsDuringAPartitionWaitsForTheOther() {
+    savePhotos(0, 100);
+    cluster.cutLink();
+    cluster.kill(cluster.nodes(WEST));
+    cluster.start(cluster.nodes(WEST));
+    assertWestWaits();
+
+    world.heal();
+    cluster.awaitReady(Duration.ofSeconds(10));
+    assertPhotosInBoth(100);
+  }
+
+  /** Any one control node that keeps running knows that the disks have not gone back. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSideThatRestartsInPartsServesThroughAPartition(int spared) {
+    cluster.cutLink();
+    int survivor = cluster.nodes(WEST, Role.CONTROL)[spared];
+    int[] others = Arrays.stream(cluster.nodes(WEST)).filter(node -> node != survivor).toArray();
+    int photos = 0;
+    for (int[] nodes : List.of(others, new int[] {survivor}, others)) {
+      cluster.kill(nodes);
+      cluster.start(nodes);
+      savePhotos(photos++, 1);
+      assertThat(app.counter(WEST, OF_AUTHOR, "photos")).isEqualTo(photos);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesTakenOnDisksThatWentBackSurviveTheRefill(boolean crashes) {
+    savePhotos(0, 100);
+    List<SimDisk.Snapshot> old = Disaster.snapshots(cluster, WEST);
+    savePhotos(100, 200);
+    app.save(WEST, app.delete(AUTHOR, 5000, 0));
+    world.runFor(Duration.ofSeconds(2));
+    cluster.cutLink();
+    Disaster.restart(cluster, WEST, old);
+    assertWestWaits();
+
+    cluster.vouch(WEST);
+    savePhotos(300, 100);
+    world.heal();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.once(WEST, App.read("/readyz")).text()).contains("feedshift refill");
+    cluster.refill(WEST);
+    app.watch(
+        WEST,
+        OF_AUTHOR + "/counters",
+        (reply, _) -> {
+          if (!reply.isUnknown()) {
+            assertThat(reply.json().get("photos").asInt()).isEqualTo(400);
+          }
+        });
+    if (crashes) {
+      crashLogsAsTheyCarryOver();
+    }
+    cluster.awaitReady(Duration.ofSeconds(30));
+
+    assertPhotosInBoth(400);
+    for (Dc dc : Dc.values()) {
+      assertThat(app.get(dc, FIRST_POST).status()).isEqualTo(410);
+    }
+  }
+
+  /** The last entry is acknowledged before its log says that it is committed. */
+  @Test
+  void oneLogDiskIsEnoughAndSoAreTwoRefills() {
+    savePhotos(0, 100);
+    cluster.cutLink();
+    savePhotos(100, 100);
+    cluster.kill(cluster.nodes(WEST));
+    int spared = cluster.nodes(WEST, Role.LOG)[2];
+    Arrays.stream(cluster.nodes(WEST))
+        .filter(node -> node != spared)
+        .forEach(node -> world.disk(node).wipe());
+    world.heal();
+    cluster.start(cluster.nodes(WEST));
+    cluster.refill(WEST);
+    world.runFor(Duration.ofMillis(1500));
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(30));
+
+    assertPhotosInBoth(200);
+  }
+
+  @Test
+  void anotherClustersEventsAreNotCarriedOver() {
+    Folders namesake = Folders.ofNamesake(cluster, 100);
+    savePhotos(0, 100);
+    cluster.kill(cluster.nodes(WEST));
+    for (int node : cluster.nodes(WEST)) {
+      world.disk(node).wipe();
+      namesake.files().copyTo(cluster.layout.node(node), world.disk(node));
+    }
+    cluster.start(cluster.nodes(WEST));
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(30));
+
+    assertPhotosInBoth(100);
+    assertThat(IntStream.range(0, 8))
+        .allMatch(user -> app.counter(WEST, "/v1/users/" + user, "checkins") == 0);
+  }
+
+  /**
+   * The power fails at the next few writes, once the refill is about to let the log take events.
+   */
+  private void crashLogsAsTheyCarryOver() {
+    world.runUntil(
+        () -> cluster.diary.text().contains("has the log again"), Duration.ofSeconds(20));
+    int[] logs = cluster.nodes(WEST, Role.LOG);
+    Arrays.stream(logs).forEach(node -> world.disk(node).cutPowerAfter(3));
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(Arrays.stream(logs)).anyMatch(node -> !world.isUp(node));
+    Arrays.stream(logs).forEach(node -> world.disk(node).cutPowerAfter(Long.MAX_VALUE));
+    cluster.start(logs);
+  }
+
+  private void savePhotos(int from, int count) {
+    app.save(WEST, App.each(from, count, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(3));
+  }
+
+  private void assertWestWaits() {
+    long end = world.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (world.nanoTime() < end) {
+      for (Http.Call call :
+          List.of(App.read(FIRST_POST), App.write(List.of(app.like(1, 1, AUTHOR, 0))))) {
+        assertThat(app.once(WEST, call).status()).isIn(0, 503);
+      }
+      world.runFor(Duration.ofMillis(250));
+    }
+    Http.Reply ready = app.once(WEST, App.read("/readyz"));
+    assertThat(ready.status()).isEqualTo(503);
+    assertThat(ready.text()).contains("feedshift vouch --dc west");
+    assertThat(app.get(EAST, OF_AUTHOR + "/counters").status()).isEqualTo(200);
+  }
+
+  private void assertPhotosInBoth(int photos) {
+    world.runFor(Duration.ofSeconds(3));
+    for (Dc dc : Dc.values()) {
+      assertThat(app.counter(dc, OF_AUTHOR, "photos")).isEqualTo(photos);
+    }
+  }
+}

@@ -246,7 +246,8 @@ final class Saboteur {
   private void loseAndRefill(String dc) throws IOException {
     int number = Call.DATA_CENTERS.indexOf(dc);
     List<ClusterFile.Node> all = nodes.all().stream().filter(node -> node.dc().equals(dc)).toList();
-    boolean goesBack = random.nextBoolean();
+    boolean goesBack = random.nextInt(3) > 0;
+    boolean goesOn = goesBack && random.nextBoolean();
     if (goesBack) {
       restart(
           Kind.KILL_GROUP,
@@ -264,9 +265,6 @@ final class Saboteur {
       cluster.run("partition", List.of());
       pause(500, 2000);
       nodes.kill(all);
-      Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number);
-      recorder.add(loss);
-      cluster.run("heal", List.of());
       for (ClusterFile.Node node : all) {
         if (goesBack) {
           DiskDamage.copy(oldCopy(node), nodes.dataDir(node));
@@ -274,9 +272,16 @@ final class Saboteur {
           DiskDamage.wipe(nodes.dataDir(node));
         }
       }
+      Setback setback = goesOn ? Setback.goOn(cluster, nodes, recorder, all) : null;
+      Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number);
+      recorder.add(loss);
+      cluster.run("heal", List.of());
       copied.removeAll(all); // after the refill they are foreign, and not merely old
       nodes.refill(dc);
       nodes.awaitReady();
+      if (setback != null) {
+        log.accept("kept all " + setback.requireKept() + " writes that it took on old disks");
+      }
       clients.repeatAfter(loss);
     } finally {
       recorder.add(

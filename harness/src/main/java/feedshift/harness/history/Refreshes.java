@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** A few screens, each of which reads a feed's first page and then keeps refreshing it. */
 final class Refreshes {
   private static final int SCREENS = 4;
-  private static final int REFRESHES_OF_A_SCREEN = 30;
+  private static final int CALLS_OF_A_SCREEN = 50;
 
   /** The next call of a chain, and the {@code top} that it will keep once this refresh ends. */
   private record Screen(Call.Chain chain, String path, String newTop) {}
@@ -34,7 +34,7 @@ final class Refreshes {
 
   void answered(Exchange exchange, Call.Chain chain) {
     Screen screen = Objects.requireNonNull(out.remove(chain.id()));
-    if (idle.size() >= SCREENS) {
+    if (idle.size() >= SCREENS || random.nextInt(CALLS_OF_A_SCREEN) == 0) {
       return;
     }
     if (exchange.reply().isUnknown()) {
@@ -46,7 +46,7 @@ final class Refreshes {
     var nextPage = FinalReads.nextPage(exchange).filter(_ -> screen.path.contains("newer_than"));
     if (nextPage.isPresent()) {
       idle.addFirst(new Screen(chain, nextPage.get(), top));
-    } else if (exchange.reply().status() == 200 && random.nextInt(REFRESHES_OF_A_SCREEN) > 0) {
+    } else if (exchange.reply().status() == 200) {
       idle.add(
           top.isEmpty()
               ? screen

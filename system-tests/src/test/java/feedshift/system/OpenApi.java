@@ -37,7 +37,11 @@ final class OpenApi {
     String what = "the documented %d of %s %s".formatted(answer.status(), method, path);
     JsonNode response = resolved(operation.path("responses").path("" + answer.status()));
     assertThat(response.isObject()).as(what).isTrue();
-    response.path("headers").propertyNames().forEach(answer::header);
+    response
+        .path("headers")
+        .propertyStream()
+        .filter(header -> resolved(header.getValue()).path("required").asBoolean(false))
+        .forEach(header -> answer.header(header.getKey()));
     String type = answer.header("Content-Type").replaceFirst(";.*", "");
     assertThat(response.path("content").propertyNames()).as(what).contains(type);
     if (type.equals(Gateway.JSON) || type.equals("application/problem+json")) {

@@ -26,8 +26,7 @@ record HoldUp(
     List<Exchange> held =
         history.exchanges().stream()
             .filter(exchange ->
-                !exchange.call().needsAdminToken()
-                    && (exchange.call().isWrite() || exchange.call().session() == null))
+                !exchange.call().needsAdminToken() && !exchange.call().mayWaitForOtherSide())
             .filter(exchange ->
                 exchange.reply().isUnknown() || exchange.end() - exchange.start() > SLOW)
             .sorted(Comparator.comparingLong(Exchange::start))

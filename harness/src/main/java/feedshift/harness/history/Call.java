@@ -74,9 +74,9 @@ public record Call(
     return new Call(dc, path, body, headers, session, isFinal, of);
   }
 
-  /** Such a page includes what the page before it did, as if the two were in a session. */
-  boolean continuesRefresh() {
-    return chain != null && path.contains("cursor=");
+  /** Whether it is a read that must include an earlier call, as in a session or in mid-refresh. */
+  public boolean mayWaitForOtherSide() {
+    return !isWrite() && (session != null || (chain != null && path.contains("cursor=")));
   }
 
   Call asFinal() {

@@ -53,8 +53,7 @@ public record Fault(String kind, Reach reach, long start, long end, @Nullable In
     if (exchange.end() < start) {
       return false;
     }
-    Call call = exchange.call();
-    if (separates() && (call.continuesRefresh() || (call.session() != null && !call.isWrite()))) {
+    if (separates() && exchange.call().mayWaitForOtherSide()) {
       return exchange.start() <= caughtUp();
     }
     return reach != Reach.PARTITION && hits(exchange) && exchange.start() <= end + RECOVERY;

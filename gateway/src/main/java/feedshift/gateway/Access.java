@@ -47,8 +47,7 @@ final class Access {
       accepted = Accepted.by(node.layout().config());
     }
     String hash = Token.hash(header.substring(SCHEME.length()).strip());
-    Token own = node.ownToken();
-    Token token = own != null && own.sha256().equals(hash) ? own : accepted.byHash().get(hash);
+    Token token = accepted.byHash().get(hash);
     if (token == null) {
       throw new Problem(401, "the token is wrong");
     }

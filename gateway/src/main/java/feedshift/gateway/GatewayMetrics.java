@@ -118,10 +118,6 @@ final class GatewayMetrics {
     }
   }
 
-  long pagesServed() {
-    return (long) requests.labelValues(Kind.PAGE.label, "200").get();
-  }
-
   /** The latencies and outcomes since the last call. */
   GatewayReport takeReport() {
     return new GatewayReport(

@@ -6,7 +6,6 @@ import feedshift.core.DcState;
 import feedshift.core.DcWatch;
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import feedshift.core.Token;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
@@ -39,7 +38,6 @@ public final class GatewayNode {
   private final DcWatch watch;
   private final AtomicReference<Cut> safeCut;
   private volatile long cutReadNanos;
-  private volatile @Nullable Token ownToken;
   private volatile int checksWithoutFreshCut;
 
   private GatewayNode(Host host, Loop loop, Layout layout) {
@@ -168,15 +166,6 @@ public final class GatewayNode {
 
   void cutWasRead() {
     cutReadNanos = host.nanoTime();
-  }
-
-  /** Accepts a token with which this process reads from itself, since it knows no app's. */
-  void acceptOwnToken(String text) {
-    ownToken = Token.of("rehearsal", Token.Scope.APP, text);
-  }
-
-  @Nullable Token ownToken() {
-    return ownToken;
   }
 
   Host host() {

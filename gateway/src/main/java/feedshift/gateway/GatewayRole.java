@@ -6,7 +6,6 @@ import feedshift.core.Layout;
 import feedshift.host.NettyLoop;
 import feedshift.host.RealHost;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,7 +13,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -68,26 +66,15 @@ public final class GatewayRole {
     AdminRelay.serve(host, loops.getFirst(), servers.getFirst().gateway);
     ClusterConfig.Node self = layout.node(host.node());
     listen(shared, servers, self.servesHttps() ? host::secureHttp : _ -> {}, address(self));
-    if (host.gainsFromRehearsal()) {
-      Rehearsal.start(
-          node,
-          shared,
-          () ->
-              listen(
-                  shared,
-                  servers,
-                  _ -> {},
-                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
-    }
     return new GatewayRole(node);
   }
 
-  private static Channel listen(
+  private static void listen(
       NettyLoop loop,
       List<HttpConnections> servers,
       Consumer<SocketChannel> secure,
       InetSocketAddress address) {
-    return new ServerBootstrap()
+    new ServerBootstrap()
         .group(loop.eventLoop())
         .channel(NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -95,8 +82,7 @@ public final class GatewayRole {
         .handler(new Acceptor(servers, secure))
         .childHandler(new ChannelInboundHandlerAdapter())
         .bind(address)
-        .syncUninterruptibly()
-        .channel();
+        .syncUninterruptibly();
   }
 
   public boolean isReady() {

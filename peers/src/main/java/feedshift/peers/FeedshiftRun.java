@@ -88,7 +88,7 @@ final class FeedshiftRun {
     Tasks.await("the events to show", () -> status().path("visible_events").asLong() >= events);
   }
 
-  /** New gateways rehearse reads once there are posts, which is no cost of the move. */
+  /** What the load leaves to do in the background is no cost of the move. */
   private void awaitQuiet() {
     Tasks.await(
         "the cluster to settle after the load",

@@ -67,7 +67,7 @@ class AdvancerTest {
   }
 
   @Test
-  void aListReplayLeavesNothingForTheFirstLiveStepToFold() {
+  void aListReplayLeavesNothingForTheFirstLiveStepToFree() {
     run(Role.LIST, SHARDS, 300);
     for (Copy copy : copies.all()) {
       assertThat(copy.store.read(copy.store.version() - 1)).isNull();

@@ -48,7 +48,7 @@ final class TableScan {
     snapshot.scan(FeedTables.SHARED_POSTS, this::addShared, pacer);
   }
 
-  /** Takes what gives each row its sum, or {@link #LEFT_OUT}. It is asked once for each row. */
+  /** Takes what gives each row its sum, or {@link #LEFT_OUT}. It may be asked again for a row. */
   void add(Table table, LongToIntFunction sumOfRow) {
     boolean isFeed = table.merger() instanceof Table.RowMerger;
     boolean isHome = table.equals(FeedTables.HOME);

@@ -140,7 +140,7 @@ final class Workload {
         : inHistory(Mix.LIVE.kindAt(live)) + 2 * Mix.LIVE.rankAt(live) + dc;
   }
 
-  private long positionOf(Kind kind, long number) {
+  long positionOf(Kind kind, long number) {
     long live = number - inHistory(kind);
     return live < 0
         ? Mix.HISTORY.positionOf(kind, number / 2)

@@ -27,7 +27,7 @@ public final class Header {
   /** The post's {@link RestaurantTag}. */
   public int tag;
 
-  void write(Kind kind, long author, long time, long id, int tag, ByteWriter out) {
+  public void write(Kind kind, long author, long time, long id, int tag, ByteWriter out) {
     out.putLong(author).putLong(id).putInt(kind.ordinal() << RestaurantTag.BITS | tag);
     out.putSignedVarLong(time - this.time);
     this.time = time;

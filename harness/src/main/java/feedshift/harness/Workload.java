@@ -159,6 +159,10 @@ final class Workload {
     return userIds.id(user);
   }
 
+  long userWithId(long id) {
+    return userIds.number(id);
+  }
+
   long restaurantId(int restaurant) {
     return restaurantIds.id(restaurant);
   }

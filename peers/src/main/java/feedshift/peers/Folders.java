@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Sizes and deletes folders. */
-final class Folders {
+public final class Folders {
   private Folders() {}
 
   static long bytes(Path folder) {
@@ -18,7 +18,7 @@ final class Folders {
         .sum();
   }
 
-  static void delete(Path folder) {
+  public static void delete(Path folder) {
     try {
       for (Path file : contents(folder).reversed()) {
         Files.delete(file);

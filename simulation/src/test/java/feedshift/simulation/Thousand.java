@@ -4,40 +4,16 @@ import feedshift.cli.DefaultPlan;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Role;
-import feedshift.simhost.SimWorld;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Moves the cluster that {@code deploy} makes of 1,000 one-core machines, under the full rates, and
- * counts its messages: {@code Thousand [PERCENT_OF_TRAFFIC [no-hubs]]}. Nodes here take no time to
- * work, so it predicts no latency. Only the east is counted, so only the east is read.
+ * counts its messages: {@code Thousand [PERCENT_OF_TRAFFIC [no-hubs]]}.
  */
 final class Thousand {
   private static final int MACHINES_IN_A_DC = 500;
-  private static final int READERS = 600;
-  private static final int FOLLOWS = 50;
-  private static final int USERS = 1_000_000;
-  private static final int WRITES_PER_SECOND = 6400;
-  private static final int EVENTS_IN_A_WRITE = 23;
-  private static final int PAGES_PER_SECOND = 10_000;
-  private static final int COUNTERS_PER_SECOND = 5000;
-  private static final Duration PHASE = Duration.ofMillis(800);
 
-  private final SimWorld world = new SimWorld(1);
-  private final SplittableRandom random = world.random().split();
-  private final Map<Integer, Integer> statuses = new TreeMap<>();
-  private final Cluster cluster;
-  private final App app;
-  private long nextId = 2;
-
-  /** The part of the full rates that is being sent. */
-  private double share;
+  private final FullLoad load;
 
   private Thousand(boolean hasHubs) {
     ClusterConfig config =
@@ -45,39 +21,13 @@ final class Thousand {
             IntStream.range(0, 2 * MACHINES_IN_A_DC)
                 .mapToObj(n -> "n" + n + " " + Dc.values()[n / MACHINES_IN_A_DC] + " 1")
                 .toList());
-    ClusterConfig withKnownTokens =
-        new ClusterConfig(
-            ClusterConfig.FORMAT,
-            "app",
-            "admin",
-            "secret",
-            config.partitions(),
-            config.sharding(),
-            config.rowCopies(),
-            config.cutIntervalMs(),
-            0,
-            0,
-            config.nodes().stream()
-                .filter(node -> hasHubs || !node.roles().contains(Role.HUB))
-                .toList());
-    // The cluster file gives the nodes, so the shape gives only the machines and the delays.
-    Shape shape =
-        new Shape(
-            0,
-            0,
-            0,
-            0,
-            0,
-            false,
-            1,
-            16 << 20,
-            config.cutIntervalMs(),
-            Duration.ofMillis(60),
-            Duration.ofMillis(5),
-            Duration.ofMillis(40));
-    System.out.println(config.shape() + ", a cut every " + config.cutIntervalMs() + " ms");
-    cluster = new Cluster(world, shape, withKnownTokens, new Diary(world));
-    app = new App(cluster);
+    load =
+        new FullLoad(
+            config.withNodes(
+                config.nodes().stream()
+                    .filter(node -> hasHubs || !node.roles().contains(Role.HUB))
+                    .toList()),
+            1);
   }
 
   public static void main(String[] args) {
@@ -85,81 +35,21 @@ final class Thousand {
   }
 
   private void run(double peak) {
-    share = peak;
-    save(Dc.EAST, App.each(1, READERS, user -> app.review(user, 1, "good")));
-    save(
-        Dc.WEST,
-        App.each(
-            0,
-            READERS * FOLLOWS,
-            n ->
-                app.follow(
-                    1 + n / FOLLOWS, nextId++, 1 + (n / FOLLOWS + 1 + n % FOLLOWS) % READERS)));
-    world.runFor(PHASE);
-    count("idle", () -> world.runFor(PHASE));
-    for (Dc dc : Dc.values()) {
-      repeat(dc, WRITES_PER_SECOND, () -> App.write(App.each(0, EVENTS_IN_A_WRITE, _ -> event())));
-    }
-    repeat(Dc.EAST, PAGES_PER_SECOND, () -> App.read("/v1/users/" + reader() + "/feed"));
-    repeat(Dc.EAST, COUNTERS_PER_SECOND, () -> App.read("/v1/users/" + user() + "/counters"));
-    world.runFor(Duration.ofMillis(500));
-    count("baseline", () -> world.runFor(PHASE));
-    Operator operator = new Operator(cluster);
-    // Seconds more of the full traffic, on every copy, would not fit one process.
-    share = peak / 20;
-    count("move, at a twentieth of the traffic", () -> operator.reach("start", "moved"));
-    share = peak;
-    world.runFor(Duration.ofMillis(500));
-    count("after", () -> world.runFor(PHASE));
-  }
-
-  /** One in twenty is a post, and one in fifty a follow. */
-  private String event() {
-    int percent = random.nextInt(100);
-    long actor = user();
-    return percent < 5
-        ? app.checkin(actor, nextId++, user())
-        : percent < 7
-            ? app.follow(actor, nextId++, actor + user())
-            : app.like(actor, nextId++, reader(), 1);
-  }
-
-  private void save(Dc dc, List<String> events) {
-    for (int from = 0; from < events.size(); from += App.BATCH) {
-      Http.Reply reply =
-          app.answer(
-              dc, App.write(events.subList(from, Math.min(events.size(), from + App.BATCH))));
-      if (reply.status() != 200) {
-        throw new AssertionError(reply.text());
-      }
-    }
+    Runnable phase = () -> load.world.runFor(FullLoad.PHASE);
+    count("idle", phase);
+    load.start(peak, Dc.values());
+    count("baseline", phase);
+    count("move, at a twentieth of the traffic", load::move);
+    load.settle();
+    count("after", phase);
   }
 
   private void count(String phase, Runnable work) {
-    Census census = new Census(cluster);
-    world.setTap(census);
-    statuses.clear();
+    Census census = new Census(load.cluster);
+    load.world.setTap(census);
+    load.statuses.clear();
     work.run();
     census.print(phase);
-    System.out.println("  answers by status: " + statuses);
-  }
-
-  private void repeat(Dc dc, double perSecond, Supplier<Http.Call> calls) {
-    int[] gateways = cluster.nodes(dc, Role.GATEWAY);
-    cluster.send(
-        gateways[random.nextInt(gateways.length)],
-        calls.get(),
-        reply -> statuses.merge(reply.status(), 1, Integer::sum));
-    world.after(
-        Duration.ofNanos((long) (random.nextExponential() * 1e9 / (share * perSecond))),
-        () -> repeat(dc, perSecond, calls));
-  }
-
-  private long reader() {
-    return 1L + random.nextInt(READERS);
-  }
-
-  private long user() {
-    return 1L + READERS + random.nextInt(USERS);
+    System.out.println("  answers by status: " + load.statuses);
   }
 }

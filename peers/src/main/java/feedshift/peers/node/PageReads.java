@@ -1,0 +1,205 @@
+package feedshift.peers.node;
+
+import feedshift.core.Counters.Subject;
+import feedshift.core.Cut;
+import feedshift.core.Event;
+import feedshift.core.FeedEntries;
+import feedshift.core.FeedKind;
+import feedshift.core.PostState;
+import feedshift.core.RestaurantTag;
+import feedshift.core.Sharding;
+import feedshift.core.StoreApi;
+import feedshift.core.StoreApi.GatherQuery;
+import feedshift.core.StoreApi.Gathered;
+import feedshift.peers.node.PageFile.Entry;
+import feedshift.peers.node.PageFile.Page;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Asks a node for its part of some pages as the gateways would, and checks every answer. The keys
+ * of several pages share a gather, so that calls are as large and as frequent as a whole node's.
+ */
+final class PageReads {
+  private static final int MOST_IN_FLIGHT = 32;
+  private static final int MOST_TOLD = 5;
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** The entries whose posts, authors and restaurants one gather asks for. */
+  private record Batch(List<Entry> posts, List<Entry> authors, List<Entry> restaurants) {
+    Batch() {
+      this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  final AtomicLong checked = new AtomicLong();
+  final AtomicLong wrong = new AtomicLong();
+
+  private final List<? extends Loop> gateways;
+  private final Sharding sharding;
+  private final Part part;
+  private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+  private int calls;
+
+  PageReads(List<? extends Loop> gateways, Sharding sharding, Part part) {
+    this.gateways = gateways;
+    this.sharding = sharding;
+    this.part = part;
+  }
+
+  /** Reads a range of the pages, at the rate at which a whole node's team gets them. */
+  void read(PageFile pages, int from, int to, Cut cut, double teamPagesPerSecond) {
+    long start = System.nanoTime();
+    Batch batch = new Batch();
+    for (int done = 0; done < to - from; done++) {
+      Page page = pages.get(from + done);
+      add(page, batch);
+      if (part.holds(sharding.feedsOf(page.reader()))) {
+        readFeed(page, cut);
+      }
+      long gathers = (long) ((done + 1) * part.share());
+      if (gathers > (long) (done * part.share())) {
+        gather(batch, cut);
+        batch = new Batch();
+        LockSupport.parkNanos(
+            start + (long) (gathers * 1e9 / teamPagesPerSecond) - System.nanoTime());
+      }
+    }
+    gather(batch, cut);
+    room.acquireUninterruptibly(MOST_IN_FLIGHT);
+    room.release(MOST_IN_FLIGHT);
+  }
+
+  private void add(Page page, Batch batch) {
+    Set<Long> asked = new HashSet<>();
+    for (Entry entry :
+        page.entries().subList(0, Math.min(PageFile.ENTRIES, page.entries().size()))) {
+      if (part.holds(sharding.contentOf(entry.key().author()))) {
+        batch.posts().add(entry);
+        if (asked.add(entry.key().author())) {
+          batch.authors().add(entry);
+        }
+      }
+      if (part.holds(sharding.contentOf(entry.restaurant())) && asked.add(entry.restaurant())) {
+        batch.restaurants().add(entry);
+      }
+    }
+  }
+
+  private void readFeed(Page page, Cut cut) {
+    long[] expected = new long[page.entries().size() * FeedEntries.WIDTH];
+    int index = 0;
+    for (Entry entry : page.entries()) {
+      var key = entry.key();
+      FeedEntries.set(expected, index++, key.time(), key.id(), key.author(), tag(entry));
+    }
+    var stretch = new StoreApi.Stretch(page.after(), PageFile.ENTRIES + 1);
+    call(
+        StoreApi.FEED,
+        new StoreApi.FeedQuery(
+            cut.number(), cut.epochs()[0], FeedKind.HOME, page.reader(), stretch, List.of()),
+        row -> expect(Arrays.equals(row.entries(), expected), "the feed of ", page.reader()));
+  }
+
+  private void gather(Batch batch, Cut cut) {
+    if (batch.posts().isEmpty() && batch.restaurants().isEmpty()) {
+      return;
+    }
+    GatherQuery query =
+        new GatherQuery(
+            cut.number(),
+            cut.epochs(),
+            batch.posts().stream()
+                .flatMapToLong(it -> LongStream.of(it.key().author(), it.key().id()))
+                .toArray(),
+            true,
+            batch.authors().stream().mapToLong(it -> it.key().author()).toArray(),
+            new long[0],
+            batch.restaurants().stream().mapToInt(this::tag).toArray(),
+            GatherQuery.MAX_BODY_BYTES);
+    call(StoreApi.GATHER, query, answer -> check(batch, answer));
+  }
+
+  private void check(Batch batch, Gathered answer) {
+    for (int i = 0; i < batch.posts().size(); i++) {
+      Entry entry = batch.posts().get(i);
+      Event post = i < answer.bodies().size() ? PostState.shown(answer.bodies().get(i)) : null;
+      expect(
+          post != null
+              && post.time() == entry.key().time()
+              && post.subject() == entry.restaurant()
+              && Arrays.hashCode(post.text()) == entry.text(),
+          "the post of ",
+          entry);
+    }
+    checkCounters(batch.posts(), answer.postCounters(), Subject.POST, Entry::postCounters);
+    checkCounters(batch.authors(), answer.userCounters(), Subject.USER, Entry::authorCounters);
+    Map<Long, Long> tagged = new HashMap<>();
+    for (int at = 0; at < answer.tagged().length; at += Gathered.TAGGED_WIDTH) {
+      tagged.put(answer.tagged()[at], hash(answer.tagged(), at + 1, Subject.RESTAURANT));
+    }
+    for (Entry entry : batch.restaurants()) {
+      Long found = tagged.get(entry.restaurant());
+      expect(found != null && found == entry.restaurantCounters(), "the restaurant of ", entry);
+    }
+  }
+
+  private void checkCounters(
+      List<Entry> entries, long[] found, Subject subject, ToLongFunction<Entry> expected) {
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      expect(
+          hash(found, i * subject.slots(), subject) == expected.applyAsLong(entry),
+          "counters of ",
+          entry);
+    }
+  }
+
+  private static long hash(long[] counters, int at, Subject subject) {
+    return Arrays.hashCode(Arrays.copyOfRange(counters, at, at + subject.slots()));
+  }
+
+  private int tag(Entry entry) {
+    return RestaurantTag.of(entry.restaurant(), sharding);
+  }
+
+  private <Q, R> void call(Method<Q, R> method, Q query, Consumer<R> check) {
+    room.acquireUninterruptibly();
+    Loop gateway = gateways.get(calls++ % gateways.size());
+    gateway.execute(() ->
+        gateway.call(
+            Rig.NODE,
+            method,
+            query,
+            TIMEOUT,
+            answer -> {
+              check.accept(answer);
+              room.release();
+            },
+            refusal -> {
+              expect(false, "a refusal: ", refusal);
+              room.release();
+            }));
+  }
+
+  private void expect(boolean isRight, String what, Object about) {
+    checked.incrementAndGet();
+    if (!isRight && wrong.incrementAndGet() <= MOST_TOLD) {
+      NodeBench.say("wrong: " + what + about);
+    }
+  }
+}

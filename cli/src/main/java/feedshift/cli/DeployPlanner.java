@@ -102,7 +102,9 @@ final class DeployPlanner {
     int copies = rowCopies != null ? rowCopies : ROW_COPIES;
     List<Machine> machines = assign(unassigned, copies);
     int content =
-        contentShards != null ? contentShards : ShardPlanner.contentShards(machines, copies);
+        contentShards != null
+            ? contentShards
+            : ShardPlanner.contentShards(machines, shards, copies);
     if (shards != null && shards <= content) {
       throw Failure.usage("--shards must be more than the " + content + " content shards");
     }
@@ -116,8 +118,7 @@ final class DeployPlanner {
             Secrets.next(),
             partitions != null ? partitions : choosePartitions(machines),
             new Sharding(
-                shards != null ? shards : ShardPlanner.feedShards(machines, copies) + content,
-                content),
+                shards != null ? shards : ShardPlanner.shards(machines, content, copies), content),
             copies,
             cutMs != null ? cutMs : chooseCutMs(machines),
             injectLatency ? INJECTED_LIST_MICROS : 0,

@@ -17,6 +17,7 @@ final class FullScale {
 
   private static final double FEEDS_GIB = 47;
   private static final double CONTENT_GIB = 13;
+  static final double CONTENT_SHARE = CONTENT_GIB / (FEEDS_GIB + CONTENT_GIB);
 
   /** A backfill's scratch files lie beside the copy. */
   private static final double PEAK_DISK_PER_DATA = 1.6;

@@ -40,14 +40,14 @@ final class NodeChanges {
   }
 
   /**
-   * Where content has nodes of its own, a further row node is for feeds unless it says otherwise.
+   * Where only some row nodes take content, a further one is for feeds unless it says otherwise.
    */
   private static Sharding.@Nullable Kind holds(
       ClusterConfig config, Machine machine, List<Role> roles) {
     boolean isDivided =
         config.nodes().stream()
             .filter(node -> node.dc() == machine.dc() && node.roles().contains(Role.ROW))
-            .anyMatch(node -> node.holds() == Sharding.Kind.CONTENT);
+            .anyMatch(node -> node.holds() != null);
     return machine.holds() == null && isDivided && roles.contains(Role.ROW)
         ? Sharding.Kind.FEEDS
         : machine.holds();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the number of shards, whether they are split, and which store nodes hold which kind. */
 final class ShardPlanner {
@@ -33,59 +34,102 @@ final class ShardPlanner {
 
   private ShardPlanner() {}
 
-  /** A cluster is split if a page would else gather from more nodes than a team has. */
-  static int contentShards(List<Machine> machines, int rowCopies) {
-    boolean isWide =
-        width(machines, Role.LIST, 1) > TEAM
-            || width(machines, Role.ROW, rowCopies) > TEAM
-            || machines.stream().anyMatch(machine -> machine.holds() != null);
-    return isWide ? TEAM : 0;
+  /**
+   * Splits the shards wherever a copy spans several nodes. Content gets about a quarter of them, so
+   * that they are a little smaller than the others, in a number that its nodes can share evenly.
+   */
+  static int contentShards(List<Machine> machines, @Nullable Integer shards, int rowCopies) {
+    int listWidth = width(machines, Role.LIST, 1);
+    int rowWidth = width(machines, Role.ROW, rowCopies);
+    if (Math.max(listWidth, rowWidth) > TEAM
+        || machines.stream().anyMatch(machine -> machine.holds() != null)) {
+      return TEAM;
+    }
+    int all = shards != null ? shards : evenShards(machines, rowCopies);
+    if (Math.max(listWidth, rowWidth) == 1 || all == 1) {
+      return 0;
+    }
+    return evenest(
+        Math.clamp((long) Math.ceil(all * FullScale.CONTENT_SHARE), 1, TEAM),
+        Math.clamp(all / 3, 1, TEAM),
+        contentWidth(Role.LIST, listWidth),
+        contentWidth(Role.ROW, rowWidth));
   }
 
   /**
-   * Sets nodes apart for content, in each store that can spare whole teams and whose nodes the
-   * operator has left open. In a smaller store, every node takes both kinds.
+   * Says which nodes take content, in each store whose nodes the operator has left open. A store
+   * that can spare whole teams sets them apart for it. In a store with only the fewest teams, the
+   * first nodes of each take it, beside fewer feeds.
    */
   static List<Machine> dedicate(List<Machine> machines, int contentShards, int rowCopies) {
     List<Machine> result = new ArrayList<>(machines);
     for (Dc dc : Dc.values()) {
       for (Role store : STORES) {
         List<Machine> nodes = of(machines, dc, store);
-        double share = store == Role.LIST ? LIST_SHARE_FOR_CONTENT : ROW_SHARE_FOR_CONTENT;
-        int least = Math.max(LEAST_OWN_TEAMS, store == Role.ROW ? rowCopies : 1);
-        if (share * nodes.size() < least * TEAM
-            || nodes.stream().anyMatch(node -> node.holds() != null)) {
+        if (nodes.stream().anyMatch(node -> node.holds() != null)) {
           continue;
         }
-        long teams = Math.min(Math.round(share * nodes.size() / contentShards), Layout.MOST_COPIES);
+        int copies = store == Role.ROW ? rowCopies : 1;
+        double share = store == Role.LIST ? LIST_SHARE_FOR_CONTENT : ROW_SHARE_FOR_CONTENT;
+        boolean hasOwnTeams = share * nodes.size() >= Math.max(LEAST_OWN_TEAMS, copies) * TEAM;
+        long withContent = nodes.size();
+        if (hasOwnTeams) {
+          long teams = Math.round(share * nodes.size() / contentShards);
+          withContent = Math.min(teams, Layout.MOST_COPIES) * contentShards;
+        } else if (nodes.size() < (copies + 1) * TEAM) {
+          int width = contentWidth(store, Math.ceilDiv(nodes.size(), copies));
+          withContent = (long) copies * Math.min(width, contentShards);
+        }
         for (int i = 0; i < nodes.size(); i++) {
-          Kind kind = i < teams * contentShards ? Kind.CONTENT : Kind.FEEDS;
-          result.set(machines.indexOf(nodes.get(i)), nodes.get(i).holding(kind));
+          if (i >= withContent || hasOwnTeams) {
+            Kind kind = i < withContent ? Kind.CONTENT : Kind.FEEDS;
+            result.set(machines.indexOf(nodes.get(i)), nodes.get(i).holding(kind));
+          }
         }
       }
     }
     return result;
   }
 
-  /** About two for each core of a row copy, in a number that both stores can spread evenly. */
-  static int feedShards(List<Machine> machines, int rowCopies) {
+  /**
+   * How many nodes of a team take content. Fewer would spare a page calls, but content is about
+   * half of a row node's work, and needs the caches of two 4-core machines at full scale. A list
+   * team is sized by its memory, and so has cores to spare.
+   */
+  private static int contentWidth(Role store, int width) {
+    return store == Role.LIST ? Math.max(1, Math.round(width / 4f)) : Math.ceilDiv(width, 2);
+  }
+
+  /** All shards. Content's come on top where it has nodes of its own. */
+  static int shards(List<Machine> machines, int contentShards, int rowCopies) {
     List<Machine> forFeeds =
         machines.stream().filter(machine -> machine.holds() != Kind.CONTENT).toList();
-    int listWidth = width(forFeeds, Role.LIST, 1);
-    int rowWidth = width(forFeeds, Role.ROW, rowCopies);
+    return evenShards(forFeeds, rowCopies)
+        + (forFeeds.size() < machines.size() ? contentShards : 0);
+  }
+
+  /** About two for each core of a row copy, in a number that both stores can spread evenly. */
+  private static int evenShards(List<Machine> machines, int rowCopies) {
+    int listWidth = width(machines, Role.LIST, 1);
+    int rowWidth = width(machines, Role.ROW, rowCopies);
     int rowCores =
         Arrays.stream(Dc.values())
-            .mapToInt(dc -> of(forFeeds, dc, Role.ROW).stream().mapToInt(Machine::cores).sum())
+            .mapToInt(dc -> of(machines, dc, Role.ROW).stream().mapToInt(Machine::cores).sum())
             .max()
             .orElseThrow();
     int wanted =
         Math.clamp((long) SHARDS_PER_CORE * rowCores / rowCopies, LEAST_SHARDS, MOST_SHARDS);
     int least = Math.max(wanted, Math.max(listWidth, rowWidth));
-    return IntStream.range(least, 2 * least)
+    return evenest(least, 2 * least - 1, listWidth, rowWidth);
+  }
+
+  /** The first number of shards in a range that so many list and row nodes can share evenly. */
+  private static int evenest(int least, int most, int listNodes, int rowNodes) {
+    return IntStream.rangeClosed(least, Math.max(least, most))
         .boxed()
         .min(
             Comparator.comparingDouble(
-                n -> Math.max(EVEN_ENOUGH, Math.max(skew(n, listWidth), skew(n, rowWidth)))))
+                n -> Math.max(EVEN_ENOUGH, Math.max(skew(n, listNodes), skew(n, rowNodes)))))
         .orElseThrow();
   }
 

@@ -116,7 +116,31 @@ class DeployPlannerTest {
                 6L,
                 "[control] 1",
                 3L));
-    assertThat(config.sharding()).isEqualTo(Sharding.unsplit(24));
+    assertThat(config.sharding()).isEqualTo(new Sharding(24, 6));
+    Layout layout = new Layout(config);
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isEqualTo(2);
+    for (Role store : List.of(Role.LIST, Role.ROW)) {
+      assertThat(FullScale.entriesThatFit(layout, Machine.parse("hosts", hosts), store))
+          .isGreaterThan(2.2e9);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 9, 10, 11, 12, 14, 16, 20, 24, 28, 32})
+  void splitsWhereACopySpansNodesAndLosesLittleRoomByIt(int perDc) {
+    Layout layout = new Layout(Plans.plan(Plans.hosts(perDc, 4)));
+    int lists = layout.nodes(Dc.EAST, Role.LIST).length;
+    int rows = layout.nodes(Dc.EAST, Role.ROW).length;
+    assertThat(layout.sharding().isSplit()).isEqualTo(lists > 1 || rows > 3);
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isLessThanOrEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isLessThanOrEqualTo(2);
+    Layout unsplit = new Layout(Plans.plan(Plans.hosts(perDc, 4), 0));
+    List<Machine> machines = Machine.parse("hosts", Plans.hosts(perDc, 4));
+    for (Role store : List.of(Role.LIST, Role.ROW)) {
+      assertThat(FullScale.entriesThatFit(layout, machines, store))
+          .isGreaterThan(0.9 * FullScale.entriesThatFit(unsplit, machines, store));
+    }
   }
 
   @Test

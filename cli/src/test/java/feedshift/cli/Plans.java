@@ -14,6 +14,12 @@ final class Plans {
         .toList();
   }
 
+  static ClusterConfig plan(List<String> hosts, int contentShards) {
+    DeployPlanner planner = new DeployPlanner();
+    planner.contentShards = contentShards;
+    return planner.plan(Machine.parse("hosts", hosts));
+  }
+
   static ClusterConfig plan(List<String> hosts) {
     return new DeployPlanner().plan(Machine.parse("hosts", hosts));
   }

@@ -48,7 +48,7 @@ public record ClusterConfig(
     @Nullable Tls gatewayTls,
     @Nullable Long recentIdentities,
     ArchiveConfig.@Nullable PerDc archive) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
   private static final long RECENT_IDENTITIES = 1_000_000_000;
 
   public ClusterConfig {

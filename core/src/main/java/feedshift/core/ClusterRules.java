@@ -133,6 +133,7 @@ final class ClusterRules {
         before.gatewayTls() == null || after.gatewayTls() != null,
         "gateway_tls cannot be removed while nodes run");
     require(before.id().equals(after.id()), "id cannot change");
+    require(before.format() == after.format(), "format cannot change");
     require(
         before.shape().equals(after.shape()), "partitions, shards and row_copies cannot change");
     require(

@@ -2,6 +2,7 @@ package feedshift.core;
 
 import feedshift.runtime.Bytes;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Which partition and shard hold a subject, and which nodes hold those. */
@@ -175,15 +176,39 @@ public final class Layout {
 
   /**
    * The nodes form teams, each with one copy of every shard of a kind, so a page that keeps to one
-   * team touches few nodes.
+   * team touches few nodes. From format 2 on, a node that has content gets so many fewer feeds.
    */
   private int[] place(Dc dc, Role store, int shard) {
     Sharding.Kind kind = sharding.kindOf(shard);
     int[] nodes = storeNodes(dc, store, kind);
     int teams = copies(dc, store, kind);
     int rank = kind == Sharding.Kind.FEEDS ? shard : shard - sharding.feedShards();
+    int[] held = new int[config.nodes().size()];
+    if (kind == Sharding.Kind.FEEDS && config.format() > 1) {
+      IntStream.range(sharding.feedShards(), shards())
+          .flatMap(content -> IntStream.of(place(dc, store, content)))
+          .forEach(node -> held[node]++);
+    }
     return IntStream.range(0, teams)
-        .map(team -> nodes[team + teams * (rank % Math.ceilDiv(nodes.length - team, teams))])
+        .mapToObj(team ->
+            IntStream.iterate(team, i -> i < nodes.length, i -> i + teams).map(i -> nodes[i]))
+        .mapToInt(team -> deal(rank + 1, team.toArray(), node -> held[node])[rank])
         .toArray();
+  }
+
+  /** Gives each of so many shards to the first node that has the fewest, with those it held. */
+  public static int[] deal(int shards, int[] nodes, IntUnaryOperator held) {
+    if (nodes.length == 0) {
+      throw new IllegalArgumentException("a team has no nodes");
+    }
+    int[] dealt = new int[shards];
+    for (int level = 0, shard = 0; shard < shards; level++) {
+      for (int i = 0; i < nodes.length && shard < shards; i++) {
+        if (held.applyAsInt(nodes[i]) <= level) {
+          dealt[shard++] = nodes[i];
+        }
+      }
+    }
+    return dealt;
   }
 }

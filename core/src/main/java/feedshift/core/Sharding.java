@@ -1,9 +1,10 @@
 package feedshift.core;
 
 /**
- * Which shard holds what. In a small cluster every shard holds both {@link Kind}s of data. A large
- * one is <em>split</em>: its last few shards hold all the content, so that a page, whose entries
- * have many authors, gathers from few nodes however widely the feeds are spread.
+ * Which shard holds what. Where one node holds a whole copy, every shard holds both {@link Kind}s
+ * of data. A larger cluster is <em>split</em>: its last few shards hold all the content, so that a
+ * page, whose entries have many authors, gathers from few nodes however widely the feeds are
+ * spread.
  *
  * @param count all shards
  * @param contentShards how many of them hold only content, or 0 if the cluster is not split

@@ -61,6 +61,21 @@ class LayoutTest {
     assertThat(used).containsExactlyInAnyOrderElementsOf(IntStream.of(nodes).boxed().toList());
   }
 
+  @Test
+  void aNodeWithContentGetsFewerFeedsUnlessTheFileIsOfFormat1() {
+    assertThat(listNodesByShard(1)).containsExactly(0, 1, 0, 1, 0, 1, 0, 0);
+    assertThat(listNodesByShard(2)).containsExactly(1, 1, 0, 1, 0, 1, 0, 0);
+  }
+
+  private static int[] listNodesByShard(int format) {
+    ClusterConfig.Node both = ClusterConfig.Node.unplaced("a", Dc.EAST, List.of(Role.LIST), 1, 1);
+    List<ClusterConfig.Node> nodes = List.of(both, both.holding(Sharding.Kind.FEEDS));
+    Layout layout =
+        new Layout(
+            new ClusterConfig(format, "", "", "", 1, new Sharding(8, 2), 3, 20, 0, 0, nodes));
+    return IntStream.range(0, 8).map(shard -> layout.listNode(Dc.EAST, shard)).toArray();
+  }
+
   private static Layout layout(int perRole, int partitions, int shards) {
     List<ClusterConfig.Node> nodes = new ArrayList<>();
     for (int i = 0; i < perRole; i++) {

@@ -46,15 +46,16 @@ final class Peers {
     return team() % 2;
   }
 
-  /** The row nodes that relay for one another: those of one side that take the same shards. */
+  /** The row nodes that relay for one another: those of one side, with or without feeds. */
   int[] circle() {
     int[] pool = pool();
     int teams = teams();
     int side = side();
     int[] alike =
         IntStream.range(0, pool.length)
-            .filter(
-                rank -> rank % teams % 2 == side && layout.node(pool[rank]).holds() == self.holds())
+            .filter(rank ->
+                rank % teams % 2 == side
+                    && layout.node(pool[rank]).takes(Kind.FEEDS) == self.takes(Kind.FEEDS))
             .map(rank -> pool[rank])
             .toArray();
     int place = Arrays.binarySearch(alike, number);
@@ -67,25 +68,23 @@ final class Peers {
         .toArray();
   }
 
-  /** The shards that it could be given, in order. */
+  /** The shards that some node of its circle could be given, in order. */
   int[] shards() {
+    int[] circle = circle();
     return IntStream.range(0, layout.shards())
-        .filter(shard -> self.takes(layout.sharding().kindOf(shard)))
+        .filter(shard ->
+            IntStream.of(circle)
+                .anyMatch(node -> layout.node(node).takes(layout.sharding().kindOf(shard))))
         .toArray();
   }
 
-  /** About how many shards it holds at once. */
+  /** About how many shards a row node holds at once: as many as the fullest one of its kind. */
   int expectedCopies() {
-    int copies = 0;
-    for (Kind each : Kind.values()) {
-      int shards =
-          each == Kind.FEEDS ? layout.sharding().feedShards() : layout.sharding().contentShards();
-      if (shards > 0 && self.takes(each)) {
-        int width = layout.storeNodes(dc, role, each).length / layout.copies(dc, role, each);
-        copies += Math.ceilDiv(shards, Math.max(1, width));
-      }
-    }
-    return copies;
+    int[] copies = new int[layout.config().nodes().size()];
+    IntStream.range(0, layout.shards())
+        .flatMap(shard -> IntStream.of(layout.rowNodes(dc, shard)))
+        .forEach(node -> copies[node]++);
+    return IntStream.of(pool()).map(node -> copies[node]).max().orElseThrow();
   }
 
   /**

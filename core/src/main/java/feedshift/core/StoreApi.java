@@ -141,24 +141,6 @@ public final class StoreApi {
     public static final int TAGGED_WIDTH = 1 + Counters.Subject.RESTAURANT.slots();
   }
 
-  /** {@link #FEED} for a node that rehearses. It answers only itself, and in any epoch. */
-  public static final Method<FeedQuery, FeedRow> REHEARSE_FEED =
-      Method.of(70, "rehearse_feed", FeedQuery.class, FeedRow.class).asStoreRead();
-
-  /** The same for {@link #GATHER}. */
-  public static final Method<GatherQuery, Gathered> REHEARSE_GATHER =
-      Method.of(71, "rehearse_gather", GatherQuery.class, Gathered.class).asStoreRead();
-
-  /** Names some posts to rehearse on, or none while the node holds too few for it to matter. */
-  public static final Method<Method.None, Sample> SAMPLE =
-      Method.of(72, "sample", Method.None.class, Sample.class);
-
-  /** Posts from the changes that the node has applied. They may be deleted, or not visible yet. */
-  public record Sample(List<SampledPost> posts) {}
-
-  /** The subjects that one post names. */
-  public record SampledPost(long author, long id, long restaurant) {}
-
   /** {@link LogApi#CHANGES} for a backfill, from the row node that relays that part of the log. */
   public static final Method<LogApi.ChangesQuery, LogApi.Changes> RELAY =
       Method.of(63, "relay", LogApi.ChangesQuery.class, LogApi.Changes.class);

@@ -2,6 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   private static final int MOST_SEGMENT_BYTES = 16 << 20;
 
   private final StoreFolder folder;
+  private final Pacer pacer;
   private final String name;
   private final ByteWriter slice = new ByteWriter();
   private final IntArrayList segmentsOfTable = new IntArrayList();
@@ -23,7 +25,9 @@ final class FileOutput implements BlockRunBuilder.Output {
   private long written;
   private long writtenBack;
 
-  FileOutput(StoreFolder folder) {
+  /** The pacer is for filling the node's cache, which comes before anyone reads the file. */
+  FileOutput(StoreFolder folder, Pacer pacer) {
+    this.pacer = pacer;
     this.folder = folder;
     name = folder.newFileName();
     RowFile.writeHeader(slice);
@@ -58,7 +62,13 @@ final class FileOutput implements BlockRunBuilder.Output {
     complete.sync();
     folder.sync();
     FileRun run = new FileRun(folder, name, complete);
-    folder.holdUntilClaimed(run);
+    try {
+      run.fillCache(pacer);
+      folder.holdUntilClaimed(run);
+    } catch (RuntimeException e) {
+      run.freeCache();
+      throw e;
+    }
     return run;
   }
 

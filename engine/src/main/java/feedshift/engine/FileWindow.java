@@ -1,10 +1,5 @@
 package feedshift.engine;
 
-import feedshift.engine.cache.Partition;
-import feedshift.engine.cache.ReadCache;
-import feedshift.engine.cache.Values;
-import feedshift.runtime.ByteReader;
-
 /**
  * A cursor's own copy of part of a file. It holds one block for a point read, and more the longer
  * the cursor reads in order. Checksums are verified on the copy, which cannot change afterwards.
@@ -52,10 +47,7 @@ final class FileWindow {
     if (position < start || position + block.length > start + copy.size()) {
       start = position;
       copy.truncate(0);
-      if (table.preloadedBytes > 0 && !isScanning() && copyPreloaded(position)) {
-        return 0;
-      }
-      if (!read(block, mayWait)) {
+      if ((isScanning() || !readCached(block)) && !read(block, mayWait)) {
         return COLD;
       }
     }
@@ -91,26 +83,10 @@ final class FileWindow {
     }
   }
 
-  private boolean copyPreloaded(long position) {
-    long hash = ReadCache.hash(file.owner(), position, 0);
-    Partition partition = file.cache().partitionOf(hash);
-    return partition.read(partition.find(hash, file.owner(), position, 0), 0, copy) > 0;
-  }
-
-  /** Puts a block that was loaded at this place into the node's cache. */
-  void preload(Summary.Block block, int at) {
-    long owner = file.owner();
-    long hash = ReadCache.hash(owner, block.position, 0);
-    Partition partition = file.cache().partitionOf(hash);
-    if (partition.ring().tryLock()) {
-      try {
-        long known = partition.find(hash, owner, block.position, 0);
-        long written =
-            partition.write(owner, block.position, 0, 0, new ByteReader(bytes(), at, block.length));
-        partition.publish(hash, known, written);
-      } finally {
-        partition.ring().unlock();
-      }
-    }
+  private boolean readCached(Summary.Block block) {
+    copy.extend(block.length);
+    boolean isCached = table.readCached(block, copy.array());
+    copy.truncate(isCached ? block.length : 0);
+    return isCached;
   }
 }

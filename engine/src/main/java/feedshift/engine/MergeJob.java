@@ -43,19 +43,17 @@ final class MergeJob {
 
   Run merge(List<Table> tables, StoreFolder folder, Supplier<Pacer> pacers) {
     checkWanted();
-    Pacer pacer = isBackground() ? pacers.get() : Pacer.NONE;
+    Pacer pace = isBackground() ? pacers.get() : Pacer.NONE;
+    Pacer pacer =
+        () -> {
+          checkWanted();
+          pace.step();
+        };
     try (RunBuilder out =
         kind == Kind.MEMORY
             ? MemoryRun.builder()
-            : new BlockRunBuilder(new FileOutput(folder), Pacer.NONE)) {
-      Runs.merge(
-          tables,
-          inputs,
-          out,
-          () -> {
-            checkWanted();
-            pacer.step();
-          });
+            : new BlockRunBuilder(new FileOutput(folder, pacer), Pacer.NONE)) {
+      Runs.merge(tables, inputs, out, pacer);
       return out.finish();
     }
   }

@@ -2,11 +2,6 @@ package feedshift.engine;
 
 /** Cells of all a store's tables, which no longer change. Safe on any thread. */
 public interface Run {
-  /**
-   * A cheap test with no false negatives. For a table that is read by row, the column is ignored.
-   */
-  boolean mayContain(Table table, long row, long column);
-
   /** A new cursor, which stands before the first cell. */
   Cells cells(Table table);
 

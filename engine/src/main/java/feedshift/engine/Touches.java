@@ -9,6 +9,11 @@ public final class Touches {
   /** Enough to keep the memory busy, and few enough to stay in the first-level cache. */
   public static final int BATCH = 64;
 
+  static final int LINE_BYTES = 64;
+
+  /** The processor reads on by itself in a longer value. */
+  static final int MOST_BYTES = 768;
+
   private static final long UNLIKELY = 0x5851f42d4c957f2dL;
 
   @SuppressWarnings({"UnusedVariable", "NonFinalStaticField"}) // written only to be a use

@@ -6,9 +6,10 @@
  *       merges them as {@link MergePlanner} and {@link Garbage} advise.
  *   <li>A read goes from {@link RunsSnapshot} through {@link TableReader} to a cursor of each run.
  *       {@link Lookups} and {@link Screening} do that for many keys at once.
- *   <li>{@link FileTable} finds a file's blocks through cached summaries, and {@link FileWindow}
- *       reads them. {@link CellCache} keeps merged cells, and {@link ColdRead} keeps a thread from
- *       waiting for the disk.
+ *   <li>{@link FileTable} finds a file's blocks through its summaries, and {@link FileWindow} reads
+ *       them. {@link ColdRead} keeps a thread from waiting for the disk.
+ *   <li>The {@link NodeCache} holds those summaries, and a {@link CellIndex} or the blocks of each
+ *       {@link HotTable}.
  * </ul>
  */
 package feedshift.engine;

@@ -3,7 +3,6 @@ package feedshift.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import feedshift.engine.cache.ReadCache;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ColdReadTest {
@@ -24,7 +24,7 @@ class ColdReadTest {
   private static final int FILES = 3;
 
   private final SimWorld world = new SimWorld(1);
-  private final Host host = Counting.withCache(world.host(0), 32 << 20);
+  private Host host = Counting.withCache(world.host(0), 0);
   private final SlowDisk disk = new SlowDisk(world.disk(0), Long.MAX_VALUE);
   private RowStore store = open();
 
@@ -45,7 +45,17 @@ class ColdReadTest {
         host,
         disk,
         List.of(CELLS, ROWS),
-        new RowStore.Options(0, Duration.ofHours(1), () -> Pacer.NONE, _ -> {}, true));
+        new RowStore.Options(0, Duration.ofHours(1), () -> Pacer.NONE, _ -> {}));
+  }
+
+  /** Opens the store on a node that has a cache, and lets that fill. */
+  private void reopenWithCache(Table... hot) {
+    store.close();
+    host = Counting.withCache(world.host(1), 32 << 20);
+    store = open();
+    store.cache(Stream.of(hot).map(table -> new HotTable(table, 1)).toList());
+    world.runFor(Duration.ofSeconds(1));
+    disk.forget();
   }
 
   private long row(long number) {
@@ -105,16 +115,14 @@ class ColdReadTest {
           .isInstanceOf(ColdRead.class);
       assertThat(disk.waits).isZero();
       assertThat(sumOf(snapshot, 50)).isEqualTo(50 * FILES);
-      disk.forget();
       assertThat(ColdRead.fromMemory(() -> sumOf(snapshot, 50))).isEqualTo(50 * FILES);
     }
   }
 
   @Test
   void aFilterThatIsCachedAnswersWithoutTheDisk() {
+    reopenWithCache();
     try (Snapshot snapshot = store.read(0)) {
-      LongStream.range(0, 2000).forEach(key -> snapshot.row(ROWS, row(key)));
-      disk.forget();
       LongStream.range(KEYS, KEYS + 1000).forEach(key -> snapshot.row(ROWS, row(key)));
     }
     assertThat(disk.waits).isLessThan(30);
@@ -127,7 +135,9 @@ class ColdReadTest {
     try (Snapshot snapshot = store.read(0)) {
       snapshot.screen(CELLS, rows, new long[rows.length], rows.length, found);
       assertThat(found.nextClearBit(0)).as("while the filters are cold").isGreaterThan(999);
-      sumOf(snapshot, 2000);
+    }
+    reopenWithCache();
+    try (Snapshot snapshot = store.read(0)) {
       found.clear();
       snapshot.screen(CELLS, rows, new long[rows.length], rows.length, found);
     }
@@ -136,10 +146,8 @@ class ColdReadTest {
   }
 
   @Test
-  void aPreloadedTableNeedsNoDiskAndAnotherDoes() {
-    store.cache(new Store.Cache(List.of(CELLS), List.of(), Long.MAX_VALUE));
-    world.runFor(Duration.ofSeconds(1));
-    disk.forget();
+  void aHotTableNeedsNoDiskAndAnotherDoes() {
+    reopenWithCache(CELLS);
     try (Snapshot snapshot = store.read(0)) {
       assertThat(ColdRead.fromMemory(() -> sumOf(snapshot, 1000))).isEqualTo(1000 * FILES);
       assertThatThrownBy(() -> ColdRead.fromMemory(() -> snapshot.row(ROWS, row(5))))
@@ -153,8 +161,7 @@ class ColdReadTest {
     files.files().stream()
         .filter(file -> file.endsWith(".rows"))
         .forEach(file -> files.damage(file, 100, (int) files.size(file) / 2));
-    store.cache(new Store.Cache(List.of(CELLS), List.of(), Long.MAX_VALUE));
-    world.runFor(Duration.ofSeconds(1));
+    reopenWithCache(CELLS);
     try (Snapshot snapshot = store.read(0)) {
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThatThrownBy(() -> sumOf(snapshot, 100)).isInstanceOf(DamagedData.class);
@@ -163,19 +170,11 @@ class ColdReadTest {
   }
 
   @Test
-  void preloadingKeepsToItsShare() {
-    store.cache(new Store.Cache(List.of(CELLS), List.of(), 1 << 20));
-    world.runFor(Duration.ofSeconds(1));
-    assertThat(ReadCache.of(host).turnovers()).isBetween(1.0 / 32, 3.0 / 32);
-  }
-
-  @Test
-  void aScanEvictsNothingAndKeepsTheDiskAhead() {
+  void aScanKeepsTheDiskAhead() {
     disk.forget();
     try (Snapshot snapshot = store.read(0)) {
       snapshot.scan(CELLS, (_, _, _, _, _) -> {}, Pacer.NONE);
     }
-    assertThat(ReadCache.of(host).turnovers()).isZero();
     assertThat(disk.waits).isLessThan(40);
   }
 }

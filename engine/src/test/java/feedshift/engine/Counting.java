@@ -5,6 +5,8 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.lang.reflect.Proxy;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,12 @@ final class Counting {
 
   static long countIn(@Nullable ByteReader cell) {
     return cell == null ? 0 : cell.getLong();
+  }
+
+  static boolean passesFilter(Run run, Table table, long row, long column) {
+    BitSet found = new BitSet();
+    new RunsSnapshot(List.of(run)).screen(table, new long[] {row}, new long[] {column}, 1, found);
+    return found.get(0);
   }
 
   /** The same host with a cache of another size. */

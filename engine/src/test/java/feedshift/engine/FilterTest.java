@@ -22,7 +22,7 @@ class FilterTest {
       Run run = builder.finish();
       assertThat(
               Arrays.stream(rows, 10_000, 20_000)
-                  .filter(row -> run.mayContain(table, row, 0))
+                  .filter(row -> Counting.passesFilter(run, table, row, 0))
                   .count())
           .isLessThan(100);
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The simulation has one thread, so it cannot race reads against merges and unmapping. */
+/** The simulation has one thread, so it cannot race reads against merges and a shrinking cache. */
 class RealThreadsTest {
   private static final int APPENDS = 3000;
   private static final Table COUNTS =
@@ -26,6 +26,7 @@ class RealThreadsTest {
   void readersSeeWholeVersionsWhileFilesComeAndGo(@TempDir Path folder) {
     try (ThreadedStore threaded = new ThreadedStore(folder, List.of(COUNTS), 4000)) {
       Store store = threaded.store;
+      store.cache(List.of(new HotTable(COUNTS, 1)));
       AtomicBoolean done = new AtomicBoolean();
       List<CompletableFuture<Void>> readers = new ArrayList<>();
       for (int i = 0; i < 2; i++) {

@@ -17,11 +17,6 @@ class RunsTest {
   /** A run that is not the engine's own, and may claim any size. */
   private record Foreign(Run inner, long bytes) implements Run {
     @Override
-    public boolean mayContain(Table table, long row, long column) {
-      return inner.mayContain(table, row, column);
-    }
-
-    @Override
     public Cells cells(Table table) {
       return inner.cells(table);
     }
@@ -35,7 +30,8 @@ class RunsTest {
     Run run = model.build(MemoryRun.builder());
     for (Table table : List.of(Model.JOINED, Model.WIDE)) {
       NavigableMap<Model.Key, String> expected = model.cells(table);
-      assertThat(expected.keySet()).allMatch(key -> run.mayContain(table, key.row(), key.column()));
+      assertThat(expected.keySet())
+          .allMatch(key -> Counting.passesFilter(run, table, key.row(), key.column()));
       Cells cells = run.cells(table);
       for (int i = 0; i < 3000; i++) {
         Model.Key wanted =
@@ -61,7 +57,7 @@ class RunsTest {
       for (int i = 0; i < 8; i++) {
         Model change = Model.random(random, 40);
         Run run = change.build(MemoryRun.builder());
-        runs.add(random.nextBoolean() ? run : new Foreign(run, 1));
+        runs.add(run);
         sum = sum.plus(change);
       }
       while (runs.size() > 1) {
@@ -86,7 +82,7 @@ class RunsTest {
     Run run = builder.finish();
     long passed =
         IntStream.range(0, 200_000)
-            .filter(i -> run.mayContain(Model.JOINED, i / 10, 2L * i + 1))
+            .filter(i -> Counting.passesFilter(run, Model.JOINED, i / 10, 2L * i + 1))
             .count();
     assertThat(passed).isLessThan(600);
   }

@@ -76,19 +76,6 @@ class EpochFenceTest {
             assertStale(() -> read.apply(list, 3));
             assertStale(() -> read.apply(list, 4));
           }
-
-          var query =
-              new StoreApi.FeedQuery(
-                  cut,
-                  4,
-                  FeedKind.POSTS,
-                  Scenario.AUTHOR,
-                  new StoreApi.Stretch(null, 1),
-                  List.of());
-          assertThat(s.world.call(list, list, StoreApi.REHEARSE_FEED, query).entries())
-              .contains(Scenario.AUTHOR);
-          assertThatThrownBy(() -> s.world.call(gateway, list, StoreApi.REHEARSE_FEED, query))
-              .hasMessageContaining("only with itself");
         });
   }
 

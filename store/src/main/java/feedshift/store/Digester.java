@@ -89,13 +89,13 @@ final class Digester {
     return isList ? 1 : throttle.isHarmless() ? host.cores() : MOST_AT_ONCE_BESIDE_OTHERS;
   }
 
-  /** Holding the digest back holds the cutover back. */
-  ControlApi.CopyReport report(Copy copy, double progress, boolean holdsDigest) {
+  /** Holding the digest back holds the cutover back, so it waits for the copy's cache. */
+  ControlApi.CopyReport report(Copy copy, double progress) {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
     // A digest lets control send reads here, so none is reported while others keep the node busy.
     boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
-    if (check == null || digest == null || isBusy || holdsDigest) {
+    if (check == null || digest == null || isBusy || !copy.store.isCached()) {
       return new ControlApi.CopyReport(
           copy.shard,
           copy.appliedCut(),

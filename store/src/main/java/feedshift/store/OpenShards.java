@@ -7,7 +7,6 @@ import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
@@ -27,15 +26,15 @@ final class OpenShards implements AutoCloseable {
   record Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {}
 
   private final Copies copies;
-  private final Set<Role> owners;
+  private final Role role;
   private final BitSet barred;
   private final long cut;
   private final List<Opened> opened = new ArrayList<>(4);
 
-  /** Takes the stores in whose epochs the copies answer, and the shards that may not be read. */
-  OpenShards(Copies copies, Set<Role> owners, BitSet barred, long cut) {
+  /** Takes the store in whose epochs the copies answer, and the shards that may not be read. */
+  OpenShards(Copies copies, Role role, BitSet barred, long cut) {
     this.copies = copies;
-    this.owners = owners;
+    this.role = role;
     this.barred = barred;
     this.cut = cut;
   }
@@ -47,7 +46,7 @@ final class OpenShards implements AutoCloseable {
         return each;
       }
     }
-    if (!owners.contains(Role.servingIn(epoch))) {
+    if (Role.servingIn(epoch) != role) {
       throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not this store's");
     }
     Copy copy = copies.get(shard);

@@ -6,7 +6,6 @@ import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
-import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
@@ -15,13 +14,10 @@ import feedshift.views.feeds.RatingCell;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Answers reads on the network threads, from immutable versions. */
@@ -36,7 +32,7 @@ final class ReadService {
   private final Sharding sharding;
   private final Copies copies;
   private final DiskQueue disk;
-  private final Set<Role> own;
+  private final Role role;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
 
@@ -46,35 +42,12 @@ final class ReadService {
     sharding = node.layout().sharding();
     this.copies = copies;
     disk = new DiskQueue(host);
-    own = EnumSet.of(node.role());
-    serve(StoreApi.FEED, StoreApi.GATHER, own, _ -> true);
+    role = node.role();
+    host.serve(StoreApi.FEED, (_, query) -> answer(() -> feed(query)));
+    host.serve(StoreApi.GATHER, (_, query) -> answer(() -> gather(query)));
     host.serve(StoreApi.RATING, (_, query) -> answer(() -> rating(query)));
     host.serve(StoreApi.FOLLOWS, (_, query) -> answer(() -> follows(query)));
     host.serve(StoreApi.REFERENCES, (_, query) -> answer(() -> references(query)));
-    serve(
-        StoreApi.REHEARSE_FEED,
-        StoreApi.REHEARSE_GATHER,
-        EnumSet.of(Role.LIST, Role.ROW),
-        caller -> caller == host.node());
-  }
-
-  /** A rehearsal differs only in these values, so that the code compiled for it stays good. */
-  private void serve(
-      Method<StoreApi.FeedQuery, StoreApi.FeedRow> feed,
-      Method<StoreApi.GatherQuery, StoreApi.Gathered> gather,
-      Set<Role> owners,
-      IntPredicate callers) {
-    host.serve(
-        feed,
-        (from, query) -> callers.test(from) ? answer(() -> feed(query, owners)) : notForOthers());
-    host.serve(
-        gather,
-        (from, query) -> callers.test(from) ? answer(() -> gather(query, owners)) : notForOthers());
-  }
-
-  private static <R> CompletableFuture<R> notForOthers() {
-    return CompletableFuture.failedFuture(
-        new Refused(Refused.Reason.FAILED, "a node rehearses only with itself"));
   }
 
   /** Refuses reads of these shards from now on. The set must not change afterwards. */
@@ -115,8 +88,8 @@ final class ReadService {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, Set<Role> owners) {
-    try (OpenShards shards = new OpenShards(copies, owners, barred, query.cut())) {
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query) {
+    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
       Opened shard = shards.open(sharding.feedsOf(query.subject()), query.epoch());
       FeedReader reader = new FeedReader(query.stretch());
       shards.read(
@@ -156,7 +129,7 @@ final class ReadService {
 
   /** Reads from the shard of a subject's feed. */
   private <R> R lookUp(long cut, int epoch, long subject, Function<Snapshot, R> read) {
-    try (OpenShards shards = new OpenShards(copies, own, barred, cut)) {
+    try (OpenShards shards = new OpenShards(copies, role, barred, cut)) {
       Opened shard = shards.open(sharding.feedsOf(subject), epoch);
       List<R> found = new ArrayList<>(1);
       shards.read(shard, () -> found.add(read.apply(shard.snapshot())));
@@ -165,7 +138,7 @@ final class ReadService {
   }
 
   private StoreApi.Referred references(StoreApi.ReferencesQuery query) {
-    try (OpenShards shards = new OpenShards(copies, own, barred, query.cut())) {
+    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
       FeedReader reader = new FeedReader(query.stretch());
       for (int at = 0; at < query.references().length; at += 2) {
         long author = query.references()[at];
@@ -178,10 +151,10 @@ final class ReadService {
     }
   }
 
-  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Set<Role> owners) {
+  private StoreApi.Gathered gather(StoreApi.GatherQuery query) {
     Gathering gathering = new Gathering(query);
     Opened[] shardOfKey = new Opened[gathering.keys()];
-    try (OpenShards shards = new OpenShards(copies, owners, barred, query.cut())) {
+    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
       for (int key = 0; key < shardOfKey.length; key++) {
         int number = gathering.shardOf(key, sharding);
         shardOfKey[key] = shards.open(number, query.epochs()[number]);
@@ -194,7 +167,7 @@ final class ReadService {
         shards.read(shardOfKey[key], () -> gathering.read(next));
         room -= key < bodies.size() ? bodies.get(key).length : 0;
         if (room < 0) {
-          return withCounters(bodies.subList(0, key), query, owners);
+          return withCounters(bodies.subList(0, key), query);
         }
       }
       return gathering.answer();
@@ -202,8 +175,7 @@ final class ReadService {
   }
 
   /** The answer to a gather whose other bodies do not fit. */
-  private StoreApi.Gathered withCounters(
-      List<byte[]> bodies, StoreApi.GatherQuery query, Set<Role> owners) {
+  private StoreApi.Gathered withCounters(List<byte[]> bodies, StoreApi.GatherQuery query) {
     StoreApi.Gathered counters =
         gather(
             new StoreApi.GatherQuery(
@@ -214,8 +186,7 @@ final class ReadService {
                 query.users(),
                 query.restaurants(),
                 query.tags(),
-                0),
-            owners);
+                0));
     return new StoreApi.Gathered(
         counters.postCounters(),
         bodies,

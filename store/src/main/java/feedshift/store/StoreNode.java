@@ -11,8 +11,4 @@ import feedshift.runtime.Loop;
  * @param loop owns the role's state
  * @param role which of the two stores this is
  */
-record StoreNode(Host host, Loop loop, Layout layout, Role role, PostSample sample) {
-  StoreNode(Host host, Loop loop, Layout layout, Role role) {
-    this(host, loop, layout, role, new PostSample());
-  }
-}
+record StoreNode(Host host, Loop loop, Layout layout, Role role) {}

@@ -47,7 +47,6 @@ public final class StoreRole {
   private final Advancer advancer;
   private final Digester digester;
   private final ReadService reads;
-  private final ReadRehearsal rehearsal;
   private final Vouching vouching;
   private final BitSet wanted = new BitSet();
 
@@ -79,7 +78,6 @@ public final class StoreRole {
     digester = new Digester(node, advancer.log(), throttle, advancer, this::report);
     vouching = new Vouching(host);
     reads = new ReadService(node, copies);
-    rehearsal = new ReadRehearsal(node, copies, throttle);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -139,7 +137,6 @@ public final class StoreRole {
       copies.openSaved();
       if (plan != null) {
         copies.keepOnly(wanted);
-        rehearsal.beginIfDue();
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();
@@ -163,7 +160,8 @@ public final class StoreRole {
             && copies.all().stream()
                 .allMatch(copy ->
                     Role.servingIn(newest.epochs()[copy.shard]) != role
-                        || copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS));
+                        || (copy.store.isCached()
+                            && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
   }
 
   /** Reports, and waits for news. A newer call replaces the one in flight. */
@@ -173,9 +171,7 @@ public final class StoreRole {
     isCalling = true;
     lastCall = host.nanoTime();
     List<ControlApi.CopyReport> reports =
-        copies.all().stream()
-            .map(copy -> digester.report(copy, advancer.progress(copy), rehearsal.holdsCutovers()))
-            .toList();
+        copies.all().stream().map(copy -> digester.report(copy, advancer.progress(copy))).toList();
     loop.call(
         leader,
         ControlApi.FOLLOW,

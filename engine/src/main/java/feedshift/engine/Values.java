@@ -1,36 +1,36 @@
-package feedshift.engine.cache;
+package feedshift.engine;
 
 import java.util.Arrays;
 
 /** A growing array of values that a reader has copied for itself. */
-public final class Values {
+final class Values {
   private byte[] bytes;
   private int size;
 
-  public Values(int capacity) {
+  Values(int capacity) {
     bytes = new byte[capacity];
   }
 
   /** The backing array, good until the next value is added. */
-  public byte[] array() {
+  byte[] array() {
     return bytes;
   }
 
-  public int size() {
+  int size() {
     return size;
   }
 
-  public void truncate(int newSize) {
+  void truncate(int newSize) {
     size = newSize;
   }
 
-  public void add(byte[] value, int offset, int length) {
+  void add(byte[] value, int offset, int length) {
     int at = extend(length);
     System.arraycopy(value, offset, bytes, at, length);
   }
 
   /** Makes room for a value, and returns where it starts. */
-  public int extend(int length) {
+  int extend(int length) {
     if (size + length + Long.BYTES > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size + length + Long.BYTES, 2 * bytes.length));
     }

@@ -1,0 +1,154 @@
+package feedshift.engine;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.ToLongFunction;
+
+/**
+ * Shares a node's cache among the {@link CachePart}s of all its files. Reads never fill it, so it
+ * needs no warming by traffic.
+ *
+ * <p>Each part gets a share in proportion to its weight, and what a small one leaves goes to the
+ * others. A lookup asks every file, whatever its size. So the small, new files are held whole, and
+ * the large, old ones give way.
+ */
+final class NodeCache {
+  /** A node's metrics keep its cache alive. A strong value would keep every dead node in memory. */
+  private static final Map<PrometheusRegistry, WeakReference<NodeCache>> OF_NODE =
+      new WeakHashMap<>();
+
+  /** Growing costs a scan of the table, so a part waits until it lacks an eighth of its share. */
+  private static final int LEAST_GROWTH_DIVISOR = 8;
+
+  final LongAdder fileReads = new LongAdder();
+  final LongAdder coldReads = new LongAdder();
+
+  private final LongAdder shrinks = new LongAdder();
+  private final long limit;
+  private final List<CachePart> parts = new ArrayList<>();
+  private final StampedLock shrinking = new StampedLock();
+
+  private NodeCache(Host host) {
+    limit = host.cacheBytes();
+    count(host, "file_reads", "Reads of row files that the cache could not answer", fileReads);
+    count(host, "cold_reads", "Those that were not in the page cache either", coldReads);
+    count(host, "shrinks", "How often a file has given cache memory up to another", shrinks);
+    gauge(host, "bytes", "The cache memory in use", part -> part.taken);
+    gauge(host, "wanted_bytes", "The cache that would hold all hot tables", part -> part.size);
+  }
+
+  static synchronized NodeCache of(Host host) {
+    return Objects.requireNonNull(
+        OF_NODE
+            .computeIfAbsent(host.metrics(), _ -> new WeakReference<>(new NodeCache(host)))
+            .get());
+  }
+
+  private static void count(Host host, String name, String help, LongAdder value) {
+    CounterWithCallback.builder()
+        .name("feedshift_cache_" + name + "_total")
+        .help(help)
+        .callback(counter -> counter.call(value.doubleValue()))
+        .register(host.metrics());
+  }
+
+  private void gauge(Host host, String name, String help, ToLongFunction<CachePart> bytes) {
+    GaugeWithCallback.builder()
+        .name("feedshift_cache_" + name)
+        .help(help)
+        .callback(gauge -> gauge.call((double) sum(bytes)))
+        .register(host.metrics());
+  }
+
+  synchronized long sum(ToLongFunction<CachePart> value) {
+    return parts.stream().mapToLong(value).sum();
+  }
+
+  long stamp() {
+    return shrinking.tryOptimisticRead();
+  }
+
+  boolean isValid(long stamp) {
+    return shrinking.validate(stamp);
+  }
+
+  synchronized void add(CachePart part) {
+    parts.add(part);
+  }
+
+  /** Frees parts that nothing reads or fills any more. */
+  void free(List<CachePart> unused) {
+    synchronized (this) {
+      parts.removeAll(unused);
+    }
+    unused.forEach(part -> part.memory.close());
+  }
+
+  /** Fills a part up to its share. One thread at a time fills any one part. */
+  void fill(CachePart part, Pacer pacer) {
+    long end = makeRoomFor(part);
+    if (end == 0) {
+      return;
+    }
+    try {
+      part.memory.resize(end);
+      part.filler.fill(part.bytes, part.held, end, pacer);
+      part.held = end;
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        shrink(part, part.held);
+      }
+      throw e;
+    }
+  }
+
+  /** Cuts the other parts down to their shares. Returns the size to grow to, or 0. */
+  private synchronized long makeRoomFor(CachePart growing) {
+    if (growing.held == growing.size) {
+      return 0;
+    }
+    parts.sort(Comparator.comparingDouble(part -> (double) part.size / part.weight));
+    long room = limit;
+    long weights = sum(part -> part.weight);
+    long end = 0;
+    for (CachePart part : parts) {
+      long share = Math.min(part.size, room * part.weight / weights);
+      share = share < part.least ? 0 : share;
+      room -= share;
+      weights -= part.weight;
+      if (part.equals(growing)) {
+        end = share;
+      } else if (part.taken == part.held && part.held > share) {
+        shrink(part, share);
+      }
+    }
+    // A part that is being filled keeps what it was given, until a later call.
+    end = Math.min(end, limit - sum(part -> part.taken) + growing.taken);
+    if (end < growing.least || end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
+      return 0;
+    }
+    growing.taken = end;
+    return end;
+  }
+
+  private void shrink(CachePart part, long end) {
+    long stamp = shrinking.writeLock();
+    part.held = end;
+    shrinking.unlockWrite(stamp);
+    part.memory.resize(end);
+    part.taken = end;
+    shrinks.increment();
+  }
+}

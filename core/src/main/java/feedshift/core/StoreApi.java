@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
  * exactly that cut, waiting briefly if it has yet to apply it, or refuses.
  */
 public final class StoreApi {
+  /**
+   * A store's reason for refusing a feed that is costly to read. It says nothing of the store's
+   * health, and asking again at once would only add to the load.
+   */
+  public static final String TOO_MANY_LONG_READS =
+      "this feed is costly to read, and too many such reads are waiting";
+
   private StoreApi() {}
 
   public static final Method<FeedQuery, FeedRow> FEED =

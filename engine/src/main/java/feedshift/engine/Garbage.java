@@ -81,7 +81,12 @@ final class Garbage {
     }
     mergedBytes = 0;
     TableMerge.merge(
-        table, cursors, lastRow, (_, _, _, _, length) -> mergedBytes += KEY_BYTES + length, pacer);
+        table,
+        cursors,
+        lastRow,
+        true,
+        (_, _, _, _, length) -> mergedBytes += KEY_BYTES + length,
+        pacer);
     return mergedBytes;
   }
 }

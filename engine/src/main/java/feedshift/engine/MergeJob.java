@@ -18,9 +18,12 @@ final class MergeJob {
 
   final Kind kind;
   final List<Run> inputs;
+  private final boolean isWhole;
   private volatile boolean cancelled;
 
-  MergeJob(Kind kind, List<Run> inputs) {
+  /** The inputs are whole if the store has no older run. */
+  MergeJob(Kind kind, List<Run> inputs, boolean isWhole) {
+    this.isWhole = isWhole;
     this.kind = kind;
     this.inputs = List.copyOf(inputs);
   }
@@ -53,7 +56,7 @@ final class MergeJob {
         kind == Kind.MEMORY
             ? MemoryRun.builder()
             : new BlockRunBuilder(new FileOutput(folder, pacer), Pacer.NONE)) {
-      Runs.merge(tables, inputs, out, pacer);
+      Runs.merge(tables, inputs, isWhole, out, pacer);
       return out.finish();
     }
   }

@@ -35,7 +35,7 @@ final class NodeCache {
   final LongAdder fileReads = new LongAdder();
   final LongAdder coldReads = new LongAdder();
 
-  private final LongAdder shrinks = new LongAdder();
+  private final LongAdder shortfalls = new LongAdder();
   private final long limit;
   private final List<CachePart> parts = new ArrayList<>();
   private final StampedLock shrinking = new StampedLock();
@@ -44,7 +44,11 @@ final class NodeCache {
     limit = host.cacheBytes();
     count(host, "file_reads", "Reads of row files that the cache could not answer", fileReads);
     count(host, "cold_reads", "Those that were not in the page cache either", coldReads);
-    count(host, "shrinks", "How often a file has given cache memory up to another", shrinks);
+    count(
+        host,
+        "shortfalls",
+        "How often a file was given less than it wanted, or gave some up",
+        shortfalls);
     gauge(host, "bytes", "The cache memory in use", part -> part.taken);
     gauge(host, "wanted_bytes", "The cache that would hold all hot tables", part -> part.size);
   }
@@ -136,6 +140,7 @@ final class NodeCache {
     }
     // A part that is being filled keeps what it was given, until a later call.
     end = Math.min(end, limit - sum(part -> part.taken) + growing.taken);
+    shortfalls.add(growing.held == 0 && end < growing.size ? 1 : 0);
     if (end < growing.least || end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
       return 0;
     }
@@ -149,6 +154,6 @@ final class NodeCache {
     shrinking.unlockWrite(stamp);
     part.memory.resize(end);
     part.taken = end;
-    shrinks.increment();
+    shortfalls.increment();
   }
 }

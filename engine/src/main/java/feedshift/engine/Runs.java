@@ -20,16 +20,20 @@ public final class Runs {
 
   private Runs() {}
 
-  /** Writes the sum of the runs to the builder, which the caller finishes and closes. */
+  /**
+   * Writes the sum of the runs to the builder, which the caller finishes and closes. They are whole
+   * if their store has no older run.
+   */
   public static void merge(
-      List<Table> tables, List<? extends Run> runs, RunBuilder out, Pacer pacer) {
+      List<Table> tables, List<? extends Run> runs, boolean isWhole, RunBuilder out, Pacer pacer) {
     for (Table table : tables) {
-      scan(table, runs, out.table(table), pacer);
+      scan(table, runs, isWhole, out.table(table), pacer);
     }
   }
 
   /** Passes on the sum of the runs' cells of one table, in order. */
-  public static void scan(Table table, List<? extends Run> runs, CellSink out, Pacer pacer) {
+  public static void scan(
+      Table table, List<? extends Run> runs, boolean isWhole, CellSink out, Pacer pacer) {
     List<Cells> cursors = new ArrayList<>();
     for (Run run : runs) {
       Cells cells = run.cells(table);
@@ -37,7 +41,7 @@ public final class Runs {
         cursors.add(cells);
       }
     }
-    TableMerge.merge(table, cursors, Long.MAX_VALUE, out, pacer);
+    TableMerge.merge(table, cursors, Long.MAX_VALUE, isWhole, out, pacer);
   }
 
   /**

@@ -26,8 +26,10 @@ public record Table(int id, String name, boolean readByRow, Merger merger) {
     /**
      * Merges one row. Each part, oldest first, stands at its first cell of the row. This takes all
      * of the row's cells from every part, through {@link RowPart#next}.
+     *
+     * @param isWhole whether the store has no older run than these
      */
-    void merge(long row, List<RowPart> parts, CellSink out);
+    void merge(long row, List<RowPart> parts, boolean isWhole, CellSink out);
   }
 
   /** One run's cells of one row. */

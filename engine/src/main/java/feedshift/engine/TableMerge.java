@@ -18,8 +18,9 @@ final class TableMerge {
   private final long lastRow;
 
   /** Merges the rows up to {@code lastRow} of cursors, oldest first, that stand at a cell. */
-  static void merge(Table table, List<Cells> cursors, long lastRow, CellSink out, Pacer pacer) {
-    new TableMerge(table, cursors, lastRow, pacer).drainTo(out);
+  static void merge(
+      Table table, List<Cells> cursors, long lastRow, boolean isWhole, CellSink out, Pacer pacer) {
+    new TableMerge(table, cursors, lastRow, pacer).drainTo(isWhole, out);
   }
 
   private TableMerge(Table table, List<Cells> cursors, long lastRow, Pacer pacer) {
@@ -34,10 +35,10 @@ final class TableMerge {
     }
   }
 
-  private void drainTo(CellSink out) {
+  private void drainTo(boolean isWhole, CellSink out) {
     switch (merger) {
       case Table.CellMerger cells -> mergeCells(new CellSum(cells), out);
-      case Table.RowMerger rows -> mergeRows(rows, out);
+      case Table.RowMerger rows -> mergeRows(rows, isWhole, out);
     }
   }
 
@@ -57,7 +58,7 @@ final class TableMerge {
     }
   }
 
-  private void mergeRows(Table.RowMerger rows, CellSink out) {
+  private void mergeRows(Table.RowMerger rows, boolean isWhole, CellSink out) {
     while (queued > 0) {
       Part first = queue[0];
       long row = first.row;
@@ -75,7 +76,7 @@ final class TableMerge {
         for (int i = 0; i < equal; i++) {
           rowParts.add(queue[i]);
         }
-        rows.merge(row, rowParts, out);
+        rows.merge(row, rowParts, isWhole, out);
       }
       for (int i = equal - 1; i >= 0; i--) {
         queue[i].leave(row);

@@ -47,7 +47,7 @@ final class Model {
     return out.put(in.array(), in.skip(length), length);
   }
 
-  private static void rechunk(long row, List<Table.RowPart> parts, CellSink out) {
+  private static void rechunk(long row, List<Table.RowPart> parts, boolean isWhole, CellSink out) {
     ByteWriter all = new ByteWriter();
     for (Table.RowPart part : parts) {
       do {

@@ -269,7 +269,7 @@ class RowStoreTest {
   @Test
   void runsThatCancelOutLeaveNoFileButKeepTheirPosition() {
     Rig rig = new Rig(6, 0);
-    Table vanishing = new Table(0, "vanishing", true, (Table.RowMerger) (_, _, _) -> {});
+    Table vanishing = new Table(0, "vanishing", true, (Table.RowMerger) (_, _, _, _) -> {});
     RowStore.Options options =
         new RowStore.Options(1 << 20, Rig.FLUSH_EVERY, () -> Pacer.NONE, rig.damage::add);
     Store store =

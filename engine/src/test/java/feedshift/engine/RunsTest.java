@@ -64,7 +64,7 @@ class RunsTest {
         int from = random.nextInt(runs.size() - 1);
         List<Run> inputs = runs.subList(from, random.nextInt(from + 2, runs.size() + 1));
         RunBuilder merged = MemoryRun.builder();
-        Runs.merge(Model.TABLES, inputs, merged, Pacer.NONE);
+        Runs.merge(Model.TABLES, inputs, from == 0, merged, Pacer.NONE);
         inputs.clear();
         inputs.add(merged.finish());
         sum.check(new RunsSnapshot(List.copyOf(runs)), random);

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.StoreApi;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -88,6 +89,11 @@ final class HedgedCall<Q, R> {
     return OUTAGE.equals(refusal.getMessage());
   }
 
+  /** Whether the read itself was refused, by a replica that is sound. */
+  static boolean isTooCostly(Refused refusal) {
+    return StoreApi.TOO_MANY_LONG_READS.equals(refusal.getMessage());
+  }
+
   boolean isOver() {
     return over;
   }
@@ -173,7 +179,9 @@ final class HedgedCall<Q, R> {
           @Override
           public void refused(Refused refusal) {
             pending &= ~(1 << index);
-            replicas.refused(node, refusal);
+            if (!isTooCostly(refusal)) {
+              replicas.refused(node, refusal);
+            }
             replace(refusal);
           }
         });
@@ -194,8 +202,12 @@ final class HedgedCall<Q, R> {
     if (over) {
       return;
     }
-    if (route.hasDetour() && !refusal.reason().leavesDoubt()) {
-      // The node itself has refused, and would say the same by its other way.
+    if (isTooCostly(refusal) && pending != 0) {
+      return;
+    }
+    if (isTooCostly(refusal) || (route.hasDetour() && !refusal.reason().leavesDoubt())) {
+      // The node itself has refused, and would say the same by its other way. A costly read is not
+      // pressed on the others.
       fail(refusal);
     } else if (hasSpare()) {
       askBest(replicas.host.nanoTime());

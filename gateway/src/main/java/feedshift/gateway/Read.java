@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.StoreApi;
 import feedshift.gateway.read.ReadTimes;
 import feedshift.gateway.read.ReadTimes.Stage;
 import feedshift.runtime.Loop;
@@ -129,6 +130,10 @@ final class Read {
   }
 
   void retry(String call, Refused refusal) {
+    if (HedgedCall.isTooCostly(refusal)) {
+      refuse("long_reads", StoreApi.TOO_MANY_LONG_READS);
+      return;
+    }
     obstacle =
         "no replica could serve "
             + call

@@ -135,7 +135,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
             return;
           }
           rowCut = null;
-          if (cut != null && cut.number() == at.number()) {
+          if (HedgedCall.isTooCostly(refusal) || (cut != null && cut.number() == at.number())) {
             abandon("the feed", refusal);
           } else {
             advance();

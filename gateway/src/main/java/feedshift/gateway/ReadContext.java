@@ -84,7 +84,9 @@ final class ReadContext {
           onAnswer.accept(answer);
         },
         refusal -> {
-          node.metrics().storeRefused(store, refusal);
+          if (!HedgedCall.isTooCostly(refusal)) {
+            node.metrics().storeRefused(store, refusal);
+          }
           onRefusal.accept(refusal);
         });
   }

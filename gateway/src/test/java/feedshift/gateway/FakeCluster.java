@@ -48,6 +48,10 @@ final class FakeCluster {
   /** A log replica that still thinks it leads, and can commit nothing; or -1. */
   int deposed = -1;
 
+  /** Stores refuse this user's feeds as too costly; or -1. */
+  long costlyUser = -1;
+
+  int costlyReads;
   int oldestCut;
   FlowApi.WriteGate gate = FlowApi.WriteGate.OPEN;
   long bulkNanosPerUnit = 1;
@@ -248,6 +252,10 @@ final class FakeCluster {
   private StoreApi.FeedRow feed(int node, StoreApi.FeedQuery query) {
     int shard = LAYOUT.shardOf(query.subject());
     requireServing(node, query.cut(), shard, query.epoch());
+    if (query.subject() == costlyUser) {
+      costlyReads++;
+      throw new Refused(Reason.OVERLOADED, StoreApi.TOO_MANY_LONG_READS);
+    }
     StoreApi.FeedRow row = storeAt(query.cut()).feed(query, 0);
     int through = (int) query.cut();
     while (through + 1 < cuts.size()

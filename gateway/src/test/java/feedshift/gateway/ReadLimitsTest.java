@@ -35,6 +35,23 @@ class ReadLimitsTest {
   }
 
   @Test
+  void aFeedThatIsTooCostlyIsRefusedWithItsReasonAndNotAskedForAgain() {
+    sim.write(checkin(2, 1));
+    sim.get("/v1/users/2/posts");
+    sim.cluster.costlyUser = 1;
+
+    for (int read = 0; read < 50; read++) {
+      Reply refused = sim.getBeforeCut("/v1/users/1/feed");
+      assertThat(refused.status()).isEqualTo(503);
+      assertThat(refused.text()).contains("costly to read");
+      sim.world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(sim.cluster.costlyReads).isEqualTo(50);
+    assertThat(sim.get("/v1/users/2/posts").ids()).containsExactly("1");
+  }
+
+  @Test
   void largePagesPastTheBudgetAreRefusedAtOnceAndOthersAreServed() {
     writeLargePosts(40, "x");
     sim.write(checkin(2, 1));

@@ -26,7 +26,7 @@ class SeedsTest {
     Cluster cluster = Trial.random(seed).cluster;
     assertThat(cluster.diary.counts().get("checked: same in the end")).isPositive();
     assertThat(mostOnARowNode(cluster, "cold_reads")).as("cold reads").isPositive();
-    assertThat(mostOnARowNode(cluster, "shrinks")).as("caches that gave way").isGreaterThan(1);
+    assertThat(mostOnARowNode(cluster, "shortfalls")).as("a short cache").isGreaterThan(1);
   }
 
   private static double mostOnARowNode(Cluster cluster, String counter) {

@@ -43,7 +43,7 @@ final class Digester {
     loop = node.loop();
     layout = node.layout();
     this.log = log;
-    // A list copy cannot fold while it is pinned, so a slow digest would harm its reads the more.
+    // A list copy frees nothing while it is pinned, so a slow digest would harm its reads the more.
     isList = node.role() == Role.LIST;
     this.throttle = isList ? throttle.atLeast(LEAST_LIST_PACE) : throttle;
     this.failures = failures;

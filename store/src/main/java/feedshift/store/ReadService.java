@@ -11,6 +11,7 @@ import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.RatingCell;
+import feedshift.views.feeds.ReadBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Answers reads on the network threads, from immutable versions. */
 final class ReadService {
@@ -31,7 +31,7 @@ final class ReadService {
   private final Loop loop;
   private final Sharding sharding;
   private final Copies copies;
-  private final DiskQueue disk;
+  private final ReadQueues queues;
   private final Role role;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile BitSet barred = new BitSet();
@@ -41,13 +41,13 @@ final class ReadService {
     loop = node.loop();
     sharding = node.layout().sharding();
     this.copies = copies;
-    disk = new DiskQueue(host);
+    queues = new ReadQueues(host);
     role = node.role();
-    host.serve(StoreApi.FEED, (_, query) -> answer(() -> feed(query)));
-    host.serve(StoreApi.GATHER, (_, query) -> answer(() -> gather(query)));
-    host.serve(StoreApi.RATING, (_, query) -> answer(() -> rating(query)));
-    host.serve(StoreApi.FOLLOWS, (_, query) -> answer(() -> follows(query)));
-    host.serve(StoreApi.REFERENCES, (_, query) -> answer(() -> references(query)));
+    host.serve(StoreApi.FEED, (_, query) -> answer(budget -> feed(query, budget)));
+    host.serve(StoreApi.GATHER, (_, query) -> answer(_ -> gather(query)));
+    host.serve(StoreApi.RATING, (_, query) -> answer(_ -> rating(query)));
+    host.serve(StoreApi.FOLLOWS, (_, query) -> answer(_ -> follows(query)));
+    host.serve(StoreApi.REFERENCES, (_, query) -> answer(budget -> references(query, budget)));
   }
 
   /** Refuses reads of these shards from now on. The set must not change afterwards. */
@@ -64,12 +64,12 @@ final class ReadService {
   }
 
   @SuppressWarnings("ReferenceEquality") // NOT_YET is a marker
-  private <R> CompletableFuture<R> answer(Supplier<R> read) {
+  private <R> CompletableFuture<R> answer(Function<ReadBudget, R> read) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     BooleanSupplier attempt =
         () -> {
           try {
-            disk.answer(read, answer);
+            queues.answer(read, answer);
             return true;
           } catch (RuntimeException e) {
             return e != OpenShards.NOT_YET && answer.completeExceptionally(e);
@@ -88,10 +88,10 @@ final class ReadService {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query) {
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, ReadBudget budget) {
     try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
       Opened shard = shards.open(sharding.feedsOf(query.subject()), query.epoch());
-      FeedReader reader = new FeedReader(query.stretch());
+      FeedReader reader = new FeedReader(query.stretch(), budget);
       shards.read(
           shard,
           () -> reader.addFeed(shard.snapshot(), query.kind(), query.subject(), query.follows()));
@@ -137,9 +137,10 @@ final class ReadService {
     }
   }
 
-  private StoreApi.Referred references(StoreApi.ReferencesQuery query) {
+  private StoreApi.Referred references(StoreApi.ReferencesQuery query, ReadBudget budget) {
+    budget.spendOnRows(query.references().length / 2);
     try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
-      FeedReader reader = new FeedReader(query.stretch());
+      FeedReader reader = new FeedReader(query.stretch(), budget);
       for (int at = 0; at < query.references().length; at += 2) {
         long author = query.references()[at];
         long boundary = query.references()[at + 1];

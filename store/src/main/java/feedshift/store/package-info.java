@@ -10,7 +10,7 @@
  *       LogClient} or the {@link Relays} into a {@link Spool} and a {@link PostCollector}, and
  *       appends one run to each copy. {@link Peers} says how it shares the log with other nodes.
  *   <li>Reading: {@link ReadService} answers from the {@link OpenShards}, each a {@link Version} at
- *       the cut.
+ *       the cut. Cold and long reads wait in the {@link ReadQueues}.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
  *       it, and replays too.
  * </ul>

@@ -37,6 +37,7 @@ import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.PostTable;
 import feedshift.views.feeds.PostTableBuilder;
+import feedshift.views.feeds.ReadBudget;
 import feedshift.views.feeds.StepPosts;
 import feedshift.views.sort.Workspace;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -220,7 +221,7 @@ final class ViewsRig {
   FeedReader row(
       FeedKind kind, long subject, StoreApi.Stretch stretch, List<StoreApi.OwnFollow> follows) {
     try (Snapshot snapshot = newest(sharding.feedsOf(subject))) {
-      FeedReader reader = new FeedReader(stretch);
+      FeedReader reader = new FeedReader(stretch, ReadBudget.unlimited());
       reader.addFeed(snapshot, kind, subject, follows);
       return reader;
     }
@@ -234,7 +235,7 @@ final class ViewsRig {
       var stretch =
           new StoreApi.Stretch(feed.isEmpty() ? null : feed.getLast(), null, limit, deleted);
       FeedReader row = row(kind, subject, stretch, follows);
-      FeedReader referred = new FeedReader(stretch);
+      FeedReader referred = new FeedReader(stretch, ReadBudget.unlimited());
       long[] references = row.references();
       for (int at = 0; at < references.length; at += 2) {
         try (Snapshot snapshot = newest(sharding.feedsOf(references[at]))) {

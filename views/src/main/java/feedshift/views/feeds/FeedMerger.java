@@ -12,9 +12,11 @@ final class FeedMerger implements Table.RowMerger {
       ThreadLocal.withInitial(() -> new Tools(new RowSum(), new RowWriter()));
 
   @Override
-  public void merge(long row, List<Table.RowPart> parts, CellSink out) {
+  public void merge(long row, List<Table.RowPart> parts, boolean isWhole, CellSink out) {
     Tools tools = TOOLS.get();
     tools.sum.start(parts);
-    tools.sum.drainTo(tools.writer.start(row, tools.sum.markers(), out));
+    Markers all = tools.sum.markers();
+    Markers kept = isWhole && !all.isEmpty() ? all.withoutResets() : all;
+    tools.sum.drainTo(tools.writer.start(row, kept, out));
   }
 }

@@ -6,7 +6,6 @@ import feedshift.core.FeedKind;
 import feedshift.core.FollowState;
 import feedshift.core.StoreApi;
 import feedshift.engine.Cells;
-import feedshift.engine.ColdRead;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
@@ -19,21 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one stretch of a feed from rows, touching little more than the entries it returns. */
 public final class FeedReader {
-  /** A read of more rows leaves the network thread, where it would hold up other readers. */
-  private static final int MOST_QUICK_ROWS = 32;
+  /** About what an entry and a marker take in a row. */
+  private static final int ENTRY_BYTES = 17;
+
+  private static final int MARKER_BYTES = 12;
 
   private final StoreApi.Stretch stretch;
-  private final RowSum sum = new RowSum();
+  private final ReadBudget budget;
+  private final RowSum sum = new RowSum(this::passVoidEntry);
 
   /** Authors and boundaries. */
   private final LongArrayList references = new LongArrayList(0);
 
   private final LongArrayList sharedAuthors = new LongArrayList(0);
   private long[] entries = {};
-  private int rows;
+  private long voidBytes;
 
-  public FeedReader(StoreApi.Stretch stretch) {
+  public FeedReader(StoreApi.Stretch stretch, ReadBudget budget) {
     this.stretch = stretch;
+    this.budget = budget;
   }
 
   /** Adds a feed, as it is after the owner's follows and unfollows that the snapshot lacks. */
@@ -41,13 +44,17 @@ public final class FeedReader {
       Snapshot snapshot, FeedKind kind, long subject, List<StoreApi.OwnFollow> follows) {
     ByteReader changed = follows.isEmpty() ? null : markersOf(snapshot, subject, follows);
     addRow(snapshot, FeedTables.of(kind), subject, stretch.after(), changed);
+    budget.spendOnRows(sharedAuthors.size());
     snapshot.expect(FeedTables.SHARED_POSTS, sharedAuthors.elements(), sharedAuthors.size());
     for (int i = 0; i < sharedAuthors.size(); i++) {
       addRow(snapshot, FeedTables.SHARED_POSTS, sharedAuthors.getLong(i), stretch.after(), null);
     }
   }
 
-  /** Adds what a reference stands for: the author's posts of the boundary's time and older. */
+  /**
+   * Adds what a reference stands for: the author's posts of the boundary's time and older. The
+   * caller spends the budget on its row.
+   */
   public void addPosts(Snapshot snapshot, long author, long boundary) {
     FeedKey start = new FeedKey(boundary + 1, -1, -1);
     FeedKey after = stretch.after();
@@ -94,12 +101,13 @@ public final class FeedReader {
       long row,
       @Nullable FeedKey after,
       @Nullable ByteReader newestMarkers) {
-    if (++rows > MOST_QUICK_ROWS) {
-      ColdRead.throwIfForbidden();
-    }
     List<Cells> runs = snapshot.row(table, row);
     List<StoredPart> parts = new ArrayList<>(runs.size());
-    runs.forEach(cells -> parts.add(new StoredPart(cells, row, after)));
+    for (Cells cells : runs) {
+      boolean hasMarkers = Chunk.count(cells.value()) == 0;
+      budget.spendOnPassing(hasMarkers ? cells.value().remaining() / MARKER_BYTES : 0);
+      parts.add(new StoredPart(cells, row, after));
+    }
     sum.start(parts);
     Markers markers = sum.markers();
     if (newestMarkers != null) {
@@ -114,6 +122,15 @@ public final class FeedReader {
       }
     }
     entries = FeedEntries.merge(entries, readEntries(after), stretch.limit());
+    if (voidBytes > 0 && newestMarkers == null) {
+      snapshot.passedGarbage(table, row, voidBytes);
+    }
+    voidBytes = 0;
+  }
+
+  private void passVoidEntry() {
+    voidBytes += ENTRY_BYTES;
+    budget.spendOnPassing(1);
   }
 
   private long[] readEntries(@Nullable FeedKey after) {

@@ -21,6 +21,7 @@ public final class RowSum {
     }
   }
 
+  private final Runnable onVoidEntry;
   private final Markers markers = new Markers();
   private final Chunk current = new Chunk();
   private Part[] parts = {};
@@ -29,6 +30,15 @@ public final class RowSum {
   private int open;
 
   private boolean isStarted;
+
+  public RowSum() {
+    this(() -> {});
+  }
+
+  /** Takes what to run for each entry that a marker voids or a removal cancels. */
+  RowSum(Runnable onVoidEntry) {
+    this.onVoidEntry = onVoidEntry;
+  }
 
   /** Starts on a row's parts, oldest first, and reads their markers. */
   public void start(List<? extends Table.RowPart> runs) {
@@ -97,6 +107,9 @@ public final class RowSum {
       if (addUpTies()) {
         return true;
       }
+      // An entry and its removal have met.
+      onVoidEntry.run();
+      onVoidEntry.run();
     }
     return false;
   }
@@ -136,6 +149,7 @@ public final class RowSum {
         if (markers.isEmpty() || !markers.voids(chunk.author, chunk.time, part.run)) {
           return;
         }
+        onVoidEntry.run();
       } else if (part.cells.next()) {
         chunk.open(part.cells.value());
       } else {

@@ -1,0 +1,184 @@
+package feedshift.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.FeedKind;
+import feedshift.core.LogApi.Place;
+import feedshift.core.Sharding;
+import feedshift.core.StoreApi;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Store;
+import feedshift.liststore.ListStore;
+import feedshift.runtime.Host;
+import feedshift.runtime.Refused;
+import feedshift.simhost.SimWorld;
+import feedshift.store.ViewsRig.Logged;
+import feedshift.views.Tables;
+import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.feeds.FeedReader;
+import feedshift.views.feeds.FeedTables;
+import feedshift.views.feeds.ReadBudget;
+import feedshift.views.sort.Workspace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Feeds that cost far more to read than their pages show. */
+class LongReadsTest {
+  private static final long READER = 1_000_000;
+  private static final long EPOCH = 1_700_000_000_000L;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Host host = world.host(0);
+  private final List<Event> events = new ArrayList<>();
+  private final List<Place> stepEnds = new ArrayList<>();
+  private Store store;
+  private ViewsRig rig;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFeedThatUnfollowsHaveEmptiedIsCheapAgainAfterAFewReads(boolean isRow) {
+    LongStream.range(0, 300).forEach(author -> post(author, 250));
+    LongStream.range(0, 300).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    LongStream.range(0, 300).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    assertEmptyAndSoonCheap(isRow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatDeletesHaveEmptied(boolean isRow) {
+    for (int step = 0; step < 100; step++) {
+      post(READER, 200);
+      endStep();
+    }
+    for (int id = 0; id < 20_000; id++) {
+      add(READER, EventType.DELETE, READER, id);
+      if (id % 200 == 0) {
+        endStep();
+      }
+    }
+    assertEmptyAndSoonCheap(isRow);
+  }
+
+  @Test
+  void aRowStoreFreesSuchAFeedAlsoIfNobodyReadsIt() {
+    LongStream.range(0, 20).forEach(author -> post(author, 250));
+    for (long reader = READER; reader < READER + 50; reader++) {
+      for (long author = 0; author < 20; author++) {
+        add(reader, EventType.FOLLOW, author, 0);
+      }
+    }
+    endStep();
+    for (long reader = READER; reader < READER + 50; reader++) {
+      for (long author = 0; author < 20; author++) {
+        add(reader, EventType.UNFOLLOW, author, 0);
+      }
+    }
+    apply(true);
+    long before = store.bytes();
+    world.runFor(Duration.ofSeconds(1));
+    store.forgetBefore(store.version());
+
+    assertThat(store.bytes()).isLessThan(before / 4);
+  }
+
+  @Test
+  void aLongReadLeavesTheNetworkThreadAndOnlyAFewMayWait() {
+    ReadQueues queues = new ReadQueues(host);
+    List<CompletableFuture<String>> admitted = new ArrayList<>();
+    for (int reader = 0; reader < 100; reader++) {
+      CompletableFuture<String> answer = new CompletableFuture<>();
+      try {
+        queues.answer(budget -> readRows(budget, 3000), answer);
+        admitted.add(answer);
+      } catch (Refused refusal) {
+        assertThat(refusal).hasMessage(StoreApi.TOO_MANY_LONG_READS);
+      }
+    }
+    CompletableFuture<String> cheap = new CompletableFuture<>();
+    queues.answer(budget -> readRows(budget, 3), cheap);
+    CompletableFuture<String> wide = new CompletableFuture<>();
+    queues.answer(budget -> readRows(budget, 100), wide);
+
+    assertThat(cheap).isCompletedWithValue("3 rows");
+    assertThat(admitted).hasSize(16).noneMatch(CompletableFuture::isDone);
+    world.runFor(Duration.ofMillis(500));
+    assertThat(wide).isCompletedWithValue("100 rows");
+    assertThat(admitted).allMatch(answer -> answer.join().equals("3000 rows"));
+  }
+
+  @Test
+  void aReadStopsAtItsBudget() {
+    LongStream.range(0, 100).forEach(author -> post(author, 250));
+    LongStream.range(0, 100).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    LongStream.range(0, 100).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    apply(true);
+
+    assertThatThrownBy(() -> firstPage(ReadBudget.usual())).isInstanceOf(ReadBudget.Exceeded.class);
+  }
+
+  private static String readRows(ReadBudget budget, int rows) {
+    budget.spendOnRows(rows);
+    return rows + " rows";
+  }
+
+  private void assertEmptyAndSoonCheap(boolean isRow) {
+    apply(isRow);
+    for (int read = 0; read < 10; read++) {
+      assertThat(firstPage(ReadBudget.unlimited())).isEmpty();
+      store.forgetBefore(store.version());
+      world.runFor(Duration.ofMillis(10));
+    }
+    assertThat(firstPage(ReadBudget.usual())).isEmpty();
+    try (Snapshot snapshot = rig.newest(0)) {
+      assertThat(snapshot.row(FeedTables.HOME, READER)).isEmpty();
+    }
+  }
+
+  private long[] firstPage(ReadBudget budget) {
+    try (Snapshot snapshot = rig.newest(0)) {
+      FeedReader reader = new FeedReader(new StoreApi.Stretch(null, 51), budget);
+      reader.addFeed(snapshot, FeedKind.HOME, READER, List.of());
+      return reader.entries();
+    }
+  }
+
+  private void post(long author, int count) {
+    LongStream.range(0, count).forEach(_ -> add(author, EventType.CHECKIN, 7, 0));
+  }
+
+  private void add(long actor, EventType type, long subject, long post) {
+    events.add(
+        new Event(actor, events.size(), EPOCH + events.size(), type, subject, post, 0, null, null));
+  }
+
+  private void endStep() {
+    stepEnds.add(new Place(events.size(), 0));
+  }
+
+  private void apply(boolean isRow) {
+    endStep();
+    store = isRow ? ViewsRig.rowStore(host, "rows", Tables.all(), 1000) : new ListStore(host);
+    List<Logged> east = events.stream().map(event -> new Logged(event, true)).toList();
+    rig =
+        new ViewsRig(
+            host,
+            Sharding.unsplit(1),
+            List.of(east, List.of()),
+            _ -> store,
+            new SplittableRandom(1));
+    FanOutLimits limits = new FanOutLimits(1000, 256, Long.MAX_VALUE, 0);
+    stepEnds.forEach(end -> rig.advance(0, List.of(end), limits, Workspace.IN_MEMORY));
+  }
+}

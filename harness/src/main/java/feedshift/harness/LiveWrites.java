@@ -47,7 +47,7 @@ final class LiveWrites {
     this.random = random;
     this.onSaved = onSaved;
     isApp = lane.plan().shape() == Shape.APP;
-    batchesPerSecond = Rates.batchesPerSecond(lane.plan().shape());
+    batchesPerSecond = lane.rates().batchesPerSecond(lane.plan().shape());
     home = lane.newWarmClient();
     away = lane.newClient(1 - lane.dc());
     batch = new EventWriter(lane.workload());

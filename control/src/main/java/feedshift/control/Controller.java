@@ -22,7 +22,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The decisions of one term of leadership. It touches no clock, network or disk. */
@@ -218,7 +220,7 @@ final class Controller {
     refresh(now);
     BackgroundPace.Work work = work();
     flow.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore));
-    flow.listMemory().update(fleet.listNodes(ledger));
+    flow.listMemory().update(fleet.listNodes(ledger, flow.isInTouch()));
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
         lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
@@ -335,6 +337,10 @@ final class Controller {
         && shard.wish().paused()) {
       detail = "finish waits for resume";
     }
+    detail =
+        Stream.concat(fleet.shortages(number), Stream.of(detail))
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining("; "));
     return new ShardStatus(
         shard.stateAt(visible.number()),
         shard.wish().shownGoal(),

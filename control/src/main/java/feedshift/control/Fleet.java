@@ -8,11 +8,9 @@ import feedshift.core.Layout;
 import feedshift.core.ListHeap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,6 +51,12 @@ final class Fleet {
     @Nullable CopyReport report;
     long recoversUntil = Long.MIN_VALUE;
 
+    /** A serving list copy's size when it was last whole, which a rebuild will come to again. */
+    long wholeBytes;
+
+    /** The same when it last had all of the other side's events, or -1. */
+    long sharedBytes = -1;
+
     Copy(Member member, int bit) {
       this.member = member;
       this.bit = bit;
@@ -64,6 +68,14 @@ final class Fleet {
 
     long applied() {
       return report == null ? -1 : report.appliedCut();
+    }
+
+    String shortage() {
+      return report == null ? "" : report.shortage();
+    }
+
+    boolean lacksRoom() {
+      return applied() < 0 && !shortage().isEmpty();
     }
   }
 
@@ -126,6 +138,8 @@ final class Fleet {
       if (known.member == member) {
         copy.report = known.report;
         copy.recoversUntil = known.recoversUntil;
+        copy.wholeBytes = known.wholeBytes;
+        copy.sharedBytes = known.sharedBytes;
       }
     }
     member.copies.add(copy);
@@ -317,28 +331,52 @@ final class Fleet {
     return count == 0 ? 0 : lags[count * 9 / 10];
   }
 
-  /** The list nodes that hold copies and have a set heap, as they last reported. */
-  List<ListMemory.Node> listNodes(Ledger ledger) {
-    Map<Member, Long> bytes = new LinkedHashMap<>();
-    Set<Member> serving = new HashSet<>();
+  /** The copies that are not built, since they do not fit. */
+  long lackingRoom(int shard) {
+    return where(shard, Copy::lacksRoom);
+  }
+
+  /** What a shard's copies say that they lack. */
+  Stream<String> shortages(int shard) {
+    return Arrays.stream(copies[shard]).map(Copy::shortage).filter(why -> !why.isEmpty());
+  }
+
+  /**
+   * The list nodes that have a set heap, by the copies that serve. A node gives up the others.
+   *
+   * @param isInTouch whether the other side's events are arriving as they are saved
+   */
+  List<ListMemory.Node> listNodes(Ledger ledger, boolean isInTouch) {
+    Map<Member, List<Copy>> serving = new LinkedHashMap<>();
     for (int shard = 0; shard < copies.length; shard++) {
-      Shard state = ledger.shard(shard);
-      for (Copy copy : copies[shard]) {
-        if (copy.isIn(Shard.LIST & state.holders()) && copy.report != null) {
-          bytes.merge(copy.member, copy.report.bytes(), Long::sum);
-          if (!state.isOnRowStore()) {
-            serving.add(copy.member);
+      for (Copy copy : among(shard, Shard.LIST).toList()) {
+        if (ledger.shard(shard).isOnRowStore()) {
+          copy.wholeBytes = 0;
+          copy.sharedBytes = -1;
+        } else if (copy.report != null && layout.node(copy.member.node).heapMb() > 0) {
+          serving.computeIfAbsent(copy.member, _ -> new ArrayList<>()).add(copy);
+          boolean isWhole = copy.applied() >= 0;
+          copy.wholeBytes = Math.max(copy.report.bytes(), isWhole ? 0 : copy.wholeBytes);
+          if (isWhole && (isInTouch || copy.sharedBytes < 0)) {
+            copy.sharedBytes = copy.wholeBytes;
           }
         }
       }
     }
     List<ListMemory.Node> nodes = new ArrayList<>();
-    bytes.forEach((member, held) -> {
-      if (layout.node(member.node).heapMb() > 0) {
-        double fullness = ListHeap.fullness(held, member.heapBytes);
-        nodes.add(
-            new ListMemory.Node(layout.nameOf(member.node), fullness, serving.contains(member)));
-      }
+    serving.forEach((member, held) -> {
+      long bytes = held.stream().mapToLong(copy -> copy.wholeBytes).sum();
+      long unshared =
+          held.stream()
+              .filter(copy -> copy.sharedBytes >= 0)
+              .mapToLong(copy -> copy.wholeBytes - copy.sharedBytes)
+              .sum();
+      nodes.add(
+          new ListMemory.Node(
+              layout.nameOf(member.node),
+              ListHeap.fullness(bytes, member.heapBytes),
+              ListHeap.fullness(bytes + Math.max(0, unshared), member.heapBytes),
+              held.stream().anyMatch(Copy::lacksRoom)));
     });
     return nodes;
   }

@@ -3,6 +3,7 @@ package feedshift.control;
 import feedshift.control.Shard.Check;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import java.util.stream.IntStream;
 
 /**
  * Takes shards toward the operator's wish. These are all the transitions; those marked * are made
@@ -28,7 +29,7 @@ import feedshift.control.Shard.Phase;
  * RETREATING    -> MOVED         the list copy is lost before that change of epoch
  * RETREATING    -> READY         the list's epoch is visible; VERIFYING, if that was under way
  * any on the row store -> ROLLING_BACK  rollback; the list node becomes a holder
- * ROLLING_BACK  -> ROLLING_BACK  the list copy is live. Epoch + 1
+ * ROLLING_BACK  -> ROLLING_BACK  the list copy is live, and no other lacks room. Epoch + 1
  * ROLLING_BACK  -> MOVED         start or cutover, before that change of epoch
  * ROLLING_BACK  -> BACKFILLING   start, and the list's epoch is visible; the row copies stay
  * ROLLING_BACK  -> IDLE          the list's epoch is visible; the row copies are freed
@@ -52,6 +53,9 @@ final class Move {
   private long nextCut;
   private long visibleCut;
 
+  /** The shards that fit would leave their node full, so a rollback goes whole or waits whole. */
+  private boolean rollbackLacksRoom;
+
   Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake, Waves waves) {
     this.brake = brake;
     this.waves = waves;
@@ -66,6 +70,11 @@ final class Move {
     preflight.beginRound(wished, lagMillis);
     nextCut = ledger.newest().number() + 1;
     visibleCut = visible;
+    rollbackLacksRoom =
+        IntStream.range(0, wished.length)
+            .filter(number ->
+                wished[number].wish().goal() == Goal.LIST && wished[number].isOnRowStore())
+            .anyMatch(number -> (Shard.LIST & fleet.lackingRoom(number)) != 0);
     waves.beginRound((int) ledger.shards().stream().filter(Shard::isOnRowStore).count());
   }
 
@@ -218,7 +227,9 @@ final class Move {
               .heldBy(shard.holders() | Shard.LIST)
               .with(shard.check().calledOff()));
     }
-    return handToListCopy(number, shard);
+    return rollbackLacksRoom
+        ? new NextStep(shard, "the rollback waits until all of its list copies fit")
+        : handToListCopy(number, shard);
   }
 
   private NextStep handToListCopy(int number, Shard shard) {

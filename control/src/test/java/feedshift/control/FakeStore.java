@@ -34,6 +34,9 @@ final class FakeStore {
   long replayMillis = REPLAY_MILLIS;
   boolean holdsDigests;
 
+  /** The shard whose copy does not fit, or -1. */
+  int lackingShard = -1;
+
   /** The log replicas that it replays from, as bits. */
   int sources;
 
@@ -86,14 +89,15 @@ final class FakeStore {
         reports.add(
             new CopyReport(
                 shard,
-                copy.applied,
+                shard == lackingShard ? -1 : copy.applied,
                 0.5,
                 holdsDigests ? 0 : copy.digestCut,
                 copy.digest,
                 77,
                 copyBytes,
                 copy.vouched || isList,
-                new byte[] {(byte) sources, (byte) sources})));
+                new byte[] {(byte) sources, (byte) sources},
+                shard == lackingShard ? "memory is short" : "")));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0);
   }
 

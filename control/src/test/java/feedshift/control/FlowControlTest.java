@@ -6,9 +6,11 @@ import feedshift.control.FlowModel.Side;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.flow.ListMemory;
+import feedshift.core.EventType;
 import feedshift.core.FlowApi;
 import feedshift.core.FlowApi.Load;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,12 +146,30 @@ class FlowControlTest {
     ListMemory memory = east.flow.listMemory();
 
     for (double fullness : new double[] {0.52, 0.55, 0.58, 0.61}) {
-      memory.update(List.of(new ListMemory.Node("list", fullness, true)));
+      memory.update(List.of(new ListMemory.Node("list", fullness, fullness, false)));
     }
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isGreaterThan(40 * free);
 
-    memory.update(List.of(new ListMemory.Node("list", 0.61, true)));
+    memory.update(List.of(new ListMemory.Node("list", 0.61, 0.61, false)));
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
+  }
+
+  @Test
+  void aFullListStoreTakesDeletesAtFullSpeedUntilEvenTheyWouldNotFit() {
+    var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
+    long free = east.flow.paceBulk(held).nanosPerUnit()[0];
+
+    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.71, 0.71, false)));
+    assertThat(Stream.of(EventType.values()).filter(east.flow.writeGate()::hasRoomFor))
+        .containsExactlyInAnyOrder(EventType.DELETE, EventType.UNFOLLOW);
+    assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
+
+    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.8, 0.8, false)));
+    assertThat(EventType.values()).noneMatch(east.flow.writeGate()::hasRoomFor);
+
+    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.8, 0.8, true)));
+    assertThat(east.flow.writeGate().hasRoomFor(EventType.DELETE)).isTrue();
+    assertThat(east.flow.writeGate().hasRoomFor(EventType.LIKE)).isFalse();
   }
 
   @Test

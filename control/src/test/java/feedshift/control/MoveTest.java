@@ -224,12 +224,12 @@ class MoveTest {
     long percent = (40L << 20) / Layouts.SHARDS;
     list.heapBytes = 100 * percent * Layouts.SHARDS;
     list.copyBytes = 65 * percent;
-    bench.run(500);
+    runInTouch(500);
     assertThat(bench.controller.flow().listMemory().warning()).contains("nearly full");
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
     list.copyBytes = 72 * percent;
-    bench.run(500);
+    runInTouch(500);
     assertThat(bench.status().gate().noRoom()).contains("list store is full", "migrate start");
 
     bench.command(Action.START);
@@ -239,12 +239,58 @@ class MoveTest {
 
     list.copyBytes = 80 * percent;
     bench.run(500);
-    assertThat(bench.status().gate().noRoom()).contains("migrate finish");
+    assertThat(bench.status().gate().noRoom()).isEmpty();
 
     bench.command(Action.FINISH);
     bench.runUntil(ShardState.FINISHED);
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
+  }
+
+  @Test
+  void aPartedSideTakesOnlyHalfOfTheRoomThatWasLeft() {
+    FakeStore list = bench.store(LIST);
+    long percent = (40L << 20) / Layouts.SHARDS;
+    list.heapBytes = 100 * percent * Layouts.SHARDS;
+    list.copyBytes = 30 * percent;
+    runInTouch(500);
+    bench.run(2000);
+
+    list.copyBytes = 49 * percent;
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).isEmpty();
+
+    list.copyBytes = 51 * percent;
+    bench.run(500);
+    assertThat(bench.status().gate().noRoom()).contains("keeps room for what the other");
+
+    runInTouch(500);
+    assertThat(bench.status().gate().noRoom()).isEmpty();
+  }
+
+  private void runInTouch(int millis) {
+    for (int left = millis; left > 0; left -= 100) {
+      bench.controller.flow().heardRemote();
+      bench.run(100);
+    }
+  }
+
+  @Test
+  void aRollbackThatDoesNotFitWaitsWholeAndRefusesNoWrite() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+
+    bench.store(LIST).lackingShard = 1;
+    bench.command(Action.ROLLBACK);
+    bench.run(5000);
+    assertThat(bench.status().shards()).allMatch(shard -> shard.epoch() == 2);
+    assertThat(bench.status().shards().get(1).detail()).contains("memory is short");
+    assertThat(bench.status().gate().noRoom()).isEmpty();
+
+    bench.store(LIST).lackingShard = -1;
+    bench.runUntil(ShardState.IDLE);
   }
 
   private static int[] barred(Bench bench, int shard) {

@@ -92,6 +92,7 @@ public final class ControlApi {
    * @param isVouched false for a row copy that has passed no verification since it was built
    * @param sources for each partition, a bit for each log replica that its replay may have read
    *     from; empty if that is not known
+   * @param shortage what a lack of memory or disk keeps it from, or empty
    */
   public record CopyReport(
       int shard,
@@ -102,7 +103,8 @@ public final class ControlApi {
       long entries,
       long bytes,
       boolean isVouched,
-      byte[] sources) {}
+      byte[] sources,
+      String shortage) {}
 
   /**
    * News for a store node.

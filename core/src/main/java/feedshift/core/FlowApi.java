@@ -64,10 +64,21 @@ public final class FlowApi {
    * Which writes gateways may take.
    *
    * @param largestLiveNanos a live write that is assumed to take longer than this must wait
-   * @param noRoom why posts, edits and follows must be refused, or empty
+   * @param noRoom why all events but deletes and unfollows must be refused, or empty
+   * @param refusesDeletes whether those must be refused too
    */
-  public record WriteGate(long largestLiveNanos, String noRoom) {
+  public record WriteGate(long largestLiveNanos, String noRoom, boolean refusesDeletes) {
     public static final WriteGate OPEN = new WriteGate(LARGEST_LIVE_NANOS, "");
+
+    public WriteGate(long largestLiveNanos, String noRoom) {
+      this(largestLiveNanos, noRoom, false);
+    }
+
+    /** Any event may take memory, but those that mostly free it are refused last. */
+    public boolean hasRoomFor(EventType type) {
+      return noRoom.isEmpty()
+          || (!refusesDeletes && (type == EventType.DELETE || type == EventType.UNFOLLOW));
+    }
   }
 
   /** The units in a range of a partition's mirrored stream. */

@@ -5,11 +5,16 @@ package feedshift.core;
  * for a rebuild and for the collector.
  */
 public final class ListHeap {
-  /** The fullness at which only the reserve is left. */
+  /**
+   * The limit. Past it, only writes that delete are taken, and no copy is kept that serves nothing.
+   */
   public static final double FULL = 0.7;
 
-  /** Once its shards have moved, a node's copies still grow until they are freed. */
-  public static final double FULL_ONCE_MOVED = 0.75;
+  /** Deletes can take memory too, as when they name posts that have not arrived. */
+  public static final double OVERFULL = 0.78;
+
+  /** A node applies nothing that would take it past this. */
+  public static final double CEILING = 0.82;
 
   /** Writes on their way take as much in a small heap as in a large one. */
   private static final long LEAST_RESERVED_BYTES = 256L << 20;
@@ -31,9 +36,14 @@ public final class ListHeap {
         : FULL + (1 - FULL) * (dataBytes - room) / reserve;
   }
 
-  /** The data at {@link #FULL_ONCE_MOVED}, past which no node is meant to grow. */
-  public static long mostDataBytes(long heapBytes) {
-    return heapBytes - (long) (reserve(heapBytes) * (1 - FULL_ONCE_MOVED) / (1 - FULL));
+  /** The inverse of {@link #fullness}. */
+  public static long bytesAt(double fullness, long heapBytes) {
+    double reserve = reserve(heapBytes);
+    double room = heapBytes - reserve;
+    return (long)
+        (fullness <= FULL
+            ? room * fullness / FULL
+            : room + reserve * (fullness - FULL) / (1 - FULL));
   }
 
   private static double reserve(long heapBytes) {

@@ -103,6 +103,13 @@ final class Copies {
     });
   }
 
+  /** Frees a list copy, and returns the empty one that takes its place. */
+  Copy empty(Copy copy) {
+    free(copy);
+    open(copy.shard);
+    return all.getLast();
+  }
+
   /** Notes that a copy has passed a verification. */
   void vouchFor(Copy copy) {
     if (!copy.isVouched) {

@@ -3,6 +3,7 @@ package feedshift.store;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.engine.Store;
+import feedshift.liststore.ListStore;
 import feedshift.views.feeds.ChangedFeeds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +20,6 @@ final class Copy {
   private static final int MOST_VERSIONS = 400;
 
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
-
-  /** An import can fill a third of a small heap in a second, so growth by this part counts too. */
-  private static final int MEASURE_EVERY_PART = 64;
 
   /** Nearly all reads are at one of the newest few cuts. */
   private static final int POOLED_VERSIONS = 4;
@@ -49,6 +47,15 @@ final class Copy {
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
 
+  /** How often it has lacked {@link Room} since it last reached a cut, and when to try again. */
+  int failures;
+
+  long retryAt;
+  String waitsFor = "";
+
+  /** What it has given up for room, or empty. */
+  volatile String slowedBy = "";
+
   /**
    * For each partition, a bit for each log replica that its replay has read from. Empty if it was
    * begun before this process.
@@ -58,7 +65,6 @@ final class Copy {
   private volatile List<Version> window = List.of();
   private volatile boolean isClosed;
   private volatile long bytes;
-  private long unmeasuredBytes;
   private volatile long measuredAt;
 
   Copy(int shard, Store store, long[] positions) {
@@ -103,6 +109,18 @@ final class Copy {
     List<Version> versions = new ArrayList<>(window);
     versions.add(
         new Version(cut, store.version(), new SnapshotPool(store, store.version()), changedFeeds));
+    failures = 0;
+    waitsFor = "";
+    keep(versions, oldestCut);
+  }
+
+  /** Lets go of all that keeps an idle store from freeing memory. */
+  void letGo(long oldestCut) {
+    keep(window, oldestCut);
+    window.forEach(version -> version.snapshots().empty());
+  }
+
+  private void keep(List<Version> versions, long oldestCut) {
     int first = Math.max(0, versions.size() - MOST_VERSIONS);
     while (first < versions.size() - 1 && versions.get(first).cut().number() < oldestCut) {
       first++;
@@ -124,19 +142,21 @@ final class Copy {
   }
 
   /** For the thread that has just appended, since the loop must not wait for the store's locks. */
-  void measure(long nowNanos, long appendedBytes) {
-    unmeasuredBytes += appendedBytes;
-    if (unmeasuredBytes >= bytes / MEASURE_EVERY_PART
-        || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {
+  void measure(long nowNanos, boolean isReplay) {
+    if (isReplay || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {
       measuredAt = nowNanos;
-      unmeasuredBytes = 0;
       bytes = store.bytes();
     }
   }
 
-  /** What the store took when last measured. */
+  /** What the store takes. A list store tells that without a lock, so it is never out of date. */
   long bytes() {
-    return bytes;
+    return store instanceof ListStore ? store.bytes() : bytes;
+  }
+
+  /** What {@link ControlApi.CopyReport#shortage} is to say. */
+  String shortage() {
+    return waitsFor.isEmpty() ? slowedBy : waitsFor;
   }
 
   boolean isClosed() {

@@ -105,7 +105,8 @@ final class Digester {
           0,
           copy.bytes(),
           copy.isVouched,
-          copy.sources());
+          copy.sources(),
+          copy.shortage());
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -116,7 +117,8 @@ final class Digester {
         digest.entries(),
         copy.bytes(),
         copy.isVouched,
-        copy.sources());
+        copy.sources(),
+        copy.shortage());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {

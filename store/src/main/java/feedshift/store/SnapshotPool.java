@@ -40,6 +40,10 @@ final class SnapshotPool {
   /** Keeps no snapshots from now on. */
   synchronized void close() {
     isClosed = true;
+    empty();
+  }
+
+  synchronized void empty() {
     idle.forEach(Snapshot::close);
     idle.clear();
   }

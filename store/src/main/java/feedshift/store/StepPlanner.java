@@ -1,9 +1,6 @@
 package feedshift.store;
 
-import feedshift.core.ClusterConfig;
 import feedshift.core.Cut;
-import feedshift.core.Layout;
-import feedshift.core.ListHeap;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
@@ -13,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how a {@link Step} runs: its source, its threads, its pace and its memory. */
@@ -32,8 +28,10 @@ final class StepPlanner {
   private final LogClient log;
   private final Relays relays;
   private final Throttle throttle;
+  private final Room room;
 
-  StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle) {
+  StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle, Room room) {
+    this.room = room;
     this.node = node;
     this.copies = copies;
     this.log = log;
@@ -93,54 +91,10 @@ final class StepPlanner {
         threads,
         builders,
         pace,
-        isReplay ? limits.forReplay(replayRoom()) : limits.within(liveRoom()),
+        isReplay ? limits.forReplay() : limits,
+        room,
         copies.scratch(),
         CacheBudget.sorting(host, node.role(), isReplay) / Math.min(builders, host.cores()));
-  }
-
-  /** What each copy that is being replayed may grow by, if all of them grow alike. */
-  private long replayRoom() {
-    Layout layout = node.layout();
-    if (node.role() == Role.ROW) {
-      long growing =
-          copies.all().stream().filter(copy -> !copy.isLive && holdsFeeds(copy.shard)).count();
-      return copies.scratch().freeBytes() / Math.max(1, growing);
-    }
-    ClusterConfig.Node self = layout.node(host.node());
-    // Shards may be rolled back one at a time, so room is kept for those that have no copy now.
-    long toCome =
-        IntStream.range(0, layout.shards())
-            .filter(this::holdsFeeds)
-            .filter(shard ->
-                Arrays.stream(layout.listNodes(self.dc(), shard)).anyMatch(n -> n == host.node()))
-            .filter(shard -> {
-              Copy copy = copies.get(shard);
-              return copy == null || !copy.isLive;
-            })
-            .count();
-    return hasSetListHeap() ? heapRoom() / Math.max(1, toCome) : Long.MAX_VALUE;
-  }
-
-  /** Writes that were saved before control refused more must fit too, and so must mirrored ones. */
-  private long liveRoom() {
-    if (!hasSetListHeap()) {
-      return Long.MAX_VALUE;
-    }
-    // Until it is folded in, a step's run takes its bytes more than once.
-    return Math.min(heapRoom(), host.heapBytes() / 8) / Math.max(1, copies.all().size());
-  }
-
-  private boolean hasSetListHeap() {
-    return node.role() == Role.LIST && node.layout().node(host.node()).heapMb() > 0;
-  }
-
-  private long heapRoom() {
-    return ListHeap.mostDataBytes(host.heapBytes())
-        - copies.all().stream().mapToLong(Copy::bytes).sum();
-  }
-
-  private boolean holdsFeeds(int shard) {
-    return node.layout().sharding().holdsFeeds(shard);
   }
 
   /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */

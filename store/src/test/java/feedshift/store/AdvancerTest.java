@@ -11,6 +11,7 @@ import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.EventView;
 import feedshift.core.Layout;
+import feedshift.core.ListHeap;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
@@ -33,6 +34,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One store node's steps through a log in which event n is a check-in by user n mod 100. */
 class AdvancerTest {
@@ -68,6 +71,7 @@ class AdvancerTest {
 
   @Test
   void aListReplayLeavesNothingForTheFirstLiveStepToFree() {
+    world.setMachine(2, 64 << 20);
     run(Role.LIST, SHARDS, 300);
     for (Copy copy : copies.all()) {
       assertThat(copy.store.read(copy.store.version() - 1)).isNull();
@@ -154,23 +158,69 @@ class AdvancerTest {
     assertThat(eventsRead).isEqualTo(100 * 100);
   }
 
+  @Test
+  void aRowReplayOnATightDiskWaitsAndThenWritesEveryEntry() {
+    world.setMachine(2, 64 << 20);
+    run(Role.ROW, 0, 20_000);
+    long whole = copies.get(0).bytes();
+    world.kill(STORE);
+    world.disk(STORE).wipe();
+    world.disk(STORE).setCapacity(whole / 8);
+
+    boot(Role.ROW, 0, 20_000, 2);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(copies.get(0).appliedCut()).isEqualTo(-1);
+    assertThat(copies.get(0).shortage()).contains("disk is short on n3");
+
+    world.disk(STORE).setCapacity(1L << 40);
+    world.runUntil(() -> copies.get(0).appliedCut() == 1, Duration.ofMinutes(3));
+    assertThat(copies.get(0).shortage()).isEmpty();
+    assertThat(copies.get(0).bytes()).isEqualTo(whole);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.82", "2, 0.7"})
+  void listCopiesStayWithinTheHeapAndSayWhatTheyLack(int epoch, double mostFullness) {
+    long heap = 8 << 20;
+    world.setMachine(2, heap);
+    boot(Role.LIST, SHARDS, 1000, epoch);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(copies.all()).allMatch(copy -> copy.appliedCut() == 1 && copy.shortage().isEmpty());
+
+    cuts.add(
+        List.of(new Cut(2, new long[] {100_000, 0}, cuts.newest().epochs())), 2, world.nanoTime());
+    for (int look = 0; look < 150; look++) {
+      world.runFor(Duration.ofMillis(100));
+      // An append can take a slab more than its run foretold.
+      assertThat(copies.all().stream().mapToLong(Copy::bytes).sum())
+          .isLessThan(ListHeap.bytesAt(mostFullness, heap) + (2 << 18));
+    }
+    assertThat(copies.all())
+        .anyMatch(
+            copy -> copy.appliedCut() < 0 && copy.shortage().contains("memory is short on n3"));
+  }
+
   /** Starts the node afresh, and brings one shard to a cut, or all if {@code only} is no shard. */
   private void run(Role role, int only, long events) {
-    Layout layout = layout(role);
-    int[] epochs = new int[SHARDS];
-    Arrays.fill(epochs, role == Role.LIST ? 1 : 2);
-    if (world.isUp(STORE)) {
-      world.kill(STORE);
-    }
-    copies = null;
-    world.boot(
-        STORE, host -> start(host, layout, role, only, new Cut(1, new long[] {events, 0}, epochs)));
+    boot(role, only, events, role == Role.LIST ? 1 : 2);
     world.runUntil(
         () ->
             copies != null
                 && copies.all().stream().filter(copy -> copy.appliedCut() == 1).count()
                     == (only == SHARDS ? SHARDS : 1),
         Duration.ofMinutes(1));
+  }
+
+  private void boot(Role role, int only, long events, int epoch) {
+    Layout layout = layout(role);
+    int[] epochs = new int[SHARDS];
+    Arrays.fill(epochs, epoch);
+    if (world.isUp(STORE)) {
+      world.kill(STORE);
+    }
+    copies = null;
+    world.boot(
+        STORE, host -> start(host, layout, role, only, new Cut(1, new long[] {events, 0}, epochs)));
   }
 
   private void start(Host host, Layout layout, Role role, int only, Cut cut) {

@@ -20,6 +20,7 @@ import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -115,11 +116,16 @@ class HeavyEventsTest {
         add(author, EventType.CHECKIN, 7, 0);
       }
     }
-    long whole = bytesOfLastStep(LIMITS.forReplay(Long.MAX_VALUE));
+    LongAdder told = new LongAdder();
+    long whole = bytesOfLastStep(LIMITS.forReplay());
     stepEnds.clear();
-    assertThat(bytesOfLastStep(LIMITS.forReplay(5 * 200 * 200 * 19))).isEqualTo(whole);
+    assertThat(bytesOfLastStep(LIMITS.forReplay().within(5 * 200 * 200 * 19, told::increment)))
+        .isEqualTo(whole);
+    assertThat(told.sum()).isZero();
     stepEnds.clear();
-    assertThat(bytesOfLastStep(LIMITS.forReplay(whole / 2))).isLessThan(whole / 4);
+    assertThat(bytesOfLastStep(LIMITS.forReplay().within(whole / 2, told::increment)))
+        .isLessThan(whole / 4);
+    assertThat(told.sum()).isPositive();
     assertFeedIsWhole(10);
   }
 
@@ -131,7 +137,7 @@ class HeavyEventsTest {
     long whole = bytesOfLastStep();
     stepEnds.removeLast();
 
-    assertThat(bytesOfLastStep(LIMITS.within(whole / 4))).isLessThan(whole / 4);
+    assertThat(bytesOfLastStep(LIMITS.within(whole / 4, () -> {}))).isLessThan(whole / 4);
     assertFeedIsWhole(2);
   }
 

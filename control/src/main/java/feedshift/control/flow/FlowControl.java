@@ -219,7 +219,12 @@ public final class FlowControl {
         lag > WRITE_STOP_LAG
             ? 0
             : lag > BATCH_STOP_LAG ? SMALL_WRITE_NANOS : FlowApi.LARGEST_LIVE_NANOS;
-    return new WriteGate(largest, listMemory.noRoom(now));
+    return new WriteGate(largest, listMemory.noRoom(now), listMemory.isOverfull());
+  }
+
+  /** Whether the other side's events are arriving about as they are saved. */
+  public boolean isInTouch() {
+    return !hasRemote || (isRecent(remoteHeardAt) && mirrorWait <= BATCH_STOP_LAG);
   }
 
   /**

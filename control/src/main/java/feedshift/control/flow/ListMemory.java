@@ -1,15 +1,16 @@
 package feedshift.control.flow;
 
 import static feedshift.core.ListHeap.FULL;
-import static feedshift.core.ListHeap.FULL_ONCE_MOVED;
+import static feedshift.core.ListHeap.OVERFULL;
 
 import feedshift.core.Dc;
 import feedshift.core.ListHeap;
 import java.util.List;
 
 /**
- * Stops the events that make a list store grow, before a node of it runs out of memory. Mirrored
- * events cannot be refused, so each data center stops for the other's sake too.
+ * Has writes refused before a list node runs out of memory. Mirrored events cannot be refused, so
+ * each data center stops for the other's sake too. While they are parted, each takes only half of
+ * the room that was left.
  */
 public final class ListMemory {
   /** The fullness at which to warn. */
@@ -23,15 +24,17 @@ public final class ListMemory {
   /**
    * One list node.
    *
-   * @param fullness as {@link ListHeap} gives it
-   * @param serves whether it has a shard that has not moved to the row store
+   * @param fullness of the copies that serve, as {@link ListHeap} gives it
+   * @param expected the same once the other side's events have come, if it has saved as much
+   * @param lacksRoom whether one of those copies could not be built
    */
-  public record Node(String name, double fullness, boolean serves) {}
+  public record Node(String name, double fullness, double expected, boolean lacksRoom) {}
 
   private final Dc dc;
   private double fullness;
-  private double servingFullness;
+  private double expected;
   private double growthPerPeriod;
+  private boolean isOverfull;
   private String noRoomHere = "";
   private String noRoomAbroad = "";
   private long heardAt;
@@ -42,26 +45,35 @@ public final class ListMemory {
 
   /** Call once in each {@link BackgroundPace#PERIOD}. */
   public void update(List<Node> nodes) {
-    double serving =
-        nodes.stream().filter(Node::serves).mapToDouble(Node::fullness).max().orElse(0);
+    double before = expected;
+    expected = nodes.stream().mapToDouble(Node::expected).max().orElse(0);
     // A fall, or the first report, says nothing about how fast it fills.
-    double growth = servingFullness == 0 ? 0 : Math.max(0, serving - servingFullness);
+    double growth = before == 0 ? 0 : Math.max(0, expected - before);
     growthPerPeriod += (growth - growthPerPeriod) / 2;
-    servingFullness = serving;
     fullness = nodes.stream().mapToDouble(Node::fullness).max().orElse(0);
+    // Deletes are the way back for a copy that no longer fits.
+    isOverfull = nodes.stream().anyMatch(node -> node.fullness >= OVERFULL && !node.lacksRoom);
     noRoomHere =
         nodes.stream()
-            .filter(node -> node.fullness >= (node.serves ? FULL : FULL_ONCE_MOVED))
+            .filter(node -> node.expected >= FULL || node.lacksRoom)
             .findFirst()
-            .map(node ->
-                "the list store is full (%s, in the %s), so posts, edits and follows are refused: %s"
-                    .formatted(
-                        node.name,
-                        dc,
-                        node.serves
-                            ? "move to the row store with `feedshift migrate start`"
-                            : "end the move with `feedshift migrate finish`"))
+            .map(this::whyFull)
             .orElse("");
+  }
+
+  private String whyFull(Node node) {
+    return "the list store is full (%s, in the %s%s), so %s: move to the row store with `feedshift migrate start`"
+        .formatted(
+            node.name,
+            dc,
+            node.fullness < FULL && !node.lacksRoom
+                ? ", which keeps room for what the other data center has saved meanwhile"
+                : "",
+            isOverfull ? "no event is taken" : "only deletes and unfollows are taken");
+  }
+
+  boolean isOverfull() {
+    return isOverfull;
   }
 
   /** The share of its heap that the fullest node's data takes. */
@@ -69,9 +81,11 @@ public final class ListMemory {
     return fullness;
   }
 
-  /** Whether it will be full before writes that are let through now have arrived. */
+  /** Whether it will reach its next limit before writes that are let through now have arrived. */
   boolean isAboutToFill() {
-    return servingFullness + PERIODS_AHEAD * growthPerPeriod >= FULL;
+    return (expected < FULL ? expected - FULL : fullness - OVERFULL)
+            + PERIODS_AHEAD * growthPerPeriod
+        >= 0;
   }
 
   /** Why this data center has no room, or empty. */
@@ -82,7 +96,7 @@ public final class ListMemory {
   /** What an operator should be told, or empty. */
   public String warning() {
     return noRoomHere.isEmpty() && fullness >= NEARLY_FULL
-        ? "the list store is nearly full, and will soon refuse posts, edits and follows: move to the row store, and finish the move"
+        ? "the list store is nearly full, and will soon refuse writes: move to the row store"
         : noRoomHere;
   }
 

@@ -9,9 +9,15 @@ package feedshift.views.feeds;
  * @param baseEntries the home feed entries that a step may always write in the shard
  * @param entriesPerEvent what each post or follow adds to that
  * @param roomBytes what the shard may grow by. A step that would pass it aims at half of it
+ * @param onNoRoom hears of such a step first, and may throw to stop it
  */
 public record FanOutLimits(
-    int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent, long roomBytes) {
+    int mostFollowers,
+    int mostPerAuthor,
+    long baseEntries,
+    int entriesPerEvent,
+    long roomBytes,
+    Runnable onNoRoom) {
   private static final int MOST_FOLLOWERS_IN_ALL_SHARDS = 1 << 14;
   private static final int LEAST_FOLLOWERS = 64;
 
@@ -24,7 +30,7 @@ public record FanOutLimits(
   private static final int ENTRIES_PER_EVENT = 200;
 
   public FanOutLimits(int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent) {
-    this(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, Long.MAX_VALUE);
+    this(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, Long.MAX_VALUE, () -> {});
   }
 
   /** The limits of a live step. A heap of less than a few dozen megabytes lowers them. */
@@ -37,15 +43,16 @@ public record FanOutLimits(
         Math.clamp(heapBytes >> 16, 1, ENTRIES_PER_EVENT));
   }
 
-  public FanOutLimits within(long room) {
-    return new FanOutLimits(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room);
+  public FanOutLimits within(long room, Runnable onNoRoom) {
+    return new FanOutLimits(
+        mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room, onNoRoom);
   }
 
   /**
-   * For a replay. No cut waits for it, so only its room limits it. That limit is needed, since it
-   * can write many times the entries that live steps wrote for the same events.
+   * For a replay. No cut waits for it, so it can write many times the entries that live steps wrote
+   * for the same events.
    */
-  public FanOutLimits forReplay(long room) {
-    return new FanOutLimits(mostFollowers, mostPerAuthor, Long.MAX_VALUE, 0, room);
+  public FanOutLimits forReplay() {
+    return new FanOutLimits(mostFollowers, mostPerAuthor, Long.MAX_VALUE, 0);
   }
 }

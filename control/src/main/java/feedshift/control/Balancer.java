@@ -1,11 +1,12 @@
 package feedshift.control;
 
+import feedshift.core.Layout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,12 +18,18 @@ import java.util.stream.IntStream;
 final class Balancer {
   private Balancer() {}
 
-  /** For each shard its nodes, team by team, given the same from before the change. */
-  static List<List<Integer>> spread(List<List<Integer>> before, int[] rowNodes, int teamCount) {
+  /**
+   * For each shard its nodes, team by team, given the same from before the change. A node's share
+   * is smaller by the shards of another kind that {@code others} gives it.
+   */
+  static List<List<Integer>> spread(
+      List<List<Integer>> before, List<List<Integer>> others, int[] rowNodes, int teamCount) {
+    IntUnaryOperator otherShards =
+        node -> (int) others.stream().filter(nodes -> nodes.contains(node)).count();
     List<List<Integer>> teams = teams(before, IntStream.of(rowNodes).boxed().toList(), teamCount);
     List<int[]> copies =
         IntStream.range(0, teams.size())
-            .mapToObj(copy -> divide(owners(before, copy), teams.get(copy)))
+            .mapToObj(copy -> divide(owners(before, copy), teams.get(copy), otherShards))
             .toList();
     return IntStream.range(0, before.size())
         .mapToObj(shard -> copies.stream().map(owners -> owners[shard]).toList())
@@ -65,17 +72,22 @@ final class Balancer {
   }
 
   /** Each member keeps its first shards, up to its share. The rest go to those with room. */
-  private static int[] divide(int[] before, List<Integer> team) {
+  private static int[] divide(int[] before, List<Integer> team, IntUnaryOperator otherShards) {
     Map<Integer, Long> held =
         IntStream.of(before)
             .boxed()
             .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
     List<Integer> fullestFirst =
         team.stream()
-            .sorted(Comparator.comparingLong(node -> -held.getOrDefault(node, 0L)))
+            .sorted(
+                Comparator.comparingLong(
+                    node -> -held.getOrDefault(node, 0L) - otherShards.applyAsInt(node)))
             .toList();
     int[] room = new int[team.size()];
-    Arrays.setAll(room, member -> (before.length + team.size() - 1 - member) / team.size());
+    int[] members = fullestFirst.stream().mapToInt(node -> node).toArray();
+    for (int node : Layout.deal(before.length, members, otherShards)) {
+      room[fullestFirst.indexOf(node)]++;
+    }
     int[] after = before.clone();
     List<Integer> homeless = new ArrayList<>();
     for (int shard = 0; shard < before.length; shard++) {

@@ -165,17 +165,18 @@ final class Controller {
 
   private void rebalance(Shard[] shards, long version) {
     int feedShards = layout.sharding().feedShards();
-    rebalance(Arrays.asList(shards).subList(0, feedShards), Sharding.Kind.FEEDS, version);
+    List<Shard> content = Arrays.asList(shards).subList(feedShards, shards.length);
     if (layout.sharding().isSplit()) {
-      rebalance(
-          Arrays.asList(shards).subList(feedShards, shards.length), Sharding.Kind.CONTENT, version);
+      rebalance(content, List.of(), Sharding.Kind.CONTENT, version);
     }
+    rebalance(Arrays.asList(shards).subList(0, feedShards), content, Sharding.Kind.FEEDS, version);
   }
 
-  private void rebalance(List<Shard> shards, Sharding.Kind kind, long version) {
+  private void rebalance(List<Shard> shards, List<Shard> others, Sharding.Kind kind, long version) {
     List<List<Integer>> targets =
         Balancer.spread(
             shards.stream().map(shard -> shard.seats().target()).toList(),
+            others.stream().map(shard -> shard.seats().target()).toList(),
             layout.storeNodes(dc, Role.ROW, kind),
             layout.copies(dc, Role.ROW, kind));
     for (int i = 0; i < shards.size(); i++) {

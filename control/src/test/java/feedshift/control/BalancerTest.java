@@ -21,7 +21,8 @@ class BalancerTest {
   void growingByWholeTeamsMovesOnlyToNewNodesAndKeepsOneRouteForEachMember() {
     List<List<Integer>> before = ON_THREE;
     for (int nodes = 6; nodes <= 24; nodes += 3) {
-      List<List<Integer>> after = Balancer.spread(before, IntStream.range(0, nodes).toArray(), 3);
+      List<List<Integer>> after =
+          Balancer.spread(before, List.of(), IntStream.range(0, nodes).toArray(), 3);
       assertThat(Set.copyOf(after)).hasSize(nodes / 3);
       for (int shard = 0; shard < SHARDS; shard++) {
         assertThat(after.get(shard))
@@ -31,13 +32,23 @@ class BalancerTest {
     }
   }
 
+  @Test
+  void nodesWithContentGetSoManyFewerFeeds() {
+    int[] nodes = IntStream.range(0, 6).toArray();
+    List<List<Integer>> content = ON_THREE.subList(0, 8);
+    List<List<Integer>> feeds = Balancer.spread(ON_THREE, content, nodes, 3);
+    assertThat(Collections.frequency(feeds, List.of(0, 1, 2))).isEqualTo(20);
+    assertThat(Collections.frequency(feeds, List.of(3, 4, 5))).isEqualTo(28);
+    assertThat(Balancer.spread(feeds, content, nodes, 3)).isEqualTo(feeds);
+  }
+
   @Property(tries = 200)
   void anyChangesLeaveEachShardOnDistinctNodesAndEachTeamEven(@ForAll long seed) {
     Random random = new Random(seed);
     List<List<Integer>> placement = ON_THREE;
     for (int change = 0; change < 5; change++) {
       int[] nodes = random.ints(0, 16).distinct().limit(3 + random.nextInt(10)).sorted().toArray();
-      placement = Balancer.spread(placement, nodes, 3);
+      placement = Balancer.spread(placement, List.of(), nodes, 3);
 
       assertThat(placement)
           .allSatisfy(copies -> assertThat(copies).hasSize(3).doesNotHaveDuplicates());
@@ -56,7 +67,7 @@ class BalancerTest {
                 .values();
         assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
       }
-      assertThat(Balancer.spread(placement, nodes, 3)).isEqualTo(placement);
+      assertThat(Balancer.spread(placement, List.of(), nodes, 3)).isEqualTo(placement);
     }
   }
 }

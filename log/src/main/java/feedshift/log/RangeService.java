@@ -258,7 +258,7 @@ final class RangeService {
     ChangeWriter writer = directory.read(to, posts -> new ChangeWriter(sharding, posts, from, to));
     scan(from, to, writer::add);
     partition.metrics().derivedEvents.inc(to.east() - from.east() + to.west() - from.west());
-    return new ChangeCache.Derived(to, writer.finish());
+    return new ChangeCache.Derived(to, writer.finish(partition.host().heapBytes() / 128));
   }
 
   private Events readEvents(Place from, Place to) {

@@ -120,6 +120,24 @@ class PackingTest {
             List.of(Counters.Subject.POST, Long.MAX_VALUE, Long.MAX_VALUE, 0), 5_000_000_000L);
   }
 
+  @Test
+  void aWriterThatReusesBuffersWritesTheSameBytes() {
+    byte[] fresh = followAndLike(7).finish(1 << 20).shards()[0];
+    followAndLike(8).finish(1 << 20);
+    assertThat(newWriter().finish(1 << 20).shards()[0]).isEmpty();
+    assertThat(followAndLike(7).finish().shards()[0]).isNotEmpty().isEqualTo(fresh);
+  }
+
+  private static ChangeWriter followAndLike(long user) {
+    ChangeWriter writer = newWriter();
+    for (EventType type : List.of(EventType.FOLLOW, EventType.LIKE, EventType.CHECKIN)) {
+      ByteWriter bytes = new ByteWriter();
+      new Event(user, 1, 1_700_000_000_000L + user, type, user + 1, 0, 0, null, null).write(bytes);
+      writer.add(new EventView().wrap(bytes.array(), 0, bytes.size()), Dc.EAST, 0, true);
+    }
+    return writer;
+  }
+
   private static ChangeWriter newWriter() {
     LogApi.Place start = new LogApi.Place(0, 0);
     return new ChangeWriter(

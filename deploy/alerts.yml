@@ -191,7 +191,7 @@ groups:
         expr: max by (dc) (feedshift_control_list_fullness) > 0.6
         labels: {severity: ticket}
         annotations:
-          summary: "A list node in {{ $labels.dc }} is nearly full, and posts and follows will be refused."
+          summary: "A list node in {{ $labels.dc }} is nearly full, and writes will be refused."
           runbook: docs/runbook.md#the-list-store-is-full
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400

@@ -44,7 +44,7 @@ and only the bound on a step limits that.
 ## A full list store
 
 On a real cluster the first version stopped an import at 77% of the list node's heap, not 70%: half a second of writes
-was on its way. Bulk writes now slow when a second's growth would fill the node. The copies' own count of bytes was within 6% of the live heap.
+was on its way. Bulk writes now slow when a second's growth would fill the node. The limit itself is in [the list store's entry](list-store.md#one-limit).
 
 ## The backfill
 

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.runtime.Loop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +10,20 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private final Request request;
   private final GatewayNode node;
+  private final Loop loop;
+  private final JsonOut scratch;
   private final Consumer<Response> client;
   private final long startNanos;
   private Session session;
   private @Nullable Runnable onOver;
+  private @Nullable Consumer<Response> diversion;
   private @Nullable Problem sessionProblem;
   private GatewayMetrics.Kind kind = GatewayMetrics.Kind.OTHER;
 
-  Exchange(Request request, GatewayNode node, Consumer<Response> client) {
+  Exchange(
+      Request request, GatewayNode node, Loop loop, JsonOut scratch, Consumer<Response> client) {
+    this.loop = loop;
+    this.scratch = scratch;
     this.request = request;
     this.node = node;
     this.client = client;
@@ -35,6 +42,16 @@ final class Exchange {
 
   Request request() {
     return request;
+  }
+
+  /** The loop of the client's connection. */
+  Loop loop() {
+    return loop;
+  }
+
+  /** Lends the exchange to another loop, whose answer goes to {@code wayBack} to be sent here. */
+  void divert(Consumer<Response> wayBack) {
+    diversion = wayBack;
   }
 
   /** The client's session, or a new one if it sent none or garbage. */
@@ -60,6 +77,13 @@ final class Exchange {
   }
 
   void send(Response response) {
+    Consumer<Response> wayBack = diversion;
+    if (wayBack != null) {
+      diversion = null;
+      wayBack.accept(response);
+      return;
+    }
+    response = response.written(scratch);
     if (onOver != null && response.stream() != null) {
       response = response.onClose(onOver);
     } else if (onOver != null) {

@@ -163,7 +163,7 @@ final class Export implements VisibleCuts.Reader {
     Response response =
         Response.streamed(
                 "application/x-ndjson",
-                new ExportStream(node, reads.loop, from, cut.positions(), lines))
+                new ExportStream(node, exchange.loop(), from, cut.positions(), lines))
             .with("Feedshift-Cut", Long.toString(cut.number()))
             .with("Feedshift-Position", position);
     exchange.send(isLocal ? node.freshness().mark(response, start) : response);

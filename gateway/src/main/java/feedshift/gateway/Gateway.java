@@ -2,9 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.ControlApi;
 import feedshift.core.FeedKind;
-import feedshift.core.Layout;
 import feedshift.core.NodeApi;
-import feedshift.core.Role;
 import feedshift.core.Token;
 import feedshift.gateway.GatewayMetrics.Kind;
 import feedshift.runtime.Host;
@@ -61,7 +59,8 @@ public final class Gateway {
   private final Loop loop;
   private final GatewayNode node;
   private final Access access;
-  private final ReadContext reads;
+  private final ReadLoop readLoop;
+  private final JsonOut scratch = new JsonOut();
   private final AdminRelay relay;
   private final CallLimit adminCalls;
   private final CallLimit exports;
@@ -69,19 +68,18 @@ public final class Gateway {
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** May be called on any thread. */
-  public Gateway(Host host, Loop loop, Layout layout, GatewayNode node) {
-    this.host = host;
+  public Gateway(GatewayNode node, Loop loop, ReadLoop readLoop) {
+    host = node.host();
     this.loop = loop;
     this.node = node;
     access = new Access(node);
-    reads = new ReadContext(node, loop);
+    this.readLoop = readLoop;
     relay = new AdminRelay(node, loop);
     adminCalls = new CallLimit(node.metrics(), 64, "admin calls");
     exports = new CallLimit(node.metrics(), 4, "exports");
     scrapes = new CallLimit(node.metrics(), 16, "calls for metrics");
     addAppEndpoints();
     addOperatorEndpoints();
-    loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
   }
 
   /** Call on the loop. The callback runs there exactly once, perhaps before this returns. */
@@ -91,12 +89,12 @@ public final class Gateway {
 
   /** The same. Under overload, a read is served last if its client {@code isEager}. */
   void handle(Request request, boolean isEager, Consumer<Response> onResponse) {
-    handle(new Exchange(request, node, onResponse), isEager, access::identify);
+    handle(new Exchange(request, node, loop, scratch, onResponse), isEager, access::identify);
   }
 
   /** The same, for a call whose token the other data center has checked. */
   void handleRelayed(Request request, Consumer<Response> onResponse) {
-    handle(new Exchange(request, node, onResponse), false, _ -> Access.RELAYED);
+    handle(new Exchange(request, node, loop, scratch, onResponse), false, _ -> Access.RELAYED);
   }
 
   private void handle(Exchange exchange, boolean isEager, Function<Request, Token> identify) {
@@ -132,7 +130,7 @@ public final class Gateway {
 
   /** Answers a request that the transport has turned down. */
   void refuse(Request head, Problem problem, Consumer<Response> onResponse) {
-    new Exchange(head, node, onResponse).fail(problem);
+    new Exchange(head, node, loop, scratch, onResponse).fail(problem);
   }
 
   private void addAppEndpoints() {
@@ -243,7 +241,9 @@ public final class Gateway {
         Export.PATH,
         Kind.ADMIN,
         Export.PARAMETERS,
-        call -> new Export(reads, call.exchange, call.parameters).start());
+        call ->
+            readLoop.run(
+                call.exchange, reads -> new Export(reads, call.exchange, call.parameters).start()));
     WriteEndpoint restores = new WriteEndpoint(node, loop);
     add(
         "POST",
@@ -351,18 +351,22 @@ public final class Gateway {
     if (page.unbatched()) {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);
     }
-    reads.start(call.exchange, page, kind == FeedKind.HOME ? page.subject() : viewer, call.isEager);
+    read(call, page, kind == FeedKind.HOME ? page.subject() : viewer);
   }
 
   /** As for a home feed, the viewer is the user in the path, whoever a valid parameter names. */
   private void follows(Call call) {
     Query.Follows pair = new Query.Follows(call.id(0, "user"), call.id(1, "other"));
     long _ = call.parameters.viewer();
-    reads.start(call.exchange, pair, pair.follower(), call.isEager);
+    read(call, pair, pair.follower());
   }
 
   private void read(Call call, Query query) {
-    reads.start(call.exchange, query, call.parameters.viewer(), call.isEager);
+    read(call, query, call.parameters.viewer());
+  }
+
+  private void read(Call call, Query query, long viewer) {
+    readLoop.run(call.exchange, reads -> reads.start(call.exchange, query, viewer, call.isEager));
   }
 
   private void metrics(Exchange exchange) {

@@ -22,13 +22,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * The gateway on a real machine: HTTP/1.1 in front of one {@link Gateway} for each loop. A client's
- * socket and its reads' calls share a thread, so a page never changes threads. It stops with its
- * host.
+ * The gateway on a real machine: HTTP/1.1 in front of one {@link Gateway} for each loop. Their
+ * calls leave from fewer loops: the reads' from a {@link ReadLoop}, and the writes' from the shared
+ * one. It stops with its host.
  */
 public final class GatewayRole {
-  /** Few loops, since only calls from one loop share packets, and the kernel needs cores too. */
-  private static final int CORES_PER_LOOP = 4;
+  /** Few, since only calls from one loop share packets. */
+  private static final int CORES_PER_READ_LOOP = 4;
 
   /** File descriptors that clients cannot have, for other nodes and other roles' files. */
   private static final int RESERVED_FILES = 2048;
@@ -46,11 +46,16 @@ public final class GatewayRole {
 
   static GatewayRole start(RealHost host, Layout layout, HttpLimits limits) {
     List<NettyLoop> loops =
-        IntStream.range(0, Math.max(1, host.cores() / CORES_PER_LOOP))
+        IntStream.range(0, Math.ceilDiv(host.cores(), 2))
             .mapToObj(i -> host.newUrgentLoop("gateway-" + i))
             .toList();
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
     GatewayNode node = GatewayNode.start(host, shared, layout);
+    List<ReadLoop> readLoops =
+        IntStream.range(0, Math.max(1, host.cores() / CORES_PER_READ_LOOP))
+            .mapToObj(i -> loops.size() == 1 ? loops.getFirst() : host.newUrgentLoop("reads-" + i))
+            .map(loop -> new ReadLoop(node, loop))
+            .toList();
 
     long files =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
@@ -58,10 +63,12 @@ public final class GatewayRole {
     long sockets = Math.max(files - RESERVED_FILES, files / 2) / loops.size();
     long bytes = limits.connectionBytes() / loops.size();
     List<HttpConnections> servers =
-        loops.stream()
-            .map(loop ->
-                new HttpConnections(
-                    loop, node, new Gateway(host, loop, layout, node), limits, bytes, sockets))
+        IntStream.range(0, loops.size())
+            .mapToObj(i -> {
+              NettyLoop loop = loops.get(i);
+              Gateway gateway = new Gateway(node, loop, readLoops.get(i % readLoops.size()));
+              return new HttpConnections(loop, node, gateway, limits, bytes, sockets);
+            })
             .toList();
     AdminRelay.serve(host, loops.getFirst(), servers.getFirst().gateway);
     ClusterConfig.Node self = layout.node(host.node());

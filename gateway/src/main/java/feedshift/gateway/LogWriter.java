@@ -9,6 +9,7 @@ import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class LogWriter {
 
   private final Host host;
   private final Loop loop;
+  private final Handover handover;
   private final GatewayMetrics metrics;
   private final ByteBudget budget;
   private final AppendLink link;
@@ -45,6 +47,7 @@ final class LogWriter {
     this.status = status;
     this.host = host;
     this.loop = loop;
+    handover = new Handover(loop);
     this.metrics = metrics;
     budget = ByteBudget.forHeap(host.heapBytes());
     Dc dc = layout.node(host.node()).dc();
@@ -85,7 +88,7 @@ final class LogWriter {
   }
 
   /** Saves a batch, and hands its receipt over on the caller's loop. Thread-safe. */
-  void append(EventBatch batch, Loop caller, Consumer<Receipt> onDone) {
+  void append(EventBatch batch, Executor caller, Consumer<Receipt> onDone) {
     Receipt receipt = new Receipt(batch, partitions.size());
     long bytes = batch.bytes();
     Problem noRoom = noRoomFor(batch);
@@ -95,7 +98,7 @@ final class LogWriter {
       receipt.fail(noRoom);
       onDone.accept(receipt);
     } else if (budget.tryTake(bytes, bytes)) {
-      loop.execute(() ->
+      handover.execute(() ->
           admit(
               batch,
               receipt,

@@ -79,8 +79,7 @@ final class PageAnswer implements Answer {
             Response.streamed("application/json", new Chunks())
                 .with("Content-Length", Long.toString(length));
       } else {
-        write(json, 0, Integer.MAX_VALUE);
-        response = Response.json(200, json);
+        response = Response.unwrittenJson(out -> write(out, 0, Integer.MAX_VALUE));
       }
     } catch (Problem disagreement) {
       return disagreement.toResponse();

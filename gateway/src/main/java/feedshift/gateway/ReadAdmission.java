@@ -113,6 +113,16 @@ final class ReadAdmission {
     return new Ticket(slots, bytes, isEager, onRefused);
   }
 
+  /** Takes a slot without asking, for a read that has just left its own. */
+  void occupySlot() {
+    used++;
+  }
+
+  void freeSlot() {
+    used--;
+    admitQueued();
+  }
+
   private boolean hasRoom(boolean forEager) {
     return used < (forEager ? EAGER_SHARE * limit : limit);
   }

@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body good only until the callback that receives the response returns
  * @param stream if present, it gives the body in place of {@code body}
+ * @param writer if present, it has yet to write the body, and may throw a {@link Problem}. No
+ *     transport gets such a response
  */
 public record Response(
-    int status, Map<String, String> headers, ByteBuffer body, @Nullable Stream stream) {
+    int status,
+    Map<String, String> headers,
+    ByteBuffer body,
+    @Nullable Stream stream,
+    @Nullable Consumer<JsonOut> writer) {
   /** A long body, pulled one chunk at a time on the gateway's loop. */
   public interface Stream {
     /** Calls one of the two, once. An empty chunk is the end. */
@@ -27,7 +33,7 @@ public record Response(
   }
 
   static Response of(int status, String contentType, ByteBuffer body) {
-    return new Response(status, new LinkedHashMap<>(), body, null)
+    return new Response(status, new LinkedHashMap<>(), body, null, null)
         .with("Content-Type", contentType);
   }
 
@@ -35,12 +41,18 @@ public record Response(
     return of(status, "application/json", json.view());
   }
 
+  /** A body that is costly to write is left to the loop of the client's connection. */
+  static Response unwrittenJson(Consumer<JsonOut> writer) {
+    return new Response(200, new LinkedHashMap<>(), ByteBuffer.allocate(0), null, writer)
+        .with("Content-Type", "application/json");
+  }
+
   static Response metrics(String text) {
     return of(200, MetricsText.CONTENT_TYPE, StandardCharsets.UTF_8.encode(text));
   }
 
   static Response streamed(String contentType, Stream stream) {
-    return new Response(200, new LinkedHashMap<>(), ByteBuffer.allocate(0), stream)
+    return new Response(200, new LinkedHashMap<>(), ByteBuffer.allocate(0), stream, null)
         .with("Content-Type", contentType);
   }
 
@@ -62,7 +74,27 @@ public record Response(
             inner.close();
             task.run();
           }
-        });
+        },
+        null);
+  }
+
+  /** The same with a copy of its body, which outlasts the callback. */
+  Response detached() {
+    ByteBuffer copy = ByteBuffer.allocate(body.remaining()).put(body).flip();
+    return new Response(status, headers, copy, stream, writer);
+  }
+
+  /** The same with its body written, if it had a writer. */
+  Response written(JsonOut scratch) {
+    if (writer == null) {
+      return this;
+    }
+    try {
+      writer.accept(scratch.clear());
+      return new Response(status, headers, scratch.view(), null, null);
+    } catch (Problem problem) {
+      return problem.toResponse();
+    }
   }
 
   Response with(String header, String value) {

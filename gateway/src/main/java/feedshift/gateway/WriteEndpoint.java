@@ -30,6 +30,7 @@ final class WriteEndpoint {
 
   private final GatewayNode node;
   private final Loop loop;
+  private final Handover receipts;
 
   /** The size of the batches that wait for the log's word on their {@link FutureEvents}. */
   private long bytesInQuestion;
@@ -37,6 +38,7 @@ final class WriteEndpoint {
   WriteEndpoint(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
+    receipts = new Handover(loop);
   }
 
   void write(Exchange exchange) {
@@ -106,11 +108,10 @@ final class WriteEndpoint {
   }
 
   private void save(Exchange exchange, EventBatch batch) {
-
     node.log()
         .append(
             batch,
-            loop,
+            receipts,
             receipt -> {
               receipt.recordIn(exchange.session(), node.layout(), node.dc());
               exchange.send(receipt.toResponse());

@@ -37,7 +37,7 @@ final class Fixtures {
                     0,
                     url,
                     folder + "/n" + n,
-                    n == GATEWAY ? 2 : 1,
+                    n == GATEWAY ? 4 : 1,
                     256,
                     0))
             .toList();

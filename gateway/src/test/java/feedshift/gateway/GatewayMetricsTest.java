@@ -24,8 +24,8 @@ class GatewayMetricsTest {
   void aRefusalBeforeRoutingCountsUnderItsKind(String method, String uri, int status, String kind) {
     Host host = new SimWorld(1).host(Fixtures.GATEWAY);
     Loop loop = host.newLoop("gateway");
-    Gateway gateway =
-        new Gateway(host, loop, Fixtures.LAYOUT, GatewayNode.start(host, loop, Fixtures.LAYOUT));
+    GatewayNode node = GatewayNode.start(host, loop, Fixtures.LAYOUT);
+    Gateway gateway = new Gateway(node, loop, new ReadLoop(node, loop));
     Request head = new Request(method, uri, _ -> null, new byte[0], "test");
     gateway.refuse(head, new Problem(status, "refused"), _ -> {});
     assertThat(MetricsText.of(host.metrics()))

@@ -53,7 +53,7 @@ final class SimulatedGateway {
     Host host = world.host(Fixtures.GATEWAY);
     loop = host.newLoop("gateway");
     GatewayNode node = GatewayNode.start(host, host.newLoop("shared"), LAYOUT);
-    gateway = new Gateway(host, loop, LAYOUT, node);
+    gateway = new Gateway(node, loop, new ReadLoop(node, host.newLoop("reads")));
     world.runUntil(node::isReady, Duration.ofSeconds(2));
   }
 

@@ -10,6 +10,7 @@ import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.GatewayNode;
+import feedshift.gateway.ReadLoop;
 import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.Host;
@@ -304,7 +305,8 @@ final class Cluster {
       GatewayNode shared =
           GatewayNode.start(
               host, shape.cores() > 1 ? host.newLoop("gateway-shared") : loop, clusterFile);
-      Http.serve(host, loop, new Gateway(host, loop, clusterFile, shared));
+      ReadLoop reads = new ReadLoop(shared, shape.cores() > 1 ? host.newLoop("reads") : loop);
+      Http.serve(host, loop, new Gateway(shared, loop, reads));
       readiness[node] = () -> roles.isReady() && shared.isReady();
     }
   }

@@ -1,7 +1,6 @@
 package feedshift.gateway;
 
 import feedshift.core.Dc;
-import feedshift.core.EventType;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.runtime.Host;
@@ -116,14 +115,10 @@ final class LogWriter {
   /** Memory does not come back by itself, so control's last word on it stands. */
   private @Nullable Problem noRoomFor(EventBatch batch) {
     StatusBoard.Seen seen = status.latest();
-    String why = seen == null ? "" : seen.status().gate().noRoom();
-    return why.isEmpty() || batch.types().stream().noneMatch(LogWriter::takesMemory)
+    FlowApi.WriteGate gate = seen == null ? FlowApi.WriteGate.OPEN : seen.status().gate();
+    return gate.noRoom().isEmpty() || batch.types().stream().allMatch(gate::hasRoomFor)
         ? null
-        : new Problem(503, why);
-  }
-
-  private static boolean takesMemory(EventType type) {
-    return type.isPost() || type == EventType.EDIT || type == EventType.FOLLOW;
+        : new Problem(503, gate.noRoom());
   }
 
   private static boolean isBulk(EventBatch batch) {

@@ -84,13 +84,18 @@ class WriteFlowTest {
     shut(new WriteGate(FlowApi.LARGEST_LIVE_NANOS, "move to the row store"));
 
     for (String growing :
-        List.of(checkin(1, 1), event(1, 2, "follow", "'user':2"), onPost(1, 3, "edit", 1, 1))) {
+        List.of(
+            checkin(1, 1),
+            event(1, 2, "follow", "'user':2"),
+            onPost(1, 3, "edit", 1, 1),
+            onPost(1, 6, "like", 2, 1))) {
       Reply refused = sim.write(growing);
       assertThat(refused.status()).isEqualTo(503);
       assertThat(refused.text()).contains("move to the row store");
     }
     assertThat(cluster.streams).allMatch(List::isEmpty);
-    assertThat(sim.write(onPost(1, 4, "delete", 1, 1), onPost(1, 5, "like", 2, 1)).status())
+    assertThat(
+            sim.write(onPost(1, 4, "delete", 1, 1), event(1, 5, "unfollow", "'user':2")).status())
         .isEqualTo(200);
   }
 

@@ -50,6 +50,18 @@ The pullers tell the gateways directly, and only while they fail. Through contro
 A starved node's calls time out too. So silence counts only the time that the node was awake, and starts again after a break of 500 ms, which is shorter than any timeout
 across the link. The catch-up is a deadline that each mirrored event extends, and no flag, so it runs out when anything stalls.
 
+## How far behind
+
+The header's age began with the processes, so a side that restarted in a partition said 13 after 30 s.
+
+| option | verdict |
+| --- | --- |
+| The time of the newest foreign cut | Cuts have no time, and a quiet side makes none, so it could be hours too high |
+| A file on each gateway | Gateways are replaced with empty disks |
+| Gateways tell each control replica, which keeps a file | Chosen. It replaced the gateways' gossip and the pullers' ages. Old disks bring their old time with them |
+
+It is a Unix time and no age, since an age that waits in a paused node's queue would come out too low. The price is that it is off by the clocks' difference.
+
 ## The mirror and the archive
 
 The mirror looked old events up in the archive, so one such event stopped it while the archive was away. Just trusting the home's verdict would count

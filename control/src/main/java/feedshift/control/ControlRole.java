@@ -45,6 +45,7 @@ public final class ControlRole {
   private final Loop loop;
   private final VisibleRegister register;
   private final Checkpoints checkpoints;
+  private final LastComplete lastComplete;
   private final Ledger ledger;
   private final ControlMetrics metrics;
   private final LongPolls<HomeCutsQuery, HomeCuts> remoteLeaders;
@@ -82,6 +83,7 @@ public final class ControlRole {
     metrics = new ControlMetrics(host.metrics());
     loop = host.newLoop("control");
     checkpoints = new Checkpoints(host, loop, checkpointFile, checkpoint.index());
+    lastComplete = new LastComplete(host, loop, folder);
     log =
         groups.open(
             GROUP,
@@ -145,6 +147,7 @@ public final class ControlRole {
           warden.heard(state);
           answer.complete(Method.NONE);
         });
+    onLoop(DcApi.COMPLETE_AT, (_, told, answer) -> answer.complete(lastComplete.merge(told)));
     onLoop(PeerApi.INTRODUCE, (_, _, answer) -> answer.complete(warden.introduction()));
     onLoop(
         ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
@@ -208,6 +211,7 @@ public final class ControlRole {
             leader.endThrottlePeriod(metrics);
           }
         });
+    lastComplete.keepSaving();
     warden.start();
     openRegister();
   }

@@ -46,6 +46,16 @@ public final class DcApi {
     public static final long FOR_GOOD = Long.MAX_VALUE;
   }
 
+  /**
+   * A gateway tells any control replica when it last saw this data center hold all of the other's
+   * events. The answer is the latest such time that the replica has been told.
+   */
+  public static final Method<CompleteAt, CompleteAt> COMPLETE_AT =
+      Method.of(117, "complete_at", CompleteAt.class, CompleteAt.class);
+
+  /** A Unix time, or 0 if none is known. */
+  public record CompleteAt(long millis) {}
+
   /** Asks any node whether it has written anything to a Raft log. */
   public static final Method<Method.None, HoldsLog> HOLDS_LOG =
       Method.of(88, "holds_log", Method.None.class, HoldsLog.class);

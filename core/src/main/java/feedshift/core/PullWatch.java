@@ -12,11 +12,8 @@ import java.util.function.BooleanSupplier;
  */
 public final class PullWatch {
   /** Goes to each gateway, and has no answer. */
-  public static final Method<Failing, Method.None> FAILING =
-      Method.of(118, "pull_failing", Failing.class, Method.None.class);
-
-  /** For how long the pull has had no success. */
-  public record Failing(long millis) {}
+  public static final Method<Method.None, Method.None> FAILING =
+      Method.of(118, "pull_failing", Method.None.class, Method.None.class);
 
   private static final int LOOKS_PER_REPORT = 3;
 
@@ -28,7 +25,6 @@ public final class PullWatch {
   private final Layout layout;
   private final BooleanSupplier isAsking;
   private final Silence silence;
-  private long succeededAt;
   private long failingLooks;
   private Loop.Timer timer;
 
@@ -38,14 +34,12 @@ public final class PullWatch {
     this.loop = loop;
     this.layout = layout;
     this.isAsking = isAsking;
-    succeededAt = host.nanoTime();
-    silence = new Silence(LIMIT, succeededAt);
+    silence = new Silence(LIMIT, host.nanoTime());
     timer = loop.schedule(Silence.LOOK_EVERY, this::look);
   }
 
   public void succeeded() {
-    succeededAt = host.nanoTime();
-    silence.end(succeededAt);
+    silence.end(host.nanoTime());
   }
 
   public void stop() {
@@ -59,9 +53,8 @@ public final class PullWatch {
     }
     failingLooks = silence.isLong(now) ? failingLooks + 1 : 0;
     if (failingLooks % LOOKS_PER_REPORT == 1) {
-      Failing news = new Failing(Duration.ofNanos(now - succeededAt).toMillis());
       for (int gateway : layout.nodes(layout.node(host.node()).dc(), Role.GATEWAY)) {
-        loop.send(gateway, FAILING, news);
+        loop.send(gateway, FAILING, Method.NONE);
       }
     }
     timer = loop.schedule(Silence.LOOK_EVERY, this::look);

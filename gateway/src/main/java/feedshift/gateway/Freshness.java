@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.DcApi;
 import feedshift.core.PullWatch;
 import feedshift.core.Role;
 import feedshift.core.Silence;
@@ -8,7 +9,6 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -23,17 +23,13 @@ import java.util.stream.IntStream;
 public final class Freshness {
   private static final String HEADER = "Feedshift-Behind";
 
-  /** Tells a gateway that has started during a partition how far behind its side is. No answer. */
-  private static final Method<Behind, Method.None> BEHIND =
-      Method.of(119, "behind", Behind.class, Method.None.class);
-
-  public record Behind(long millis) {}
-
   /** What was known when a read began. Its answer holds at least this cut. */
   record Start(long nanos, long completeAt, Cut cut) {}
 
   private static final long PROMISE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration SILENT = Duration.ofMillis(1500);
+
+  private static final Duration TELL_CONTROL_EVERY = Duration.ofSeconds(1);
 
   /** How long a report of a failing pull counts. */
   private static final long HEEDED_NANOS = Duration.ofMillis(600).toNanos();
@@ -59,7 +55,10 @@ public final class Freshness {
 
   private boolean hasBeenComplete;
 
-  /** When this side last had all of the other's events. It is hearsay until that has been seen. */
+  /**
+   * When this side last had all of the other's events. Until this gateway has seen that, it is
+   * control's word, and before that the start of Unix time, which cannot be too late.
+   */
   private volatile long completeAt;
 
   /** It is a time and no flag, so that it runs out while this node stands still. */
@@ -78,7 +77,7 @@ public final class Freshness {
         new LogSampler(node, loop, node.dc().other(), () -> silence.end(node.host().nanoTime()));
     pullFailsUntil = now;
     catchUpBy = now;
-    completeAt = now;
+    completeAt = nanosAt(0);
     partedUntil = now;
   }
 
@@ -129,13 +128,15 @@ public final class Freshness {
       return;
     }
     abroad.sample();
-    listen(
-        PullWatch.FAILING,
-        pull -> {
-          pullFailsUntil = node.host().nanoTime() + HEEDED_NANOS;
-          heardBehind(pull.millis());
-        });
-    listen(BEHIND, behind -> heardBehind(behind.millis()));
+    node.host()
+        .serve(
+            PullWatch.FAILING,
+            (_, _) -> {
+              loop.execute(() -> pullFailsUntil = node.host().nanoTime() + HEEDED_NANOS);
+              return CompletableFuture.completedFuture(Method.NONE);
+            });
+    compareWithControl();
+    loop.every(TELL_CONTROL_EVERY, this::compareWithControl);
     loop.every(Silence.LOOK_EVERY, this::review);
   }
 
@@ -143,21 +144,25 @@ public final class Freshness {
     return isAlone || abroad.holdsAllBefore(now - PROMISE_NANOS, cut);
   }
 
-  private <Q> void listen(Method<Q, Method.None> method, Consumer<Q> onNews) {
-    node.host()
-        .serve(
-            method,
-            (_, news) -> {
-              loop.execute(() -> onNews.accept(news));
-              return CompletableFuture.completedFuture(Method.NONE);
-            });
+  private void compareWithControl() {
+    long millis =
+        node.host().wallMillis() - Duration.ofNanos(node.host().nanoTime() - completeAt).toMillis();
+    var seen = new DcApi.CompleteAt(hasBeenComplete ? millis : 0);
+    for (int replica : node.layout().nodes(node.dc(), Role.CONTROL)) {
+      loop.call(replica, DcApi.COMPLETE_AT, seen, TELL_CONTROL_EVERY, this::heard, _ -> {});
+    }
   }
 
-  private void heardBehind(long millis) {
-    long at = node.host().nanoTime() - Duration.ofMillis(millis).toNanos();
-    if (!hasBeenComplete && at - completeAt < 0) {
+  private void heard(DcApi.CompleteAt known) {
+    long at = nanosAt(known.millis());
+    if (!hasBeenComplete && at - completeAt > 0) {
       completeAt = at;
     }
+  }
+
+  private long nanosAt(long unixMillis) {
+    return node.host().nanoTime()
+        - Duration.ofMillis(node.host().wallMillis() - unixMillis).toNanos();
   }
 
   private void review() {
@@ -180,7 +185,6 @@ public final class Freshness {
       catchUpBy =
           now + (long) (CATCH_UP_NANOS * Math.max(1, (now - completeAt) / SHORT_PARTITION_NANOS));
       partedUntil = now + PROMISE_NANOS;
-      tellAnyGateway(now);
     } else if (catchUpBy - now > 0) {
       if (abroad.holdsAllBefore(now - Math.min(now - cutOffAt, PROMISE_NANOS / 2), cut)) {
         catchUpBy = now;
@@ -189,13 +193,5 @@ public final class Freshness {
         partedUntil = now + Math.min(PROMISE_NANOS, catchUpBy - now);
       }
     }
-  }
-
-  private void tellAnyGateway(long now) {
-    int[] gateways = node.layout().nodes(node.dc(), Role.GATEWAY);
-    loop.send(
-        gateways[loop.random().nextInt(gateways.length)],
-        BEHIND,
-        new Behind(Duration.ofNanos(now - completeAt).toMillis()));
   }
 }

@@ -152,6 +152,23 @@ class FreshAbroadTest {
   }
 
   @Test
+  void aSideThatRestartsInAPartitionKnowsItsLength() {
+    playQuiet(s -> {
+      s.cluster.cutLink();
+      long cutAt = s.world.nanoTime();
+      s.app.save(EAST, s.app.review(AUTHOR, 1, "late"));
+      s.runMillis(20_000);
+      s.cluster.kill(s.cluster.nodes(WEST));
+      s.runMillis(10_000);
+      s.cluster.start(s.cluster.nodes(WEST));
+      s.cluster.vouch(WEST);
+      Http.Reply reply = s.app.answer(WEST, POST);
+      assertIsBehind(reply, 404, (int) Duration.ofNanos(s.world.nanoTime() - cutAt).toSeconds());
+      s.world.heal();
+    });
+  }
+
+  @Test
   void theWaitingResumesOnceAPartitionIsCaughtUp() {
     playQuiet(s -> {
       s.cluster.cutLink();

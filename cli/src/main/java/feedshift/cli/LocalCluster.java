@@ -134,20 +134,20 @@ final class LocalCluster {
     return processes.running().isEmpty();
   }
 
-  /** Starts those of the nodes that are not running, and does not wait for them. */
-  void launch(List<Node> nodes) throws IOException {
+  /** Starts those of the nodes that are not running, and returns them without waiting. */
+  List<Node> launch(List<Node> nodes) throws IOException {
     try (var _ = folder.lock()) {
       ClusterConfig config = read();
       Map<String, ProcessHandle> running = survivors(config, withSameNames(config, nodes));
       if (!running.containsKey(RELAY)) {
         running.put(RELAY, processes.startRelay(config));
       }
-      for (Node node : nodes) {
-        if (!running.containsKey(node.name())) {
-          running.put(node.name(), startNode(node));
-        }
+      List<Node> down = nodes.stream().filter(node -> !running.containsKey(node.name())).toList();
+      for (Node node : down) {
+        running.put(node.name(), startNode(node));
       }
       ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
+      return down;
     }
   }
 

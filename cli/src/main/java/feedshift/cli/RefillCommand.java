@@ -64,9 +64,13 @@ final class RefillCommand implements Callable<Integer> {
         LocalPlan.isLocal(config) ? new LocalCluster(LocalFolder.existing(target)) : null;
     try (Probe probe = new Probe(config)) {
       if (local != null) {
-        local.launch(local.isDown() ? config.nodes() : nodes);
+        List<Node> started = local.launch(local.isDown() ? config.nodes() : nodes);
+        List<Node> awaited =
+            nodes.stream().filter(node -> hasRaftLog(node) || started.contains(node)).toList();
+        Deadline.after(START_WAIT)
+            .await(() -> !probe.check(awaited).containsValue(Probe.Health.SILENT));
       }
-      List<Node> running = requireRunning(probe, nodes, local == null ? Duration.ZERO : START_WAIT);
+      List<Node> running = requireRunning(probe, nodes);
       DcState source = requireSource(probe);
       DcState before = stateOfLost(probe, running);
       long lineage;
@@ -82,8 +86,7 @@ final class RefillCommand implements Callable<Integer> {
   }
 
   /** The nodes that answer. Any other stops by itself when it hears of the refill. */
-  private List<Node> requireRunning(Probe probe, List<Node> nodes, Duration wait) {
-    Deadline.after(wait).await(() -> !probe.check(nodes).containsValue(Probe.Health.SILENT));
+  private List<Node> requireRunning(Probe probe, List<Node> nodes) {
     Map<String, Probe.Health> health = probe.check(nodes);
     List<Node> running =
         nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.SILENT).toList();

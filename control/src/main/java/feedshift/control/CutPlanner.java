@@ -84,14 +84,22 @@ final class CutPlanner {
     return waiting.size() < MOST_WAITING;
   }
 
-  /** Takes an answer of the other side, which may have no cuts. */
+  /**
+   * Takes an answer of the other side, which may have no cuts. If its disks have gone back, a cut
+   * with more events in all may have fewer in one partition, and would take this side's cuts back.
+   */
   void offer(List<HomeCut> cuts) {
     flow.heardRemote();
     for (HomeCut remote : cuts) {
-      if (remote.events() > knownRemoteEvents()) {
+      if (remote.events() > knownRemoteEvents() && remote.holds(knownRemoteCut())) {
         waiting.addLast(new Waiting(remote, now + layout.config().cutIntervalMs()));
       }
     }
+  }
+
+  /** The other side may come back on other disks, which never had the events that are awaited. */
+  void forgetAwaited() {
+    waiting.removeIf(remote -> !hasArrived(remote.cut()));
   }
 
   /** The positions for the next cut. Each result contains the one before. */

@@ -55,6 +55,7 @@ final class RemoteCuts {
           poll();
         },
         _ -> {
+          planner.forgetAwaited();
           replica = (replica + 1) % replicas.length;
           loop.schedule(RETRY, this::poll);
         });

@@ -124,8 +124,8 @@ public final class FeedAdvance implements AutoCloseable {
     partStart = partEnd;
     long events = followEvents + posts.changes().size() / sharding.feedShards();
     long budget = limits.baseEntries() + events * limits.entriesPerEvent();
-    if (outbox.cost.costAt(limits.mostPerAuthor())
-        > Math.max(0, entriesIn(limits.roomBytes(), partEnd))) {
+    long entries = Math.min(budget, outbox.cost.costAt(limits.mostPerAuthor()));
+    if (entries > Math.max(0, entriesIn(limits.roomBytes(), partEnd))) {
       limits.onNoRoom().run();
       // A store that is left full would refuse writes.
       budget = Math.min(budget, entriesIn(limits.roomBytes() / 2, partEnd));

@@ -75,7 +75,12 @@ final class ChangeFile {
     long length = data.events().positionAt(data.lastSecond()) - start;
     int seconds = data.lastSecond() - Data.BUILT_SECOND;
     int cuts = 1000 * seconds / config.cutIntervalMs();
-    long[] bounds = LongStream.rangeClosed(0, cuts).map(it -> start + length * it / cuts).toArray();
+    // At a small fraction some cuts are empty, since the others must move every partition on.
+    long steps = Math.clamp(length / config.partitions(), 1, cuts);
+    long[] bounds =
+        LongStream.rangeClosed(0, cuts)
+            .map(it -> start + length * (it * steps / cuts) / steps)
+            .toArray();
     return new ChangeFile(data, config, shards, "live%ds-cuts%d".formatted(seconds, cuts), bounds);
   }
 

@@ -1,7 +1,7 @@
 package feedshift.peers.node;
 
-import feedshift.core.ClusterConfig;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import feedshift.peers.node.NodeProcess.Cpu;
 import feedshift.peers.node.NodeRun.Phase;
 import java.math.BigDecimal;
@@ -35,7 +35,7 @@ final class Costs {
           1e6 * total(runs, Costs::toBuild) / total(runs, run -> run.entries));
       put(
           "row_bytes_in_gb_computed",
-          runs.stream().mapToDouble(Costs::bytesIn).max().orElseThrow() / 1e9);
+          runs.stream().mapToDouble(run -> bytesIn(run, runs)).max().orElseThrow() / 1e9);
     }
   }
 
@@ -49,13 +49,18 @@ final class Costs {
    * What a whole node receives in a move. In the smaller circle of relays, it fetches its turn of
    * the chunks for the whole circle, and gets its own part of the others from its peers.
    */
-  private static double bytesIn(NodeRun run) {
-    ClusterConfig config = run.release.config();
-    Part part = run.part;
-    int circle = Math.max(1, part.nodes() * (config.rowCopies() / 2) / config.rowCopies());
-    double relayed = run.headerBytes + run.sliceBytes * part.weight();
-    double own = run.headerBytes + run.sliceBytes / part.share();
+  private static double bytesIn(NodeRun run, List<NodeRun> all) {
+    List<NodeRun> alike = all.stream().filter(it -> takesFeeds(it) == takesFeeds(run)).toList();
+    int teams = run.release.config().rowCopies();
+    int circle =
+        Math.max(1, alike.stream().mapToInt(it -> it.part.nodes()).sum() * (teams / 2) / teams);
+    double relayed = run.headerBytes + total(alike, it -> it.sliceBytes);
+    double own = run.headerBytes + run.sliceBytes / run.part.share();
     return (relayed + (circle - 1) * own) / circle;
+  }
+
+  private static boolean takesFeeds(NodeRun run) {
+    return run.part.node().takes(Sharding.Kind.FEEDS);
   }
 
   private static double total(List<NodeRun> runs, ToDoubleFunction<NodeRun> cost) {

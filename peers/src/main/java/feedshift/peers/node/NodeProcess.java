@@ -67,6 +67,13 @@ final class NodeProcess implements AutoCloseable {
     }
   }
 
+  /** Whether it takes less than a quarter of a core for a moment. */
+  boolean isQuiet() {
+    Cpu before = cpu();
+    Threads.sleep(Duration.ofMillis(400));
+    return cpu().since(before).work() < 0.1;
+  }
+
   Cpu cpu() {
     Map<String, Double> byThread = new TreeMap<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid() + "/task"))) {

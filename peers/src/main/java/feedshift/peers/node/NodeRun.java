@@ -119,6 +119,7 @@ final class NodeRun implements AutoCloseable {
   void build() {
     node.await("the node's start", control::hasHeard);
     gateways.forEach(gateway -> gateway.execute(() -> gateway.keepWarm(Rig.NODE)));
+    node.await("the end of the node's start", node::isQuiet);
     measure(
         Phase.BUILD,
         () -> {
@@ -203,7 +204,7 @@ final class NodeRun implements AutoCloseable {
                 phase,
                 (System.nanoTime() - start) / 1e9,
                 used.byThread().entrySet().stream()
-                    .filter(kind -> kind.getValue() >= 0.02)
+                    .filter(kind -> Math.abs(kind.getValue()) >= 0.02)
                     .map(kind -> "%s %.2f".formatted(kind.getKey(), kind.getValue()))
                     .collect(Collectors.joining(", "))));
   }

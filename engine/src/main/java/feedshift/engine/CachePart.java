@@ -25,10 +25,12 @@ final class CachePart {
   /** Less than this is of no use. */
   final long least;
 
-  final int weight;
   final Filler filler;
   final Reservation memory;
   final MemorySegment bytes;
+
+  /** It is 0 once a merge has replaced the file. */
+  int weight;
 
   /** The memory that it takes, which is more than it holds while it is filled. */
   long taken;

@@ -92,6 +92,11 @@ final class NodeCache {
     parts.add(part);
   }
 
+  /** Lets other parts have the memory of these, which only old snapshots still read. */
+  synchronized void retire(List<CachePart> replaced) {
+    replaced.forEach(part -> part.weight = 0);
+  }
+
   /** Frees parts that nothing reads or fills any more. */
   void free(List<CachePart> unused) {
     synchronized (this) {
@@ -100,16 +105,20 @@ final class NodeCache {
     unused.forEach(part -> part.memory.close());
   }
 
-  /** Fills a part up to its share. One thread at a time fills any one part. */
-  void fill(CachePart part, Pacer pacer) {
+  /**
+   * Fills a part up to its share. One thread at a time fills any one part. False if it has to wait,
+   * because another part is being filled to more than is now its share.
+   */
+  boolean fill(CachePart part, Pacer pacer) {
     long end = makeRoomFor(part);
-    if (end == 0) {
-      return;
+    if (end <= 0) {
+      return end == 0;
     }
     try {
       part.memory.resize(end);
       part.filler.fill(part.bytes, part.held, end, pacer);
       part.held = end;
+      return true;
     } catch (RuntimeException e) {
       synchronized (this) {
         shrink(part, part.held);
@@ -118,7 +127,7 @@ final class NodeCache {
     }
   }
 
-  /** Cuts the other parts down to their shares. Returns the size to grow to, or 0. */
+  /** Cuts the other parts down to their shares. Returns the size to grow to, 0, or -1 to wait. */
   private synchronized long makeRoomFor(CachePart growing) {
     if (growing.held == growing.size) {
       return 0;
@@ -128,7 +137,7 @@ final class NodeCache {
     long weights = sum(part -> part.weight);
     long end = 0;
     for (CachePart part : parts) {
-      long share = Math.min(part.size, room * part.weight / weights);
+      long share = Math.min(part.size, room * part.weight / Math.max(1, weights));
       share = share < part.least ? 0 : share;
       room -= share;
       weights -= part.weight;
@@ -138,11 +147,11 @@ final class NodeCache {
         shrink(part, share);
       }
     }
-    // A part that is being filled keeps what it was given, until a later call.
-    end = Math.min(end, limit - sum(part -> part.taken) + growing.taken);
     shortfalls.add(growing.held == 0 && end < growing.size ? 1 : 0);
-    if (end < growing.least || end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
+    if (end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
       return 0;
+    } else if (sum(part -> part.taken) - growing.taken + end > limit) {
+      return -1;
     }
     growing.taken = end;
     return end;

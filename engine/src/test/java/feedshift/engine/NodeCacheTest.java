@@ -101,6 +101,21 @@ class NodeCacheTest {
   }
 
   @Test
+  void aMergesResultGetsTheRoomOfItsInputsThoughADigestStillPinsThem() {
+    RowStore store = open("a", 3_200_000);
+    store.cache(HOT);
+    for (int file = 0; file < 8; file++) {
+      write(store, POSTS * file / 8, POSTS * (file + 1) / 8);
+    }
+    try (Snapshot _ = store.pin(store.version())) {
+      world.runFor(Duration.ofSeconds(1));
+
+      assertThat(cache.sum(part -> part.size)).as("both are there").isGreaterThan(5_000_000);
+      assertThat(fileReads(store, 0, POSTS)).isZero();
+    }
+  }
+
+  @Test
   void aBatchStaysRightIfTheCacheGivesWayInItsMiddle() {
     RowStore old = open("a", 3 << 20);
     old.cache(HOT);

@@ -29,10 +29,7 @@ public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
     return new NodeMemory(Linux.machineBytes() >> 20, bytes >> 20, Linux.mostMappings());
   }
 
-  /**
-   * The node's cache. Unless the file sets it, the caches on a host share half of the memory that
-   * its nodes leave. The other half is the system's page cache, which holds the files' blocks.
-   */
+  /** The node's cache. Unless the file sets it, it is a part of what the host's nodes leave. */
   long cacheMb(ClusterConfig config, Node node) {
     if (!node.hasCache()) {
       return 0;
@@ -50,7 +47,15 @@ public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
         settled <= limitMb
             ? (limitMb - settled) / sharers
             : Math.min(limitMb - settledMb(node), (machineMb - settled) / sharers);
-    return Math.max(LEAST_CACHE_MB, spare / 2);
+    return cacheMbOf(spare);
+  }
+
+  /**
+   * Half of the first 2 GiB, and three quarters of the rest. The system's page cache gets what is
+   * left, and whatever the cache does not use.
+   */
+  public static long cacheMbOf(long spareMb) {
+    return Math.max(LEAST_CACHE_MB, spareMb / 2 + Math.max(0, spareMb - 2048) / 4);
   }
 
   private static long settledMb(Node node) {

@@ -26,13 +26,13 @@ class NodeMemoryTest {
   }
 
   @Test
-  void aCacheTakesHalfOfWhatTheHostsNodesLeave() {
+  void aCacheTakesMostOfWhatTheHostsNodesLeave() {
     Node row = node("a", Role.ROW, 1872);
-    assertThat(MACHINE.cacheMb(cluster(row, node("b", Role.LIST, 9000)), row)).isEqualTo(5000);
+    assertThat(MACHINE.cacheMb(cluster(row, node("b", Role.LIST, 9000)), row)).isEqualTo(6988);
     Node log = node("a", Role.LOG, 872);
     Node gateway = node("a", Role.GATEWAY, 872);
-    assertThat(MACHINE.cacheMb(cluster(row, log, gateway), row)).isEqualTo(2000);
-    assertThat(MACHINE.cacheMb(cluster(row, log.withCacheMb(1000)), row)).isEqualTo(4000);
+    assertThat(MACHINE.cacheMb(cluster(row, log, gateway), row)).isEqualTo(2488);
+    assertThat(MACHINE.cacheMb(cluster(row, log.withCacheMb(1000)), row)).isEqualTo(5488);
     assertThat(MACHINE.cacheMb(cluster(gateway), gateway)).isZero();
   }
 

@@ -7,6 +7,7 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.core.Sharding.Kind;
+import feedshift.host.NodeMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -66,14 +67,16 @@ final class Rig {
     return deployed.withNodes(rig.nodes);
   }
 
-  /** The cache is what the node would choose on its own machine: half of what the heap leaves. */
+  /** The cache is what today's node would choose on its own machine, for every release. */
   private void addMeasured(Part part, double fraction) throws IOException {
     Node deployed = part.node();
     double scale = part.share() * fraction;
     int cacheMb =
         deployed.cacheMb() != null
             ? deployed.cacheMb()
-            : (deployed.cores() * MEMORY_MB_PER_CORE - deployed.heapMb() - RUNTIME_MB) / 2;
+            : (int)
+                NodeMemory.cacheMbOf(
+                    deployed.cores() * MEMORY_MB_PER_CORE - deployed.heapMb() - RUNTIME_MB);
     addRunning(
         deployed
             .holding(null)

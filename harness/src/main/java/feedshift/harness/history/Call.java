@@ -23,8 +23,13 @@ public record Call(
     @Nullable Long session,
     boolean isFinal,
     @Nullable Chain chain) {
-  /** {@code keptAtMillis} is the Unix time at which the client took the call's {@code top}. */
-  public record Chain(long id, long keptAtMillis) {}
+  /**
+   * A call's place in a chain of refreshes.
+   *
+   * @param keptAtMillis the Unix time at which the client took the call's {@code top}
+   * @param hasCrossed whether the other data center gave an earlier page of the same refresh
+   */
+  public record Chain(long id, long keptAtMillis, boolean hasCrossed) {}
 
   public static final List<String> DATA_CENTERS = List.of("east", "west");
   public static final String STATUS_PATH = "/v1/admin/migration";
@@ -74,9 +79,9 @@ public record Call(
     return new Call(dc, path, body, headers, session, isFinal, of);
   }
 
-  /** Whether it is a read that must include an earlier call, as in a session or in mid-refresh. */
+  /** Whether it is a read that must include what the other data center may have shown or saved. */
   public boolean mayWaitForOtherSide() {
-    return !isWrite() && (session != null || (chain != null && path.contains("cursor=")));
+    return !isWrite() && (session != null || (chain != null && chain.hasCrossed()));
   }
 
   Call asFinal() {

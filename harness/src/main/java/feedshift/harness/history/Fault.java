@@ -5,8 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A time in which something was broken on purpose. It ends when all is up and ready again.
  *
- * @param dc the only data center whose calls may fail, or null for both. In a stall, the one that
- *     has it
+ * @param dc the only data center whose calls may fail, or null for both
  */
 public record Fault(String kind, Reach reach, long start, long end, @Nullable Integer dc) {
   public Fault(String kind, Reach reach, long start, long end) {
@@ -21,7 +20,9 @@ public record Fault(String kind, Reach reach, long start, long end, @Nullable In
     PARTITION,
     /** A majority or all of some group is down. It excuses what both of the others do. */
     OUTAGE,
-    /** One data center's nodes are slow, full or stuck. Calls may fail, but it is never stale. */
+    /**
+     * One data center's nodes are slow, full or stuck. Its calls may fail, but it is never stale.
+     */
     STALL,
     /**
      * One data center's last moments before it loses its disks. See {@link Losses}. An outage of
@@ -43,7 +44,7 @@ public record Fault(String kind, Reach reach, long start, long end, @Nullable In
   }
 
   boolean hits(Exchange exchange) {
-    return dc == null || dc == exchange.dc() || reach == Reach.STALL;
+    return dc == null || dc == exchange.dc();
   }
 
   boolean excusesDelayOf(Exchange exchange) {

@@ -12,8 +12,13 @@ final class Refreshes {
   private static final int SCREENS = 4;
   private static final int CALLS_OF_A_SCREEN = 50;
 
-  /** The next call of a chain, and the {@code top} that it will keep once this refresh ends. */
-  private record Screen(Call.Chain chain, String path, String newTop) {}
+  /**
+   * The next call of a chain.
+   *
+   * @param newTop the {@code top} that it will keep once this refresh ends
+   * @param sides a bit for each data center that gave a page of this refresh
+   */
+  private record Screen(long id, long keptAtMillis, String path, String newTop, int sides) {}
 
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
@@ -28,8 +33,10 @@ final class Refreshes {
 
   Call next(int dc) {
     Screen screen = idle.isEmpty() || idle.size() + out.size() < SCREENS ? open() : idle.remove();
-    out.put(screen.chain.id(), screen);
-    return Call.get(dc, screen.path).inChain(screen.chain);
+    out.put(screen.id, screen);
+    boolean hasCrossed = (screen.sides & ~(1 << dc)) != 0;
+    return Call.get(dc, screen.path)
+        .inChain(new Call.Chain(screen.id, screen.keptAtMillis, hasCrossed));
   }
 
   void answered(Exchange exchange, Call.Chain chain) {
@@ -45,15 +52,23 @@ final class Refreshes {
         screen.newTop.isEmpty() ? FinalReads.token(exchange, "top").orElse("") : screen.newTop;
     var nextPage = FinalReads.nextPage(exchange).filter(_ -> screen.path.contains("newer_than"));
     if (nextPage.isPresent()) {
-      idle.addFirst(new Screen(chain, nextPage.get(), top));
+      idle.addFirst(
+          new Screen(
+              screen.id,
+              screen.keptAtMillis,
+              nextPage.get(),
+              top,
+              screen.sides | (1 << exchange.dc())));
     } else if (exchange.reply().status() == 200) {
       idle.add(
           top.isEmpty()
               ? screen
               : new Screen(
-                  new Call.Chain(chain.id(), unixMillis.getAsLong()),
+                  screen.id,
+                  unixMillis.getAsLong(),
                   screen.path.replaceFirst("&newer_than=.*", "") + "&newer_than=" + top,
-                  ""));
+                  "",
+                  0));
     }
   }
 
@@ -67,6 +82,6 @@ final class Refreshes {
           default -> "/v1/users/" + user + "/feed?";
         };
     int limit = random.nextInt(4) == 0 ? 50 : 1 + random.nextInt(2);
-    return new Screen(new Call.Chain(chains++, 0), feed + "limit=" + limit, "");
+    return new Screen(chains++, 0, feed + "limit=" + limit, "", 0);
   }
 }

@@ -516,6 +516,27 @@ class CheckerTest {
   }
 
   @Test
+  void aStallExcusesOnlyItsOwnSide() {
+    faults.add(new Fault("starve", Fault.Reach.STALL, now, now + 9 * Exchange.SECOND, WEST));
+    add(Call.get(WEST, COUNTERS), reply(503, ""));
+    expect();
+
+    add(Call.get(EAST, COUNTERS), reply(503, ""));
+    expect(READS_SERVED);
+  }
+
+  @Test
+  void aPartitionExcusesOnlyARefreshThatHasChangedSides() {
+    faults.add(new Fault("cut", Fault.Reach.PARTITION, now, now + 9 * Exchange.SECOND));
+    Call laterPage = Call.get(EAST, POSTS + "?newer_than=a&cursor=b");
+    add(laterPage.inChain(new Call.Chain(0, 0, true)), reply(503, ""));
+    expect();
+
+    add(laterPage.inChain(new Call.Chain(1, 0, false)), reply(503, ""));
+    expect(READS_SERVED);
+  }
+
+  @Test
   void aSessionThatLostNothingIsRefused() {
     lose(WEST);
     add(Call.get(EAST, COUNTERS).inSession(1, "s"), reply(409, "{}"));
@@ -550,14 +571,14 @@ class CheckerTest {
   /** Reads a first page from a state of just these events, and gives its top. */
   private String beginChain(Event... state) {
     Reply page = ModelCluster.read(POSTS, List.of(state), "s");
-    add(Call.get(EAST, POSTS + "?viewer=1").inChain(new Call.Chain(0, 0)), page);
+    add(Call.get(EAST, POSTS + "?viewer=1").inChain(new Call.Chain(0, 0, false)), page);
     return page.json().get("top").asString();
   }
 
   private void refresh(String top, long keptAtMillis, Reply reply) {
     add(
         Call.get(EAST, POSTS + "?viewer=1&newer_than=" + top)
-            .inChain(new Call.Chain(0, keptAtMillis)),
+            .inChain(new Call.Chain(0, keptAtMillis, false)),
         reply);
   }
 

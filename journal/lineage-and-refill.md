@@ -88,6 +88,15 @@ lineage in `Cut`, but checkpoints store cuts, and 0.2.0 could not have read a pe
 gateway's and a hub's reads of the visible cut, a store's report and its calls to a relay. A node keeps the first lineage that it
 hears of for life. Store reads needed nothing, since they name an epoch, and no two lineages share one.
 
+## Cuts of a side that went back
+
+A sound east once stopped serving when the link returned to a west that had gone back and taken writes. Control ordered the other side's cuts
+by their sum of events. If the west had passed the east's positions everywhere, its control saw no loss, and its log linked until a checksum differed.
+In that moment the east mirrored a partition that had lost nothing, and admitted a cut with a higher sum but a lower position in another. No store can apply that.
+
+My first two tests passed. A west that is short anywhere never links, and one write makes one cut, so it takes two writes, with the forked partition last.
+A cut must now contain the one before. A cut whose events never came also blocked the real ones once the newest disks were back, so control forgets those when a pull fails.
+
 ## Cost
 
 A refill of a million events took 17 s from the command to ready, on eight processes with TLS on one very busy machine, in one

@@ -11,11 +11,13 @@ import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing acknowledged is lost while a disk still has it. */
@@ -90,6 +92,89 @@ class SetbackTest {
     for (Dc dc : Dc.values()) {
       assertThat(app.get(dc, FIRST_POST).status()).isEqualTo(410);
     }
+  }
+
+  /** The west loses 100 events of its first partition, and perhaps some of its second. */
+  @ParameterizedTest
+  @CsvSource({
+    "100, 10, 10",
+    "100, 10, 300",
+    "100, 100, 100",
+    "100, 300, 300",
+    "0, 0, 300",
+    "0, 10, 50",
+    "0, 10, 300",
+    "0, 100, 300",
+    "0, 300, 300"
+  })
+  void theSoundSideServesOnWhateverTheOtherWroteAfterGoingBack(
+      int lostInSecond, int inFirst, int inSecond) {
+    List<SimDisk.Snapshot> old = Disaster.snapshots(cluster, WEST);
+    likeInTheWest(0, 100, lostInSecond);
+    cluster.cutLink();
+    Disaster.restart(cluster, WEST, old);
+    cluster.vouch(WEST);
+    likeInTheWest(1000, 0, inSecond);
+    likeInTheWest(2000, inFirst, 0);
+
+    app.watch(
+        EAST,
+        OF_AUTHOR + "/counters",
+        (reply, took) -> {
+          assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+          assertThat(took).isLessThan(Duration.ofMillis(100));
+        });
+    healBeforeTheWestNotices();
+    for (int id = 0; id < 60; id++) {
+      assertThat(app.once(EAST, App.write(List.of(app.photo(AUTHOR, id)))).status()).isEqualTo(200);
+      world.runFor(Duration.ofMillis(250));
+    }
+    assertThat(app.once(WEST, App.read("/readyz")).text()).contains("feedshift refill");
+
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    assertPhotosInBoth(60);
+    for (Dc dc : Dc.values()) {
+      assertThat(app.counter(dc, FIRST_POST, "likes"))
+          .isEqualTo(100 + lostInSecond + inFirst + inSecond);
+    }
+  }
+
+  /** The east has heard of cuts whose events will never come. */
+  @Test
+  void theSoundSideServesOnWhenTheOthersNewestDisksComeBack() {
+    List<SimDisk.Snapshot> old = Disaster.snapshots(cluster, WEST);
+    likeInTheWest(0, 100, 100);
+    cluster.cutLink();
+    List<SimDisk.Snapshot> newest = Disaster.snapshots(cluster, WEST);
+    Disaster.restart(cluster, WEST, old);
+    cluster.vouch(WEST);
+    likeInTheWest(1000, 300, 300);
+    healBeforeTheWestNotices();
+    world.runFor(Duration.ofSeconds(5));
+
+    Disaster.restart(cluster, WEST, newest);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    savePhotos(0, 10);
+    assertPhotosInBoth(10);
+  }
+
+  /** The west may be asked for events and cuts before it has found out that it must stop. */
+  private void healBeforeTheWestNotices() {
+    world.heal();
+    world.setLoss((_, _, method) -> method.equals("log_state"));
+    world.after(Duration.ofSeconds(1), () -> world.setLoss((_, _, _) -> false));
+  }
+
+  private void likeInTheWest(long firstUser, int... inPartition) {
+    List<String> likes = new ArrayList<>();
+    for (long user = firstUser; Arrays.stream(inPartition).anyMatch(left -> left > 0); user++) {
+      if (inPartition[cluster.layout.partitionOf(user)]-- > 0) {
+        likes.add(app.like(user, 1, AUTHOR, 0));
+      }
+    }
+    app.save(WEST, likes);
+    world.runFor(Duration.ofSeconds(3));
   }
 
   /** The last entry is acknowledged before its log says that it is committed. */

@@ -24,8 +24,6 @@ final class Appender {
   private final ObjLongConsumer<Lists> onMarkers;
   private final Parts parts = new Parts();
   private final Link.Writer link = new Link.Writer();
-  private final Link firstLink = new Link();
-  private final Chunk chunk = new Chunk();
   private final ByteReader older = new ByteReader();
   private final ByteReader newer = new ByteReader();
   private final ByteWriter buffer = new ByteWriter();
@@ -81,12 +79,7 @@ final class Appender {
     newer.wrap(in, at + Batch.HEAD_BYTES, size >>> 1);
     int top = lists.newest(hash, row, column);
     int kept = lists.byRow && top != 0 ? firstKept(lists, top, size >>> 1) : 0;
-    if (lists.isFeed && top != 0 && leadsShortLink(lists, top)) {
-      lists.content(top, older);
-      buffer.clear().put(in, newer.position(), newer.remaining());
-      buffer.put(older.array(), older.position(), older.remaining());
-      size = takeBuffer(lists, top);
-    } else if (lists.byRow) {
+    if (lists.byRow) {
       Link added = parts.clear().addOlder().open(!lists.isFeed, row, in, newer.position(), size);
       if (lists.isFeed && kept != 0 && Chunk.count(added.value()) == 0) {
         onMarkers.accept(lists, row);
@@ -95,42 +88,11 @@ final class Appender {
     } else if (top != 0) {
       ((Table.CellMerger) lists.table.merger())
           .merge(lists.content(top, older), newer, buffer.clear());
-      size = takeBuffer(lists, top);
+      newer.wrap(buffer.array(), 0, buffer.size());
+      size = buffer.size() << 1;
+      onReplaced.accept(lists, top);
     }
     publish(lists, hash, lists.newBlock(top, version, size, row, lists.byRow ? kept : column));
-  }
-
-  /**
-   * Whether {@code newer} is one chunk that can just be put before those of a short link, as most
-   * are. That spares decoding the link, at the price of a chunk's head until the link is joined.
-   */
-  private boolean leadsShortLink(Lists feeds, int top) {
-    if (feeds.size(top) == 0 || feeds.length(top) + newer.remaining() > SHORT_LINK_BYTES) {
-      return false;
-    }
-    Link stored =
-        firstLink.open(false, 0, feeds.slabs.array(top), feeds.start(top), feeds.size(top));
-    if (Chunk.count(stored.value()) == 0) {
-      return false;
-    }
-    long newestTime = chunk.open(stored.value()).time;
-    Link added = firstLink.open(false, 0, newer.array(), newer.position(), newer.remaining() << 1);
-    if (Chunk.count(added.value()) == 0) {
-      return false;
-    }
-    for (chunk.open(added.value()); chunk.next(); ) {
-      if (chunk.time <= newestTime) {
-        return false;
-      }
-    }
-    return !added.next();
-  }
-
-  /** Has the buffer replace a block: leaves it in {@code newer}, and returns its size. */
-  private int takeBuffer(Lists lists, int replaced) {
-    onReplaced.accept(lists, replaced);
-    newer.wrap(buffer.array(), 0, buffer.size());
-    return buffer.size() << 1;
   }
 
   /**

@@ -1,58 +1,62 @@
-# The list store: recent runs over a base that changes in place
+# The list store: chains of unchanging blocks
 
 ## The problem
 
-The list store must answer at any of the last few seconds of cuts, hold one version still for a digest,
-and take about a million cells a second while history loads. At full scale a shard has 62M feed entries,
-12M follows, 1.4M bodies and 3M counters, and eight shards share a heap. A version on every cell, or an
-object for every cell, does not fit.
+The list store must answer at any of the last few seconds of cuts, and hold one version still for a digest. At full scale a
+shard has 84M feed entries, and three shards share a heap. An object or a version for every cell does not fit.
+
+The first design kept recent runs over a base, and folded them in. At full scale it missed 30 ms before the move had begun. Collection took 43%
+of its live work and folding 32%, and every page waits for all list nodes. Its size was an estimate, which fell only when further events came.
 
 ## Options
 
-Only the last was built, so the others were judged on paper.
+| option | result |
+| --- | --- |
+| memory runs alone, merged like the row store's | not built. A merge into the bottom run needs the shard twice, and the two stores would share every bug |
+| another collector | G1 with huge pages ran the new store 26% cheaper, but needed a full collection in a rebuild |
+| chains of blocks, with size classes whose gaps never join | 4.5 GB after a load, against 3.3. All feeds grow together, and leave their old sizes behind |
+| chains of blocks, with gaps that join | chosen |
 
-- **Memory runs alone, merged like the row store's.** The least code. But merging into the bottom run
-  needs a second copy of the shard, and the two stores would share every bug, so equal digests would say little.
-- **A base under one lock, folded in timed slices.** This was the first plan. One row can be a million
-  followers, which fits no slice, and a reader who scans that row would hold the lock as long.
-- **A base whose published bytes never change.** A row's new form is built with no lock and swapped in
-  under the write lock, together with a watermark. A reader holds the lock for one hash lookup, and learns
-  which runs the row already contains. Chosen.
+An append gives each of its keys one new block in a large array. The block names the one that it replaces, for readers of older versions,
+and the rest of its row. Readers take no lock, and the collector has nothing to trace.
 
-## How it came out
+| one full-scale shard, without a network | folding | the prototype |
+| --- | --- | --- |
+| 60 s of live traffic: applying + collector, CPU-s | 8.5 + 6.5 | 6.1 + 0.4 |
+| one cut's step: median, p99, ms | 2.5, 26 | 4.9, 6.2 |
+| loading the history: applying + collector, CPU-s | 259 + 116 | 210 + 4.6 |
+| heap after a load, MB | 3,168 | 3,418 |
+| a digest, CPU-s | 3.5 to 3.9 | 5.7 |
 
-- A feed is an `int[]`, oldest first with an eighth to spare. An append writes beyond what any reader was
-  given. Anything else goes through the table's own merger into a new array.
-- Followers, bodies and counters turned out to be one structure: rows of sorted cells. Rows up to 1 KiB lie
-  in append-only slabs. Wider ones are arrays of 1 KiB chunks, so an insert copies a chunk and the array.
-- Each table has 1,024 buckets that rehash and compact alone, or 64 on a small heap.
-- Runs merge in fours. Readable versions stop at two rounds, because a run can fold only when all its
-  versions are forgotten. Behind a pin they go on merging.
-- Each `forgetBefore` folds a bounded amount, so the end of a long pin does not hold up the next cut.
-- A scan rests the folding, sorts the table's row keys and reuses the engine's merge.
+The prototype never gave an array back. Counting only the blocks in use would have hidden that: gaps left by short posts are of no use to long
+ones, or to another shard. So the size is that of the arrays and the index, and a compactor empties the sparsest arrays. It also joins each feed that gets a
+marker, which drops void entries. It makes no version, so it can run while no events come.
+
+A pin still stops all freeing: 30 s cost a shard 185 MB. That shows in the size, and comes back afterwards.
 
 ## Measured
 
-One run of a throwaway program: one shard, JDK 25 with ZGC and a 4 GiB heap, on a 32-core machine that was
-busy with other work. It appended 1,000 versions and kept 20 readable: 85.9M cells, of which 56.7M were feed
-entries, about 12M follows, 1.4M bodies of 250 B and the rest counter increments. Every feed insert was an
-append, and the feed order was a plain comparison of numbers, so real loads will be slower.
+`bench node --only list`, beside 0.2.0 in the same run, on a busy machine. Each column is one run, and no answer was wrong.
 
-| what | result |
-| --- | --- |
-| merging and folding, one thread | 1.95M cells/s |
-| slowest `append` with its `forgetBefore` | 607 ms |
-| heap afterwards | 1,216 MiB, where `bytes()` said 1,183 |
-| a feed row and 10 counters, read meanwhile | p50 35 µs, p99 120 µs, p99.9 406 µs, most 19 ms |
-| a scan of the home feeds, and of the follows | 0.65 s and 4.0 s |
+| | gaps in a tree, under a profiler | size classes, and chunks side by side | size classes, as kept |
+| --- | --- | --- | --- |
+| live cores for a 24th of the data; 0.2.0's | 0.198; 0.433 | 0.185; 0.404 | 0.169; 0.405 |
+| their ratio | 0.46 | 0.46 | 0.42 |
+| the ratio for a page | 0.63 | 0.58 | 0.52 |
 
-Eight such shards take 9.5 GiB. That leaves too little of an 11 GiB heap for the post directory and the
-collector, so full scale needs six or fewer to a 16 GiB node. Follows should be the place to save: nearly
-every one pays for a row key and an index slot.
+Putting a new chunk before a short link without decoding it seemed sure to save a fifth of a step. It saved nothing, probably since links then fill twice as fast.
+Of what is left, two fifths are the node's loop, collector and timers. About half of an append waits for memory.
 
-## Short feeds
+## One limit
 
-Five feeds in six have 64 entries or fewer, and an array for each gave the collector a million objects a shard to
-trace. They now lie in slabs too. With two shards of the full history, objects fell from 2.8M to 1.1M, and a full
-collection from 0.7 to 0.4 CPU-seconds. The heap and the cost of folding stayed the same. Touching a scan's rows in
-batches took the two digests from 9.4 to 7.0 and 7.8 CPU-seconds. Wide rows of bodies and followers are most of the objects left.
+Likes of many posts, a healed partition and a rollback could each end a list node. The refusal covered only some events, and nothing stopped a step that did not fit.
+Now every step counts its run as it builds it, and stops before the node passes its limit. Control's refusal comes earlier, and goes by the same bytes.
+
+- **Events that the other side has saved** cannot be refused. Holding them back after a partition would fail all reads, so each parted side takes
+  half of the room that was left. That is a guess: follows on one side multiply posts on the other. A copy that still does not fit is emptied and says why.
+- **A copy that serves nothing** is given up at the limit. Rolling back only the shards that fit would leave the node full, so a rollback waits whole.
+- **References in place of entries** save room, but slow pages for good. A row replay waits for disk instead. Only a serving list copy may still write them, since
+  a replay can write many times what live steps wrote, and its reads would otherwise fail. Its shard then says so.
+- **Deletes** of posts that have not arrived take memory, so they too are refused in the end.
+
+A new control leader in a partition does not know how much room was left, and halves the rest again.

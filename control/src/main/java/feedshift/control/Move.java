@@ -162,16 +162,14 @@ final class Move {
   private NextStep tend(int number, Shard shard) {
     // While copies differ, or may, the list copy could be the right one.
     boolean isInDoubt = shard.check().wanted() || !shard.check().fault().isEmpty();
-    if (shard.phase() == Phase.MOVED
-        && shard.wish().goal() == Goal.FINISHED
-        && !shard.wish().paused()
-        && !isInDoubt) {
-      if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
-        return new NextStep(shard, "the list copy stays until a row copy is live");
-      }
-      if (oldEpochIsOver(shard) && brake.allowsFinish()) {
-        return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
-      }
+    boolean isFinishing =
+        shard.phase() == Phase.MOVED
+            && shard.wish().goal() == Goal.FINISHED
+            && !shard.wish().paused()
+            && !isInDoubt;
+    boolean hasLiveCopy = (Shard.ROWS & shard.readable() & fleet.live(number)) != 0;
+    if (isFinishing && hasLiveCopy && oldEpochIsOver(shard) && brake.allowsFinish()) {
+      return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
     }
     long toRefill =
         Shard.ROWS & fleet.all(number) & ~shard.holders() & fleet.freed(number, shard.version());
@@ -184,10 +182,11 @@ final class Move {
     // Row copies that took over from a lost list copy are compared with it once it is back.
     boolean hasNewWitness =
         (shard.check().verified() & 1) == 0 && (Shard.LIST & surelyLive(number, shard)) != 0;
-    return NextStep.to(
-        hasNewWitness || hasUnverifiedCopy(number, shard)
-            ? shard.with(shard.check().at(0))
-            : shard);
+    if (hasNewWitness || hasUnverifiedCopy(number, shard)) {
+      return NextStep.to(shard.with(shard.check().at(0)));
+    }
+    return new NextStep(
+        shard, isFinishing && !hasLiveCopy ? "the list copy stays until a row copy is live" : "");
   }
 
   private NextStep retreat(int number, Shard shard) {

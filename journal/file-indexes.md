@@ -34,12 +34,13 @@ The index, with these departures from the study's prototype. I reasoned the firs
   the two would save under a third of that.
 - **No index on memory runs.** The study found that building it costs what it saves.
 - **One budget for the node, and no eviction.** Each part of a file's cache is a range whose start is the most useful: an index has its slots first, and then its records by age.
-  So giving way is one `madvise`, and a reader checks one stamp. Shares are filled like a water level, so small files are whole.
+  So giving way is one `madvise`, and a reader checks one stamp. All files are filled to one level of rank and age.
 
 ## Wrong guesses
 
-- I let a merge's inputs keep their share until they were deleted, and grew the result only at the next flush. After a replay, the inputs are a dozen small files, which took
-  nearly all of the cache. The first pages then spent 42% of their time in file reads. Inputs now give way as soon as the result exists.
+- I first gave each file an equal share, and what a small one left to the others. But after a replay a shard is a dozen small files, which took nearly all of the cache, and their merge's
+  result had almost no index. The first pages spent 42% of their time in file reads. Letting the inputs give way afterwards was not enough: the result's growth queued behind the next merge,
+  and one run of `bench node` paid 1,500 µs for each gather. One level for all files does not depend on how many there are.
 - With half of the spare memory, nearly every gather met a post that the cache had left out, and was done twice after the page cache was dropped. Disk readers took 3.2 CPU-s of a
   run, and take 1.0 with three quarters.
 - Touching slots in the loop that computed them did not overlap the misses: 19% of a gather's call. A loop of their own takes 11 to 14%.

@@ -22,8 +22,8 @@ final class CachePart {
 
   final long size;
 
-  /** Less than this is of no use. */
-  final long least;
+  /** The lower, the sooner it gets room. It is the last once a merge has replaced the file. */
+  int rank;
 
   final Filler filler;
   final Reservation memory;
@@ -39,14 +39,27 @@ final class CachePart {
 
   private final NodeCache cache;
 
-  CachePart(NodeCache cache, Reservation memory, long size, long least, int weight, Filler filler) {
+  /** The least that is of use, and then the ends of stretches that are less and less so. */
+  private final long[] marks;
+
+  CachePart(NodeCache cache, Reservation memory, int rank, long[] marks, Filler filler) {
     this.cache = cache;
     this.memory = memory;
-    this.size = size;
-    this.least = least;
-    this.weight = weight;
+    this.rank = rank;
+    this.marks = marks;
     this.filler = filler;
+    size = marks[marks.length - 1];
     bytes = memory.bytes();
+  }
+
+  /** Its share of a cache that holds all parts below a rank, and a fraction of those at it. */
+  long shareAt(double level) {
+    double at = (level - rank) * (marks.length - 1);
+    if (at <= 0 || at >= marks.length - 1) {
+      return at <= 0 ? 0 : size;
+    }
+    int mark = (int) at;
+    return marks[mark] + (long) ((at - mark) * (marks[mark + 1] - marks[mark]));
   }
 
   long stamp() {

@@ -7,7 +7,6 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,9 +19,9 @@ import java.util.function.ToLongFunction;
  * Shares a node's cache among the {@link CachePart}s of all its files. Reads never fill it, so it
  * needs no warming by traffic.
  *
- * <p>Each part gets a share in proportion to its weight, and what a small one leaves goes to the
- * others. A lookup asks every file, whatever its size. So the small, new files are held whole, and
- * the large, old ones give way.
+ * <p>It fills to one level in all files: rank by rank, and within a rank the newest cells first. So
+ * what it holds does not depend on how the cells are spread over files, and a merge, which needs
+ * room for its inputs and its result at once, pushes out only what is read least.
  */
 final class NodeCache {
   /** A node's metrics keep its cache alive. A strong value would keep every dead node in memory. */
@@ -31,6 +30,9 @@ final class NodeCache {
 
   /** Growing costs a scan of the table, so a part waits until it lacks an eighth of its share. */
   private static final int LEAST_GROWTH_DIVISOR = 8;
+
+  private static final int LAST_RANK = HotTable.LAST_RANK + 1;
+  private static final double LEVEL_PRECISION = 1e-6;
 
   final LongAdder fileReads = new LongAdder();
   final LongAdder coldReads = new LongAdder();
@@ -94,7 +96,7 @@ final class NodeCache {
 
   /** Lets other parts have the memory of these, which only old snapshots still read. */
   synchronized void retire(List<CachePart> replaced) {
-    replaced.forEach(part -> part.weight = 0);
+    replaced.forEach(part -> part.rank = LAST_RANK);
   }
 
   /** Frees parts that nothing reads or fills any more. */
@@ -132,21 +134,13 @@ final class NodeCache {
     if (growing.held == growing.size) {
       return 0;
     }
-    parts.sort(Comparator.comparingDouble(part -> (double) part.size / part.weight));
-    long room = limit;
-    long weights = sum(part -> part.weight);
-    long end = 0;
+    double level = level();
     for (CachePart part : parts) {
-      long share = Math.min(part.size, room * part.weight / Math.max(1, weights));
-      share = share < part.least ? 0 : share;
-      room -= share;
-      weights -= part.weight;
-      if (part.equals(growing)) {
-        end = share;
-      } else if (part.taken == part.held && part.held > share) {
-        shrink(part, share);
+      if (part.taken == part.held && part.held > part.shareAt(level)) {
+        shrink(part, part.shareAt(level));
       }
     }
+    long end = growing.shareAt(level);
     shortfalls.add(growing.held == 0 && end < growing.size ? 1 : 0);
     if (end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
       return 0;
@@ -155,6 +149,16 @@ final class NodeCache {
     }
     growing.taken = end;
     return end;
+  }
+
+  /** The highest level at which all shares fit. */
+  private double level() {
+    double fits = 0;
+    for (double step = Integer.highestOneBit(2 * LAST_RANK); step > LEVEL_PRECISION; step /= 2) {
+      double level = fits + step;
+      fits = sum(part -> part.shareAt(level)) <= limit ? level : fits;
+    }
+    return fits;
   }
 
   private void shrink(CachePart part, long end) {

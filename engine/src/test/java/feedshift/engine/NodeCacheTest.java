@@ -116,6 +116,20 @@ class NodeCacheTest {
   }
 
   @Test
+  void theNewestCellsStayCachedThroughAMergeOfManySmallFiles() {
+    RowStore store = open("a", 2_500_000);
+    store.cache(HOT);
+    for (int file = 0; file < 10; file++) {
+      write(store, IntStream.iterate(file, post -> post < POSTS, post -> post + 10));
+    }
+    for (int look = 0; look < 100; look++) {
+      assertThat(fileReads(store, 0, POSTS / 4)).isZero();
+      world.runFor(Duration.ofNanos(100_000));
+    }
+    assertThat(host.disk().folder("a").list()).hasSizeLessThan(9);
+  }
+
+  @Test
   void aBatchStaysRightIfTheCacheGivesWayInItsMiddle() {
     RowStore old = open("a", 3 << 20);
     old.cache(HOT);
@@ -150,9 +164,13 @@ class NodeCacheTest {
   }
 
   private void write(Store store, int from, int to) {
+    write(store, IntStream.range(from, to));
+  }
+
+  private void write(Store store, IntStream posts) {
     try (RunBuilder run = store.newRun(Long.MAX_VALUE, pacer)) {
       CellSink cells = run.table(TABLE);
-      IntStream.range(from, to)
+      posts
           .boxed()
           .sorted(Comparator.comparingLong(NodeCacheTest::rowOf))
           .forEach(post -> {

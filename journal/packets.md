@@ -66,3 +66,29 @@ Less holding gains about a millisecond at p99. But it doubled the packets at the
 hosts then withheld them for 20 ms at a time. So 120 us stays. The west's leaders waited 2 ms between entries instead of 6:
 the median ack fell from 14.0 to 10.7 ms, but the log's two cores were so busy that ack p99 rose from 21 to 25 ms and page p99
 from 12 to 17. So 6 ms stays too.
+
+## Fewer messages
+
+Release 0.2.0's gateways had 47,000 messages a second at full scale. The simulation of the same 80 machines counts them by kind, without HTTP:
+
+| frames a second at a gateway | list store, before | row store, before | now, on either |
+| --- | --- | --- | --- |
+| gathers | 30,200 | 15,400 | 8,900 |
+| appends | 7,100 | 7,100 | 3,700 |
+| own writes | 7,000 | 6,900 | 7,000 |
+| visible cut | 6,500 | 6,400 | 2,000 |
+| feed row, and freshness | 3,800 | 3,700 | 3,800 |
+| **all** | **52,900** | **38,600** | **24,900, 24,500** |
+
+The rows are the busiest gateway's, and the sums are the mean's.
+
+- **A cut fetch waits up to 2 ms while another is in flight.** A read still joins only one that starts after it arrived. Calm page p99 on the list store rose from 4.7 to 5.7 ms.
+- **One append in flight for each partition.** With two, the sum is 28,300. The price is 2 ms on the median ack and 1 ms at p99, and 1 ms at p99 under stalls.
+- **Content on two nodes of a team.** One would save 3,300 more. But by estimate it would need over 2.5 cores of a row node, and more cache than a 4-core machine has.
+
+Two of four row nodes cannot hold content alone, since the other two lack the disk for all feeds. With equal shares of feeds on top, they would hold 21.6 GB of a 72 GB copy.
+So feed shards go to the nodes with the fewest shards, and content shards are about as large as feed shards. Existing clusters keep their placement, by the cluster file's format.
+
+A local cluster is not split. One node holds each copy, so no call is saved, and a user who moves one shard expects some feeds to move.
+
+The goal of 15,000 is out of reach while each read asks two log replicas for its viewer's writes. Pacing and detours stay: nothing here does their work.

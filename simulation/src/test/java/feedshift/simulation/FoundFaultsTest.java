@@ -20,6 +20,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FoundFaultsTest {
   private static final long HEAP = 256 << 10;
 
+  /** A finish waited for a readable row copy, and so kept the rebuilt ones from being verified. */
+  @Test
+  void aFinishThatWaitsLetsRebuiltRowCopiesBeVerified() {
+    Scenario.play(
+        1,
+        HEAP,
+        s -> {
+          s.operator.reach("start", "moved");
+          s.clients.excusing(() -> {
+            int[] rows = s.east(Role.ROW);
+            s.cluster.kill(rows);
+            Arrays.stream(rows).forEach(node -> s.world.disk(node).wipe());
+            s.runMillis(1000);
+            s.operator.command(EAST, "finish");
+            s.cluster.start(rows);
+            s.operator.awaitAll(EAST, "finished");
+          });
+        });
+  }
+
   @Test
   void aWriteWhoseAnswerIsLostIsNotCalledADuplicate() {
     Scenario.play(

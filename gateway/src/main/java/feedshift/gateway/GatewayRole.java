@@ -47,13 +47,13 @@ public final class GatewayRole {
   static GatewayRole start(RealHost host, Layout layout, HttpLimits limits) {
     List<NettyLoop> loops =
         IntStream.range(0, Math.ceilDiv(host.cores(), 2))
-            .mapToObj(i -> host.newUrgentLoop("gateway-" + i))
+            .mapToObj(i -> host.newLoop("gateway-" + i))
             .toList();
     NettyLoop shared = host.cores() > 1 ? host.newLoop("gateway-shared") : loops.getFirst();
     GatewayNode node = GatewayNode.start(host, shared, layout);
     List<ReadLoop> readLoops =
         IntStream.range(0, Math.max(1, host.cores() / CORES_PER_READ_LOOP))
-            .mapToObj(i -> loops.size() == 1 ? loops.getFirst() : host.newUrgentLoop("reads-" + i))
+            .mapToObj(i -> loops.size() == 1 ? loops.getFirst() : host.newLoop("reads-" + i))
             .map(loop -> new ReadLoop(node, loop))
             .toList();
 

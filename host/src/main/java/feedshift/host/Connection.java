@@ -3,7 +3,6 @@ package feedshift.host;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
-import feedshift.runtime.Method;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -14,7 +13,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /** Either end of a framed connection. Only its channel's thread uses it. */
 @SuppressWarnings("FutureReturnValueIgnored") // a failed write or close shows as the channel's end
@@ -29,7 +27,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final Runnable flush = this::flush;
   private boolean flushQueued;
   private boolean established;
-  private int version = Handshake.VERSION;
 
   Connection(Transport transport, Channel channel) {
     this.transport = transport;
@@ -51,23 +48,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** The socket failed, or the peer broke the protocol. */
   abstract void onBroken(Throwable cause);
-
-  final int version() {
-    return version;
-  }
-
-  /** Takes the version that the handshake has chosen, or throws if the peer may not speak it. */
-  final void speak(int chosen, int peer) {
-    if (chosen == Handshake.FIRST_VERSION && !transport.isAbroad(peer)) {
-      throw new DamagedData(Handshake.OLD_RELEASE);
-    }
-    version = chosen;
-  }
-
-  /** A method in this connection's version, or null if that version lacks it. */
-  final <Q, R> @Nullable Method<Q, R> spoken(Method<Q, R> method) {
-    return version == Handshake.FIRST_VERSION ? method.inVersion1() : method;
-  }
 
   final boolean isEstablished() {
     return established;

@@ -75,12 +75,6 @@ final class Frames {
     return new ByteWriter(frame.size()).put(frame.array(), 0, frame.size());
   }
 
-  static Refused notInVersion1(Method<?, ?> method) {
-    return new Refused(
-        Refused.Reason.NOT_READY,
-        "the " + method.name() + " call needs both data centers upgraded from release 0.1.0");
-  }
-
   static Refused tooLarge(Method<?, ?> method) {
     return new Refused(Refused.Reason.FAILED, "a " + method.name() + " message exceeds 64 MiB");
   }

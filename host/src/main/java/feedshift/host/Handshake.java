@@ -16,18 +16,14 @@ import javax.crypto.spec.SecretKeySpec;
  * The three frames that open a connection, in which both ends prove that they know the cluster's
  * secret. The caller proves it first, so a stranger gets nothing to test guesses against.
  *
- * <p>They also agree on a version of the protocol. Release 0.1.0 accepts only frames that are
- * marked as version 1, so the server's frames keep that mark, and the server offers its own version
- * at the end of its nonce, where the proofs cover it. The caller's frame has the chosen version.
+ * <p>The server offers its newest version of the protocol at the end of its nonce, where the proofs
+ * cover it. The caller's frame has the version of the connection.
  */
 final class Handshake {
   static final int VERSION = 2;
 
-  /** That of release 0.1.0, which is spoken only between the data centers. */
-  static final int FIRST_VERSION = 1;
-
-  static final String OLD_RELEASE =
-      "release 0.1.0 works with later ones only from the other data center";
+  /** The server's frames have this mark, so that every release can read an objection. */
+  private static final int SERVER_MARK = 1;
 
   private static final int MAGIC = 0x68736466;
   private static final int NONCE_BYTES = 16;
@@ -37,17 +33,7 @@ final class Handshake {
   private static final Codec<Caller> CALLER = Codec.of(Caller.class);
   private static final Codec<Verdict> VERDICT = Codec.of(Verdict.class);
 
-  record Challenge(byte[] nonce) {
-    /** The newest version that both the server and this process speak. */
-    int commonVersion() {
-      return nonce.length > NONCE_BYTES
-          ? Math.clamp(nonce[NONCE_BYTES] & 0xff, FIRST_VERSION, VERSION)
-          : FIRST_VERSION;
-    }
-  }
-
-  /** A caller who knows the secret, and the version that it has chosen. */
-  record Proven(Caller caller, int version) {}
+  record Challenge(byte[] nonce) {}
 
   /**
    * Who calls whom. {@code loop} is the same for all connections that one loop ever makes. {@code
@@ -88,44 +74,40 @@ final class Handshake {
   }
 
   static ByteWriter challenge(Challenge challenge) {
-    return frame(FIRST_VERSION, CHALLENGE, challenge);
+    return frame(SERVER_MARK, CHALLENGE, challenge);
   }
 
   static Challenge readChallenge(ByteReader in) {
-    readVersion(in);
+    readMark(in, SERVER_MARK);
     return CHALLENGE.read(in);
   }
 
-  ByteWriter hello(Challenge challenge, Caller caller, int version) {
-    return frame(
-        version,
-        HELLO,
-        new Hello(caller, proof(Side.CALLER, challenge, new Proven(caller, version))));
+  ByteWriter hello(Challenge challenge, Caller caller) {
+    return frame(VERSION, HELLO, new Hello(caller, proof(Side.CALLER, challenge, caller)));
   }
 
   /** Throws {@link DamagedData} with the objection, unless the caller is proven. */
-  Proven checkHello(Challenge challenge, int self, ByteReader in) {
-    int version = readVersion(in);
+  Caller checkHello(Challenge challenge, int self, ByteReader in) {
+    readMark(in, VERSION);
     Hello hello = HELLO.read(in);
-    Proven proven = new Proven(hello.caller(), version);
-    checkProof(hello.proof(), Side.CALLER, challenge, proven);
+    checkProof(hello.proof(), Side.CALLER, challenge, hello.caller());
     if (hello.caller().to() != self) {
       throw new DamagedData(
           "the address of node " + hello.caller().to() + " leads to node " + self);
     }
-    return proven;
+    return hello.caller();
   }
 
-  ByteWriter welcome(Challenge challenge, Proven caller) {
-    return frame(FIRST_VERSION, VERDICT, new Verdict("", proof(Side.SERVER, challenge, caller)));
+  ByteWriter welcome(Challenge challenge, Caller caller) {
+    return frame(SERVER_MARK, VERDICT, new Verdict("", proof(Side.SERVER, challenge, caller)));
   }
 
   static ByteWriter objection(String text) {
-    return frame(FIRST_VERSION, VERDICT, new Verdict(text, new byte[0]));
+    return frame(SERVER_MARK, VERDICT, new Verdict(text, new byte[0]));
   }
 
-  void checkVerdict(Challenge challenge, Proven caller, ByteReader in) {
-    readVersion(in);
+  void checkVerdict(Challenge challenge, Caller caller, ByteReader in) {
+    readMark(in, SERVER_MARK);
     Verdict verdict = VERDICT.read(in);
     if (!verdict.objection().isEmpty()) {
       throw new DamagedData(verdict.objection().replaceAll("\\P{Print}", "?"));
@@ -133,19 +115,16 @@ final class Handshake {
     checkProof(verdict.proof(), Side.SERVER, challenge, caller);
   }
 
-  private void checkProof(byte[] given, Side side, Challenge challenge, Proven caller) {
+  private void checkProof(byte[] given, Side side, Challenge challenge, Caller caller) {
     if (!MessageDigest.isEqual(given, proof(side, challenge, caller))) {
       throw new DamagedData("the two ends have different cluster secrets");
     }
   }
 
-  private byte[] proof(Side side, Challenge challenge, Proven proven) {
+  private byte[] proof(Side side, Challenge challenge, Caller caller) {
     ByteWriter signed =
-        new ByteWriter()
-            .putByte(side.ordinal())
-            .putInt(proven.version())
-            .putSized(challenge.nonce());
-    CALLER.write(proven.caller(), signed);
+        new ByteWriter().putByte(side.ordinal()).putInt(VERSION).putSized(challenge.nonce());
+    CALLER.write(caller, signed);
     try {
       Mac mac = Mac.getInstance(HMAC);
       mac.init(key);
@@ -161,14 +140,13 @@ final class Handshake {
     return out;
   }
 
-  private static int readVersion(ByteReader in) {
+  private static void readMark(ByteReader in, int expected) {
     if (in.getInt() != MAGIC) {
       throw new DamagedData("the other end is not a Feedshift node");
     }
     int version = in.getInt();
-    if (version < FIRST_VERSION || version > VERSION) {
+    if (version != expected) {
       throw new DamagedData("protocol versions " + version + " and " + VERSION + " do not mix");
     }
-    return version;
   }
 }

@@ -36,10 +36,6 @@ final class Headroom {
     return pace;
   }
 
-  boolean isShared() {
-    return foreign >= LEAST_FOREIGN;
-  }
-
   void look(Times now) {
     double total = now.total() - earlier.total();
     if (total > 0) {
@@ -48,7 +44,7 @@ final class Headroom {
       idle += SMOOTHING * (idleNow - idle);
       foreign += SMOOTHING * (foreignNow - foreign);
       double room = (idle - LEAST_IDLE) / (AMPLE_IDLE - LEAST_IDLE);
-      pace = isShared() ? Math.clamp(room, LEAST_PACE, 1) : 1;
+      pace = foreign >= LEAST_FOREIGN ? Math.clamp(room, LEAST_PACE, 1) : 1;
     }
     earlier = now;
   }

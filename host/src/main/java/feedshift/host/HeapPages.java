@@ -19,8 +19,7 @@ final class HeapPages {
   }
 
   private static void prepare() {
-    // Not the idle priority: the kernel locks each page while it works on it.
-    Linux.demote(Linux.threadId(), Linux.Policy.BATCH, BackgroundPriority.NICENESS);
+    BackgroundPriority.lowerThisThread();
     long began = System.nanoTime();
     ResidentMemory.heapFile()
         .ifPresent(file -> {

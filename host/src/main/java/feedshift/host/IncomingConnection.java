@@ -97,9 +97,7 @@ final class IncomingConnection extends Connection {
     if (caller != null) {
       throw new DamagedData("a request came before the welcome");
     }
-    Handshake.Proven hello = transport.handshake().checkHello(challenge, transport.self(), frame);
-    Handshake.Caller proven = hello.caller();
-    speak(hello.version(), proven.from());
+    Handshake.Caller proven = transport.handshake().checkHello(challenge, transport.self(), frame);
     if (transport.isDisplaced(proven)) {
       throw new DamagedData("its cluster file puts the caller at another address");
     }
@@ -115,7 +113,7 @@ final class IncomingConnection extends Connection {
     }
     Runnable welcome =
         () -> {
-          sendHandshake(transport.handshake().welcome(challenge, hello));
+          sendHandshake(transport.handshake().welcome(challenge, proven));
           establish();
         };
     server.supersede(proven.loop(), channel, () -> server.latency().after(() -> onThread(welcome)));
@@ -173,13 +171,7 @@ final class IncomingConnection extends Connection {
   }
 
   private <Q, R> void handle(long callId, Server.Service<Q, R> service, ByteReader frame) {
-    Method<Q, R> method = spoken(service.method());
-    if (method == null) {
-      if (callId != Frames.ONE_WAY) {
-        send(Frames.refusal(callId, Frames.notInVersion1(service.method())));
-      }
-      return;
-    }
+    Method<Q, R> method = service.method();
     CompletableFuture<R> outcome;
     try {
       int from = Objects.requireNonNull(caller).from();

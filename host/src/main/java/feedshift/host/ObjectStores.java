@@ -19,13 +19,7 @@ public final class ObjectStores {
   public static ObjectStore open(ArchiveConfig config, Consumer<Throwable> crash) {
     // A replay from the archive runs on these threads, and must yield like any other.
     Executor threads =
-        new Threads(crash)
-            .lazyPool(
-                "archive",
-                THREADS,
-                () ->
-                    Linux.demote(
-                        Linux.threadId(), Linux.Policy.BATCH, BackgroundPriority.NICENESS));
+        new Threads(crash).lazyPool("archive", THREADS, BackgroundPriority::lowerThisThread);
     String folder = config.folder();
     return folder != null
         ? new FolderStore(Path.of(folder), threads)

@@ -10,7 +10,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -25,15 +24,9 @@ final class OutgoingConnection extends Connection {
   private static final int TICKS_BEFORE_PING = 2;
   private static final int TICKS_BEFORE_GIVING_UP = 6;
 
-  /** A request for the other data center, in both versions, until the handshake has chosen one. */
-  private record Held(
-      long callId, Method<?, ?> method, ByteWriter frame, @Nullable ByteWriter inVersion1) {}
-
   private final Peer peer;
   private final PendingCalls calls;
   private final Handshake.Caller caller;
-  private final List<Held> held = new ArrayList<>();
-  private long heldBytes;
   private Handshake.@Nullable Challenge challenge;
   private boolean owedAWord = true;
   private int silentTicks;
@@ -56,41 +49,15 @@ final class OutgoingConnection extends Connection {
 
   /** Queues a request, or says why it cannot go. */
   <Q> @Nullable Refused request(long callId, Method<Q, ?> method, Q request) {
-    if (isBackedUp() || heldBytes >= BACKLOG_BYTES) {
+    if (isBackedUp()) {
       return new Refused(Refused.Reason.OVERLOADED, "too much waits to be sent to " + peer.name());
     }
-    Method<Q, ?> spoken = isEstablished() ? spoken(method) : method;
-    if (spoken == null) {
-      return Frames.notInVersion1(method);
-    }
-    ByteWriter frame = Frames.request(callId, spoken, request);
+    ByteWriter frame = Frames.request(callId, method, request);
     if (frame.size() > Frames.MAX_BYTES) {
       return Frames.tooLarge(method);
     }
-    if (isEstablished() || !transport.isAbroad(caller.to())) {
-      send(frame);
-    } else {
-      Method<Q, ?> old = method.inVersion1();
-      heldBytes += frame.size();
-      held.add(
-          new Held(
-              callId,
-              method,
-              Frames.detach(frame),
-              old == null ? null : Frames.detach(Frames.request(callId, old, request))));
-    }
+    send(frame);
     return null;
-  }
-
-  private void release(Held request) {
-    heldBytes -= request.frame().size();
-    ByteWriter frame =
-        version() == Handshake.FIRST_VERSION ? request.inVersion1() : request.frame();
-    if (frame == null) {
-      calls.refuse(request.callId(), Frames.notInVersion1(request.method()));
-    } else {
-      send(frame);
-    }
   }
 
   /** Pings a peer that should have spoken, and gives up on one that stays silent. */
@@ -121,14 +88,11 @@ final class OutgoingConnection extends Connection {
   void onHandshakeFrame(ByteReader frame) {
     if (challenge == null) {
       challenge = Handshake.readChallenge(frame);
-      speak(challenge.commonVersion(), caller.to());
-      sendHandshake(transport.handshake().hello(challenge, caller, version()));
+      sendHandshake(transport.handshake().hello(challenge, caller));
     } else {
-      transport.handshake().checkVerdict(challenge, new Handshake.Proven(caller, version()), frame);
+      transport.handshake().checkVerdict(challenge, caller, frame);
       peer.connected();
       establish();
-      held.forEach(this::release);
-      held.clear();
     }
   }
 
@@ -136,7 +100,7 @@ final class OutgoingConnection extends Connection {
   void onFrame(ByteReader frame) {
     owedAWord = false;
     if (frame.hasRemaining()) {
-      calls.complete(peer, this, frame);
+      calls.complete(peer, frame);
     }
   }
 

@@ -7,7 +7,6 @@ import feedshift.runtime.Refused;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,19 +44,10 @@ final class PendingCalls {
   }
 
   /** Hands an outcome's frame to its call, unless that has timed out. */
-  void complete(Peer peer, Connection connection, ByteReader frame) {
+  void complete(Peer peer, ByteReader frame) {
     Call<?> call = calls.get(frame.getVarLong());
     if (call != null && call.peer().equals(peer)) {
-      complete(call, connection, frame);
-    }
-  }
-
-  /** Refuses one call in a later task, unless it has timed out. */
-  void refuse(long id, Refused refusal) {
-    Call<?> call = calls.get(id);
-    if (call != null) {
-      remove(call);
-      loop.execute(() -> call.reply().refused(refusal));
+      complete(call, frame);
     }
   }
 
@@ -70,10 +60,10 @@ final class PendingCalls {
     }
   }
 
-  private <R> void complete(Call<R> call, Connection connection, ByteReader frame) {
+  private <R> void complete(Call<R> call, ByteReader frame) {
     Refused refusal = Frames.readRefusal(frame);
     if (refusal == null) {
-      R answer = Objects.requireNonNull(connection.spoken(call.method())).answer().read(frame);
+      R answer = call.method().answer().read(frame);
       remove(call);
       threads.guard(() -> call.reply().answered(answer));
     } else {

@@ -17,13 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 class BackgroundPriorityTest {
   private static final long WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** At the idle priority alone, beside two spinners on its core, this work would take minutes. */
+  /** At the idle priority, beside two spinners on its core, this work would take minutes. */
   @Test
   void backgroundWorkEndsOnACoreThatIsNeverFree(@TempDir Path folder) throws Exception {
     AtomicBoolean isOver = new AtomicBoolean();
     try (TestCluster cluster = new TestCluster(folder)) {
       RealHost host = cluster.start(TestCluster.ROW);
-      host.setStandby(true);
       for (int i = 0; i < 2; i++) {
         Thread.ofPlatform().daemon().start(() -> spinOnFirstCore(isOver::get));
       }

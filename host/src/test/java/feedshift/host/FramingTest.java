@@ -89,8 +89,8 @@ class FramingTest {
     Handshake handshake = new Handshake("secret");
     var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
-    byte[] hello = handshake.hello(challenge, caller, Handshake.VERSION).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).caller().from())
+    byte[] hello = handshake.hello(challenge, caller).toArray();
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from())
         .isEqualTo(1);
 
     var later = handshake.newChallenge();
@@ -102,7 +102,7 @@ class FramingTest {
       assertThatThrownBy(() -> handshake.checkHello(challenge, 2, new ByteReader(changed)))
           .isInstanceOf(DamagedData.class);
     }
-    var proven = new Handshake.Proven(caller, Handshake.VERSION);
+    var proven = caller;
     byte[] forged = new Handshake("guess").welcome(challenge, proven).toArray();
     assertThatThrownBy(() -> handshake.checkVerdict(challenge, proven, new ByteReader(forged)))
         .isInstanceOf(DamagedData.class);

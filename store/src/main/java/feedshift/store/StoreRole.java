@@ -149,7 +149,6 @@ public final class StoreRole {
     if (isOnlyRow && newest != null) {
       boolean isOnStandby =
           wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role);
-      host.setStandby(isOnStandby);
       throttle.setHarmless(isOnStandby && hasOwnMachine);
     }
     isReady =

@@ -22,7 +22,6 @@ public final class RowWriter {
   private CellSink out = (_, _, _, _, _) -> {};
   private long row;
   private long column;
-  private int entriesPerChunk;
   private int entries;
   private int size;
   private int authorCount;
@@ -35,17 +34,11 @@ public final class RowWriter {
     this.out = out;
     column = 0;
     entries = 0;
-    entriesPerChunk = Chunk.MOST_ENTRIES;
     if (!markers.isEmpty()) {
       markers.write(markerCell.clear());
       out.add(row, column++, markerCell.array(), 0, markerCell.size());
     }
     return this;
-  }
-
-  /** Has the row's further chunks end after so many entries. */
-  public void limitChunks(int mostEntries) {
-    entriesPerChunk = mostEntries;
   }
 
   public void add(Chunk entry) {
@@ -67,7 +60,7 @@ public final class RowWriter {
     Bytes.setInt(chunk, size + width + Long.BYTES, numberOf(author) << RestaurantTag.BITS | tag);
     size += width + Chunk.FIXED_ENTRY_BYTES;
     lastTime = time;
-    if (++entries == entriesPerChunk) {
+    if (++entries == Chunk.MOST_ENTRIES) {
       finish();
     }
   }

@@ -34,7 +34,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [standalone-entries](standalone-entries.md) | a feed entry holds its own time, id and author, and the post directory lives on the log |
 | [references](references.md) | past a budget, a step refers to an author's posts and does not copy them |
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
-| [list-store](list-store.md) | recent runs over a base that changes in place |
+| [list-store](list-store.md) | chains of unchanging blocks, with no folding |
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
@@ -42,7 +42,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |
-| [memory-budget](memory-budget.md) | one cache outside the heap holds summaries and merged cells, and cold reads overlap |
+| [memory-budget](memory-budget.md) | until 0.3.0: reads filled one cache with summaries and merged cells |
+| [file-indexes](file-indexes.md) | each row file has a hash index, which is built before anything reads it |
+| [silent-replica](silent-replica.md) | a store node passes over a silent log replica |
 
 ## Reads and the network
 
@@ -53,15 +55,19 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
-| [rehearsal](rehearsal.md) | nodes read from themselves before they serve |
+| [rehearsal](rehearsal.md) | why nodes do not rehearse, and why there is no AOT cache |
+| [gateway-loops](gateway-loops.md) | several loops for HTTP, and one for each kind of call |
+| [refreshes](refreshes.md) | what a `top` holds, so that a refresh loses nothing |
+| [page-budget](page-budget.md) | long reads run one at a time, and their readers pay for a merge |
+| [dashboard-commands](dashboard-commands.md) | a command names the state that it showed |
 | [mock-moves](mock-moves.md) | until 0.2.0: an idle row node moved made-up data, so that the real move met compiled code |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
-| [upgrades](upgrades.md) | records carry their lengths, and 0.1.0 is spoken to only across data centers |
+| [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |
 | [tls](tls.md) | mutual TLS by default, and what it costs |
 | [small-machines](small-machines.md) | background work gets fair turns on busy cores |
-| [sharing-cores](sharing-cores.md) | a move leaves cores idle, and only a node that serves nothing uses the idle priority |
+| [sharing-cores](sharing-cores.md) | a move leaves cores idle |
 | [discarded-code](discarded-code.md) | the compiler goes on leaving out branches that have not been taken |
 | [heap-pages](heap-pages.md) | a node gives its heap huge pages in the background, as it starts |
 | [thousand-machines](thousand-machines.md) | heartbeats stretch with the cut interval, so control's leader fits one core |

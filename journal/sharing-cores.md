@@ -121,3 +121,8 @@ and no AVX-512. Seeds 33 and 34 had the whole final check, and all other runs he
 
 - In the run with idle shares of 0.2 to 0.5, the west's acks and pages stalled for up to 90 ms in the first second. I did not find why.
 - A process that may not raise its threads' priority gets only niceness 10, the mock moves and the two paces. I did not measure that.
+
+## Since 0.3.0
+
+The idle priority, its loans, the yielding of whole processes and the gateways' urgent loops are gone: 270 lines. They worked only as root or with a raised nice limit, so no `box` run of an
+ordinary user had them, and the evidence above is from one shared machine. I did not time their removal under the systemd unit, which had that limit.

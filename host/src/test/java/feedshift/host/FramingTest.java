@@ -90,8 +90,7 @@ class FramingTest {
     var challenge = handshake.newChallenge();
     var caller = new Handshake.Caller(1, 0, 2, 3, "", handshake.newNonce());
     byte[] hello = handshake.hello(challenge, caller).toArray();
-    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from())
-        .isEqualTo(1);
+    assertThat(handshake.checkHello(challenge, 2, new ByteReader(hello)).from()).isEqualTo(1);
 
     var later = handshake.newChallenge();
     assertThatThrownBy(() -> handshake.checkHello(later, 2, new ByteReader(hello)))

@@ -83,6 +83,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |
+| [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
 | [shapes](shapes.md) | workloads that are harder than the standard one, and how 0.1.0 failed on them |

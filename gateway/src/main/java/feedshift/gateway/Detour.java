@@ -146,7 +146,7 @@ final class Detour<Q, R> {
         };
     return new Kind<>(
         direct,
-        new Method<>(id, "detour_" + direct.name(), errands, direct.answer(), false, null),
+        new Method<>(id, "detour_" + direct.name(), errands, direct.answer(), false),
         timeout);
   }
 }

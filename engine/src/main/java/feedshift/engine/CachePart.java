@@ -35,6 +35,8 @@ final class CachePart {
   /** The memory that it takes, which is more than it holds while it is filled. */
   long taken;
 
+  boolean isNew = true;
+
   volatile long held;
 
   private final NodeCache cache;

@@ -28,8 +28,11 @@ final class NodeCache {
   private static final Map<PrometheusRegistry, WeakReference<NodeCache>> OF_NODE =
       new WeakHashMap<>();
 
-  /** Growing costs a scan of the table, so a part waits until it lacks an eighth of its share. */
-  private static final int LEAST_GROWTH_DIVISOR = 8;
+  /**
+   * Growing again costs a scan of the table. So a part waits until it lacks an eighth of its share,
+   * and leaves an eighth of the cache to the next merge, which would only push it out again.
+   */
+  private static final int SLACK_DIVISOR = 8;
 
   private static final int LAST_RANK = HotTable.LAST_RANK + 1;
   private static final double LEVEL_PRECISION = 1e-6;
@@ -134,29 +137,31 @@ final class NodeCache {
     if (growing.held == growing.size) {
       return 0;
     }
-    double level = level();
+    double level = level(limit);
     for (CachePart part : parts) {
       if (part.taken == part.held && part.held > part.shareAt(level)) {
         shrink(part, part.shareAt(level));
       }
     }
-    long end = growing.shareAt(level);
-    shortfalls.add(growing.held == 0 && end < growing.size ? 1 : 0);
-    if (end - growing.held <= end / LEAST_GROWTH_DIVISOR) {
+    long end = growing.shareAt(growing.isNew ? level : level(limit - limit / SLACK_DIVISOR));
+    shortfalls.add(growing.isNew && end < growing.size ? 1 : 0);
+    if (end - growing.held <= end / SLACK_DIVISOR) {
+      growing.isNew = false;
       return 0;
     } else if (sum(part -> part.taken) - growing.taken + end > limit) {
       return -1;
     }
+    growing.isNew = false;
     growing.taken = end;
     return end;
   }
 
-  /** The highest level at which all shares fit. */
-  private double level() {
+  /** The highest level at which all shares fit the room. */
+  private double level(long room) {
     double fits = 0;
     for (double step = Integer.highestOneBit(2 * LAST_RANK); step > LEVEL_PRECISION; step /= 2) {
       double level = fits + step;
-      fits = sum(part -> part.shareAt(level)) <= limit ? level : fits;
+      fits = sum(part -> part.shareAt(level)) <= room ? level : fits;
     }
     return fits;
   }

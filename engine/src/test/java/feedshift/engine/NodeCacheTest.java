@@ -76,7 +76,7 @@ class NodeCacheTest {
 
   @Test
   void anOldFileGivesWayToNewOnesAndGrowsBackWhenTheyHaveGone() {
-    int limit = 3 << 20;
+    int limit = 3_400_000;
     RowStore old = open("a", limit);
     old.cache(HOT);
     write(old, 0, POSTS);
@@ -102,7 +102,7 @@ class NodeCacheTest {
 
   @Test
   void aMergesResultGetsTheRoomOfItsInputsThoughADigestStillPinsThem() {
-    RowStore store = open("a", 3_200_000);
+    RowStore store = open("a", 3_400_000);
     store.cache(HOT);
     for (int file = 0; file < 8; file++) {
       write(store, POSTS * file / 8, POSTS * (file + 1) / 8);

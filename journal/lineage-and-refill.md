@@ -54,8 +54,8 @@ lost side that it had pulled but not yet appended could land after the copy.
 
 The lost offsets are used again, so an old session's positions would soon be met by other events, and its app would
 never learn of the loss. Sessions therefore count refills. A session from another cluster needs no tag: once a cut
-holds all that the logs had saved when the request came, positions beyond it cannot be this cluster's. Until the first
-refill the header keeps version 1, which a 0.1.0 data center can read. The price is that a gateway which a further
+holds all that the logs had saved when the request came, positions beyond it cannot be this cluster's.
+A gateway which a further
 fault keeps from hearing of a refill can cause one needless 409.
 
 My first refill on real processes never ended. After a start, a leader appended nothing until control had confirmed
@@ -77,6 +77,12 @@ Until it is done it tells nobody how far its log reaches. A read asks two replic
 
 Another cluster's log must not be carried over. Control does not keep earlier lineages, and a list of them would change two stored
 formats. A refill's lineage keeps the upper half of the one before instead.
+
+One random seed then showed a session a counter that fell. I suspected reused offsets, but the tokens were right. The survivor gave the
+409 as soon as it heard of the refill, a second before the carried events reached it, and the session went on without them. The 409 now
+waits for the same proof as that for a foreign session, a cut that holds all that both logs had saved, and the session goes on from that cut.
+This needs no new message, since a replica that is still carrying gives no sample. The 409 stays even if every event came back: they have new
+offsets, and nothing maps the old ones to them.
 
 Two limits remain. Partitions carry over independently, so the survivor can show different actors' events in a new order. And an
 identity that already has two rival contents takes no third.

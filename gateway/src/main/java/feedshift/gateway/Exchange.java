@@ -64,7 +64,6 @@ final class Exchange {
     if (sessionProblem != null) {
       throw sessionProblem;
     }
-    session.reportLoss();
   }
 
   void countAs(GatewayMetrics.Kind kind) {

@@ -92,7 +92,7 @@ final class Export implements VisibleCuts.Reader {
       reads.cuts.whenSafe(this, cut, () -> exportThrough(cut));
     } else if (node.freshness().disproves(exchange.session(), start.nanos(), cut)) {
       waitsForCut = false;
-      exchange.fail(exchange.session().abandon());
+      exchange.fail(exchange.session().startOverAt(cut));
     } else {
       reads.cuts.poll(this);
     }

@@ -108,12 +108,19 @@ public final class Freshness {
   }
 
   /**
-   * Whether a session that arrived by the given time names events that were never saved here: the
-   * cut holds all that their home had saved by then, and still lacks them. Thread-safe.
+   * Whether a session that arrived by the given time names positions that no wait will bring: the
+   * cut holds all that their home had saved by then, and still lacks them. A refilled log gives no
+   * sample until it has saved its earlier logs' events again, so the cut holds those too.
+   * Thread-safe.
    */
   boolean disproves(Session session, long arrivedNanos, Cut cut) {
-    return (home.holdsAllBefore(arrivedNanos, cut) && session.lacks(cut, node.dc()))
-        || (abroad.holdsAllBefore(arrivedNanos, cut) && session.lacks(cut, node.dc().other()));
+    boolean holdsHome = home.holdsAllBefore(arrivedNanos, cut);
+    boolean holdsAbroad = abroad.holdsAllBefore(arrivedNanos, cut);
+    if (session.hasLoss()) {
+      return holdsHome && (holdsAbroad || isAlone);
+    }
+    return (holdsHome && session.lacks(cut, node.dc()))
+        || (holdsAbroad && session.lacks(cut, node.dc().other()));
   }
 
   /** Whether the other side's events have stopped coming. Thread-safe. */

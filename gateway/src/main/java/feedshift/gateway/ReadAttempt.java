@@ -72,7 +72,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
     read.gotCut();
     if (!read.session.isMetBy(offered, node.dc(), read.viewer)) {
       if (node.freshness().disproves(read.session, startNanos, offered)) {
-        read.finish(read.session.abandon().toResponse());
+        read.finish(read.session.startOverAt(offered).toResponse());
       } else {
         waitFor("what this session has written or seen");
       }

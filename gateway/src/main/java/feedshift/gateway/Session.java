@@ -35,7 +35,10 @@ final class Session {
   private int refills = UNKNOWN;
   private Supplier<@Nullable DcState> dcState = () -> null;
 
-  /** Some of what it had written or seen is gone, and no read has said so yet. */
+  /**
+   * Some of what it had written or seen has lost its position, and no read has said so yet. The
+   * refill may still save those events again, so no cut is known to be recent enough.
+   */
   private boolean hasLoss;
 
   Session(Layout layout) {
@@ -64,22 +67,15 @@ final class Session {
 
   String encode() {
     dropWhatWasLost();
-    // Until the first refill, the other data center may be of a release that knows only version 1.
-    boolean isPlain = !hasLoss && (refills == 0 || (refills == UNKNOWN && isEmpty()));
-    return TokenFormat.SESSION.seal(
-        isPlain ? 1 : 2,
-        out -> {
-          if (!isPlain) {
-            out.putSignedVarLong(refills).putByte(hasLoss ? 1 : 0);
-          }
-          out.putVarLong(required.length);
-          for (long position : required) {
-            out.putVarLong(position);
-          }
-          if (writer != NOBODY) {
-            out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
-          }
-        });
+    return TokenFormat.SESSION.seal(out -> {
+      out.putSignedVarLong(refills).putByte(hasLoss ? 1 : 0).putVarLong(required.length);
+      for (long position : required) {
+        out.putVarLong(position);
+      }
+      if (writer != NOBODY) {
+        out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
+      }
+    });
   }
 
   /** Has the session checked against each refill that the gateway hears of, from now on. */
@@ -88,7 +84,9 @@ final class Session {
     dropWhatWasLost();
   }
 
-  /** It comes before any position is added, since a request may outlast a whole refill. */
+  /**
+   * It comes before any position is added or judged, since a request may outlast a whole refill.
+   */
   private void dropWhatWasLost() {
     DcState state = dcState.get();
     if (state == null) {
@@ -113,34 +111,28 @@ final class Session {
     positions[index] = Math.min(positions[index], kept);
   }
 
-  /** Throws once after a loss. The header of that answer goes on from what remains. */
-  void reportLoss() {
-    if (hasLoss) {
-      hasLoss = false;
-      throw conflict("were lost with a data center");
-    }
+  boolean hasLoss() {
+    return hasLoss;
   }
 
-  /** Starts afresh, since it names events that no log here has, and gives the answer to that. */
-  Problem abandon() {
+  /** Goes on from a cut that is proven to hold all that remains, and gives the answer to that. */
+  Problem startOverAt(Cut cut) {
+    String fate =
+        hasLoss
+            ? "were lost with a data center"
+            : "are not in this cluster, as after a restore from a backup";
     Arrays.fill(required, 0);
     Arrays.fill(writtenByHome, 0);
     writer = NOBODY;
     refills = UNKNOWN;
-    return conflict("are not in this cluster, as after a restore from a backup");
-  }
-
-  private static Problem conflict(String fate) {
+    hasLoss = false;
+    saw(cut);
     return new Problem(
         409,
         "events that this session has written or seen %s: send its recent writes again, and go on with this answer's %s"
             .formatted(fate, HEADER),
         -1,
         HEADER);
-  }
-
-  private boolean isEmpty() {
-    return writer == NOBODY && Arrays.stream(required).allMatch(position -> position == 0);
   }
 
   void saw(Cut cut) {
@@ -188,6 +180,10 @@ final class Session {
    * enough.
    */
   boolean isMetBy(Cut cut, Dc here, long viewer) {
+    dropWhatWasLost();
+    if (hasLoss) {
+      return false;
+    }
     for (int stream = 0; stream < required.length; stream++) {
       if (cut.positions()[stream] < required[stream]) {
         return false;
@@ -197,7 +193,7 @@ final class Session {
         || (holdsWritten(cut, here.other()) && (writer == viewer || holdsWritten(cut, here)));
   }
 
-  /** Whether the cut lacks something with that home, which the client has seen or written. */
+  /** Whether the cut may lack something with that home, which the client has seen or written. */
   boolean lacks(Cut cut, Dc home) {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int stream = layout.stream(home, partition);
@@ -205,7 +201,7 @@ final class Session {
         return true;
       }
     }
-    return writer != NOBODY && !holdsWritten(cut, home);
+    return hasLoss || (writer != NOBODY && !holdsWritten(cut, home));
   }
 
   private boolean holdsWritten(Cut cut, Dc home) {

@@ -18,6 +18,7 @@ import feedshift.runtime.Method;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -83,6 +84,32 @@ class RefillTest {
               dc -> assertThat(s.app.counter(dc, OF_AUTHOR, "photos")).isEqualTo(502));
           s.operator.reach("start", "moved");
         });
+  }
+
+  /** The survivor hears of the refill well before it has the events that the old logs held. */
+  @Test
+  void aSessionNeverReadsWithoutEventsThatAreCarriedOver() {
+    SimWorld world = new SimWorld(10);
+    Cluster cluster = new Cluster(world, Shape.plain(HEAP), new Diary(world));
+    App app = new App(cluster);
+    app.save(EAST, app.photo(AUTHOR, 1));
+    world.runFor(Duration.ofSeconds(1));
+    cluster.cutLink();
+    String session = sessionOf(app.answer(EAST, App.write(List.of(app.photo(AUTHOR, 2)))));
+    cluster.refill(EAST);
+    world.heal();
+
+    List<Integer> statuses = new ArrayList<>();
+    while (!statuses.contains(200) && statuses.size() < 100) {
+      Http.Reply reply =
+          app.once(WEST, new Http.Call("GET", COUNTERS, "app", session, new byte[0]));
+      statuses.add(reply.status());
+      session = sessionOf(reply);
+      if (reply.status() == 200) {
+        assertThat(reply.json().get("photos").asInt()).as("after %s", statuses).isEqualTo(2);
+      }
+    }
+    assertThat(statuses).containsOnlyOnce(409).endsWith(409, 200);
   }
 
   @Test

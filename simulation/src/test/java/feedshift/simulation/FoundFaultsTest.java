@@ -51,6 +51,9 @@ class FoundFaultsTest {
               int leader =
                   s.cluster.layout.logReplicas(EAST, s.cluster.layout.partitionOf(AUTHOR))[0];
               Http.Call write = App.write(List.of(s.app.review(AUTHOR, 1, "once")));
+              // Behind another append, the write would never reach this leader.
+              s.clients.setRate(0);
+              s.runMillis(1000);
               s.world.cut(leader, gateway);
               s.world.after(Duration.ofMillis(100), () -> s.cluster.kill(leader));
               assertThat(s.cluster.call(gateway, write).status()).isEqualTo(503);

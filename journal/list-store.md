@@ -59,4 +59,9 @@ Now every step counts its run as it builds it, and stops before the node passes 
   a replay can write many times what live steps wrote, and its reads would otherwise fail. Its shard then says so.
 - **Deletes** of posts that have not arrived take memory, so they too are refused in the end.
 
+A rollback still ended both list nodes when they had 8 cores. The guess was that the builders' memory was not counted. A heap dump showed 270 MB of 420 in
+copies that `finish` had freed: each thread's tools for merging feeds pointed at the last copy that it had digested, so more threads kept more copies.
+The tools are now held weakly, and a closed store lets go of its content, since a running step also holds the copies that it has given up.
+The builders and the spool took 120 MB more, where 88 were planned, so a small heap now gets fewer builders.
+
 A new control leader in a partition does not know how much room was left, and halves the rest again.

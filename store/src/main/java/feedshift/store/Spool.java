@@ -23,6 +23,7 @@ final class Spool implements AutoCloseable {
 
   private final Workspace space;
   private final long mostBytes;
+  private final long blockBytes;
   private final Shard[] shards;
   private final AtomicLong bytes = new AtomicLong();
 
@@ -30,6 +31,7 @@ final class Spool implements AutoCloseable {
   Spool(int shardCount, Workspace space, long mostBytes) {
     this.space = space;
     this.mostBytes = mostBytes;
+    blockBytes = Math.min(BLOCK_BYTES, space.memoryBytes() / 4 / shardCount);
     shards = new Shard[shardCount];
     Arrays.setAll(shards, _ -> new Shard());
   }
@@ -75,13 +77,13 @@ final class Spool implements AutoCloseable {
       added += slice.length;
       if (!overflows) {
         slices.add(slice);
-      } else if (pending.putSized(slice).size()
-          >= Math.min(BLOCK_BYTES, space.memoryBytes() / 4 / shards.length)) {
+      } else if (pending.putSized(slice).size() >= blockBytes) {
         if (file == null) {
           file = Objects.requireNonNull(space.scratch()).newFile();
         }
         file.append(pending.array(), pending.size());
-        pending.clear();
+        // Or every shard would keep room for the largest slice that it has ever had.
+        pending = slice.length > blockBytes / 2 ? new ByteWriter(0) : pending.clear();
       }
     }
 

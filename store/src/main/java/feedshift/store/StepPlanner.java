@@ -22,6 +22,9 @@ final class StepPlanner {
 
   private static final int MOST_BUILDERS = 8;
 
+  /** However small its share, a replay's builder holds a few copies of one chunk of the log. */
+  private static final long LEAST_BUILDER_BYTES = 16 << 20;
+
   private final StoreNode node;
   private final Host host;
   private final Copies copies;
@@ -66,6 +69,10 @@ final class StepPlanner {
     }
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
     int builders = Math.min(isRead ? threads() : allThreads(), group.size());
+    if (node.role() == Role.LIST) {
+      builders =
+          Math.clamp(CacheBudget.sorting(host, Role.LIST, true) / LEAST_BUILDER_BYTES, 1, builders);
+    }
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
       return manner(true, log, host.workers(), builders, null);

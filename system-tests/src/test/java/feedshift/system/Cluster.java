@@ -3,7 +3,9 @@ package feedshift.system;
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,12 @@ final class Cluster implements AutoCloseable {
         .filter(node -> node.path("name").asString().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** The last lines that a node has logged. */
+  String logTail(String node) throws IOException {
+    List<String> lines = Files.readAllLines(dir.resolve("logs/" + node + ".log"));
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - 30), lines.size()));
   }
 
   String adminToken() {

@@ -8,6 +8,7 @@ import static feedshift.system.Events.review;
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,9 @@ class FullListStoreIT {
   private static final String TEXT = "x".repeat(30_000);
 
   @Test
-  void noEventHealedPartitionOrRollbackEndsAListNode(@TempDir Path dir) {
-    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
+  void noEventHealedPartitionOrRollbackEndsAListNode(@TempDir Path dir) throws IOException {
+    Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up();
+    try (cluster) {
       cluster.partition();
       List<ObjectNode> east = fill(cluster.east(), FullListStoreIT::longPosts, "keeps room");
       List<ObjectNode> west = fill(cluster.west(), FullListStoreIT::longPosts, "keeps room");
@@ -61,6 +63,11 @@ class FullListStoreIT {
             .allMatch(node -> node.path("ready").asBoolean());
       }
       assertThat(writeWhenPaced(cluster.west(), longPosts()).status()).isEqualTo(200);
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError(
+          "the list nodes logged:\n%s\n\n%s"
+              .formatted(cluster.logTail("east-list-1"), cluster.logTail("west-list-1")),
+          failure);
     }
   }
 

@@ -17,10 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Nodes of earlier releases must go on understanding what today's nodes send. */
 public class MessageShapesTest {
   private static final Path RECORDED = Path.of("src/test/resources/messages");
-
-  /** Release 0.2.0 warms its code with these calls, and does without if they are refused. */
-  private static final String RETIRED = "(call 7[012] |record StoreApi.Sample).*";
-
   private static final List<Field> METHODS =
       new ClassFileImporter()
               .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -42,7 +38,6 @@ public class MessageShapesTest {
     }
     assertThat(Files.readAllLines(file))
         .isNotEmpty()
-        .filteredOn(released -> !released.matches(RETIRED))
         .filteredOn(released -> today.stream().noneMatch(line -> line.startsWith(released)))
         .as("shapes that were changed or removed; docs/formats/wire.md says what may change")
         .isEmpty();
@@ -52,6 +47,8 @@ public class MessageShapesTest {
   void noTwoCallsShareAnId() {
     assertThat(METHODS.stream().map(field -> MessageShapes.method(field).id()))
         .hasSizeGreaterThan(40)
-        .doesNotHaveDuplicates();
+        .doesNotHaveDuplicates()
+        .as("ids of calls that release 0.2.0 still makes")
+        .doesNotContain(70, 71, 72);
   }
 }

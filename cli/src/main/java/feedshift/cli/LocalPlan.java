@@ -20,7 +20,7 @@ final class LocalPlan {
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
   private static final int MOST_GATEWAY_HEAP_MB = 1536;
-  private static final int MOST_LOG_CACHE_MB = 1024;
+  private static final int MOST_LOG_CACHE_MB = 320;
   private static final int MOST_ROW_CACHE_MB = 1792;
 
   /** Like nodes of one data center. Each gets memory in proportion to its weight. */
@@ -89,18 +89,22 @@ final class LocalPlan {
   }
 
   /**
-   * Shares the memory by weight. What gateways and caches cannot use goes to the row nodes' heaps,
-   * because a backfill spills what does not fit there, and here the log has the same disk.
+   * Shares the memory by weight. What gateways and caches cannot use goes to the stores' heaps. A
+   * list node refuses writes once it is full, and a backfill spills to the disk that the log has
+   * too.
    */
   static ClusterConfig resized(ClusterConfig config, double memoryGb) {
     double mbPerWeight =
         1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
     ClusterConfig byWeight = changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
     ClusterConfig capped = changed(byWeight, LocalPlan::capped);
-    long rowNodes = config.nodes().stream().filter(n -> n.roles().contains(Role.ROW)).count();
-    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / rowNodes);
-    return changed(
-        capped, n -> n.roles().contains(Role.ROW) ? n.withHeapMb(n.heapMb() + spareMb) : n);
+    long stores = config.nodes().stream().filter(LocalPlan::isStore).count();
+    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / stores);
+    return changed(capped, n -> isStore(n) ? n.withHeapMb(n.heapMb() + spareMb) : n);
+  }
+
+  private static boolean isStore(Node node) {
+    return node.roles().contains(Role.ROW) || node.roles().contains(Role.LIST);
   }
 
   private static Node capped(Node node) {

@@ -21,9 +21,13 @@ class LocalPlanTest {
   }
 
   @Test
-  void spareMemoryGoesToTheRowNodesHeapsAndComesBack() {
+  void spareMemoryGoesToTheStoresHeapsAndComesBack() {
     ClusterConfig large = LocalPlan.create(null, null, 78.0);
     assertThat(rowNode(large).heapMb()).isGreaterThan(5 * 1024);
+    assertThat(large.nodes())
+        .filteredOn(node -> node.roles().contains(Role.LIST))
+        .isNotEmpty()
+        .allMatch(node -> node.heapMb() > 10 * 1024);
     assertThat(rowNode(LocalPlan.resized(large, 4.5)))
         .isEqualTo(rowNode(LocalPlan.create(null, null, 4.5)));
   }

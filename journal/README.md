@@ -92,5 +92,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [baseline](baseline.md) | the commit that later ones are compared with, and its figures |
 | [full-scale-runs](full-scale-runs.md) | every run of 0.1.0 on separate machines, and what each one broke |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | its best run at full scale, and its run on a thousand machines |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
+| [runs-of-0.3.0](runs-of-0.3.0.md) | every run of 0.3.0 on one machine, and the check of its promises |
+| [runs-of-0.3.0-separate](runs-of-0.3.0-separate.md) | its run on separate machines |
 | [runs-of-0.2.0](runs-of-0.2.0.md) | every run of 0.2.0 on separate machines |
 | [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

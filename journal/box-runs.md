@@ -76,7 +76,7 @@ No answer was wrong. The second series ran on a slower 32-core machine, with an 
 | early mock moves, 1 to 20 s withheld | 501, 502, 503 | 44.3, 37.0, 45.2 s | 9.7, 9.8, 13.6 | 1.21, 1.14, **1.30** | 7.9, 7.7, 7.9 |
 | 37404a0, all 32 of the faster cores, the whole workload | 611 | 26.0 s | 6.3 | **1.26** | 4.6 |
 
-[The control runs](../docs/performance.md#control-runs-and-higher-rates) followed on that machine.
+[The control runs](figures-of-0.2.0.md#control-runs-and-higher-rates) followed on that machine.
 
 ## The comparison before: 9e00134 against 9171f17
 

@@ -48,7 +48,7 @@ What it showed, and what changed:
 ## Half scale: 1c4f49e, seed 63
 
 I wanted the whole again, with a fourth core for each row node, which makes 280 cores. Some of the new machines did not start, and nine row disks a side do not hold it. So half the data and rates
-ran on 0.1.0's layout of 256 cores, with a cut every 85 ms, and I left it alone. [The figures](../docs/performance.md#full-scale).
+ran on 0.1.0's layout of 256 cores, with a cut every 85 ms, and I left it alone. [The figures](figures-of-0.2.0.md#full-scale).
 
 - The hosts were busier than an hour before: nodes used as much CPU for half the messages, and lost up to 11% of their time. One log machine was 87% busy and synced ten times slower than the others.
   A batch waits for all 11 partitions, which probably explains the acks. I did not run 0.1.0 on the same machines, so I cannot split the loss between them and the code.
@@ -77,7 +77,7 @@ In mid-move I killed all six log nodes at once, by mistake. Reads failed for 15 
 
 ## Growth again: 7898bca, seed 64
 
-All machines had 4 cores. The gateways shared the log nodes' processes, and the load generators shared the list nodes' machines. [The figures](../docs/performance.md#more-data-than-memory).
+All machines had 4 cores. The gateways shared the log nodes' processes, and the load generators shared the list nodes' machines. [The figures](figures-of-0.2.0.md#more-data-than-memory).
 
 - The restarted row node was ready in 13 s, with no failed call. Its peers had twice the cores of the run before, so the fix to the pace may not be the only reason.
 - Pages were no slower at four times the memory than on the list store, and their worst seconds were also the acks' worst. So this run says more about these machines than about the row store.

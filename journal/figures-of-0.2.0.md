@@ -1,16 +1,16 @@
-# Performance
+# The figures of release 0.2.0
 
-[The benchmark](benchmark.md) defines the workload and the figures. [Peers](peers.md) and
-[call costs](call-costs.md) have pages of their own.
+[The benchmark](../docs/benchmark.md) defines the workload and the figures. [Peers](../docs/peers.md) and
+[call costs](../docs/call-costs.md) have pages of their own.
 
 ## Full scale
 
-**This release misses its targets on 256 cores, and is slower there than [0.1.0](../journal/figures-of-0.1.0.md).** Its stores hold only their own share and need no memory for each entry,
+**That release misses its targets on 256 cores, and is slower there than [0.1.0](figures-of-0.1.0.md).** Its stores hold only their own share and need no memory for each entry,
 but a row copy is larger, and a page from a cold cache costs much more. The whole workload did not fit. Half of it ran to the end with right answers.
 
 Each ran once, on small shared virtual machines in two sites 60 ms apart, taken as they came. Nodes had `deploy`'s defaults, TLS between them and
-[tuned machines](deploying.md#tuning-a-machine), and did not run as root. Ten more machines sent the load, over plain HTTP. Each data center had 11 log nodes of 3 cores,
-3 control nodes of 1, and 8 list nodes and 6 gateways of 4, with 4 GiB a core. Baselines lasted 45 s. [The journal](../journal/runs-of-0.2.0.md) has the causes, and the fixes made since.
+[tuned machines](../docs/deploying.md#tuning-a-machine), and did not run as root. Ten more machines sent the load, over plain HTTP. Each data center had 11 log nodes of 3 cores,
+3 control nodes of 1, and 8 list nodes and 6 gateways of 4, with 4 GiB a core. Baselines lasted 45 s. [The journal](runs-of-0.2.0.md) has the causes, and the fixes made since.
 
 | | `--scale full --seed 61 --keep-list` | `--fraction 0.5 --seed 63` | floor at full scale |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ Each ran once, on small shared virtual machines in two sites 60 ms apart, taken 
 | row | 1.1, 3.0 | 1,500, 23,100 | 7.4 GB |
 | gateway | 0.8, 1.1 | 47,000, 59,100 | 8.0 GB |
 
-Cores used are the processes' own. [The virtual network](scaling.md#measured-costs) takes more. Faults at this scale and a run on 1,000 machines have not been measured for this release.
+Cores used are the processes' own. [The virtual network](../docs/scaling.md#measured-costs) takes more. Faults at this scale and a run on 1,000 machines have not been measured for that release.
 
 ## More data than memory
 
@@ -67,8 +67,7 @@ The baseline and after phases were shortened to 60 s for `standard`, and to 30 s
 | floor | 30 | | 60 s, for `standard` | 1.25 times, for `standard` | 3,000 | 1,000 | |
 
 **Every shape misses the page floor, and `standard` misses the move's.** An earlier `stars` run, at 9b95ea2, was worse: its move took about 330 s, and other users'
-reads and writes failed. The cause is not known, so it may happen again. [results/box.json](../results/box.json) has the totals of the `stars` run above, without its phases, and
-[the journal](../journal/box-runs.md) has every run.
+reads and writes failed. The cause is not known, so it may happen again. [The journal](box-runs.md) has every run.
 
 ### Control runs and higher rates
 
@@ -83,5 +82,5 @@ of 10,000 feeds. None had a wrong answer, a refused write or a failed read. All 
 | 15,000 and 250 | `--unbatched` | 137M | 30.1 s | 305 | 1.05 |
 
 The highest rate that held the floors was 60,000 events with 4,000 pages a second. Without the throttle the move is quicker, and acks miss their floor.
-Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](testing.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
-A disk that stalls holds up acks, and can hold up pages too. [The journal](../journal/box-runs.md) has every run.
+Gathered key by key, the row store's median page takes 289 ms, against 5.7. [A test](../docs/testing.md#proof-that-the-checks-can-fail) plants the third hazard, a backfill that overwrites.
+A disk that stalls holds up acks, and can hold up pages too. [The journal](box-runs.md) has every run.

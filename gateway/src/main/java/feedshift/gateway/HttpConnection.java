@@ -66,6 +66,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final long STRANGER_GRACE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /**
+   * In a fast flood all connections are young. Then their sizes must decide, or a newcomer that
+   * takes a few milliseconds to send its request would be the oldest.
+   */
+  private static final long LEAST_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final Duration LINGER_LIMIT = Duration.ofSeconds(10);
 
   /** The last of so many waiting requests ends the connection, and the client repeats the rest. */
@@ -159,7 +165,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Ranks connections for closing: the memory held, times how long its client has let it wait. */
   double waste(long now) {
     boolean awaitsCluster = busy && unsentBytes == 0 && unread.isEmpty();
-    long waited = awaitsCluster ? 0 : now - sinceNanos;
+    long waited = awaitsCluster ? 0 : now - sinceNanos + LEAST_WAIT_NANOS;
     long overstayed = hasShownToken ? 0 : Math.max(0, waited - STRANGER_GRACE_NANOS);
     return chargedBytes * (waited + (double) STRANGER_FACTOR * overstayed);
   }

@@ -2,11 +2,13 @@ package feedshift.system;
 
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,7 +58,11 @@ class LogArchiveIT {
       write(cluster, 24);
       town.writeAndCheck(cluster.west());
       town.awaitIn(cluster);
-      assertThat(logNodes(cluster)).allMatch(node -> logBytes(node) > LOCAL_MB << 20);
+      // Half of the edits come by the mirror, which has three seconds and needs no archive.
+      await()
+          .atMost(Duration.ofSeconds(3))
+          .untilAsserted(() ->
+              assertThat(logNodes(cluster)).allMatch(node -> logBytes(node) > LOCAL_MB << 20));
       assertThat(mount).doesNotExist();
       s3.setFrozen(false);
       Files.move(temp.resolve("unmounted"), mount);

@@ -8,6 +8,7 @@
 | --- | --- | --- |
 | 3a4ea3f, before the new stores | `standard`, seed 2001, beside test suites | no wrong answer or failed call. The move took 263 s, and the worst page p99 was 428 ms |
 | 2270d89 | `stars`, seed 3203 | no wrong answer, but **1,160,838 refused writes**. The move took 178 s. Page p99 was 12 ms before it, 200 in its last seconds, 257 around `finish` and 169 after. Steal was 251 s |
+| de36328 | `growth` at `--fraction 0.01`, seed 3204, on 16 cores beside the tests, as root | row nodes of 512 MiB, which get no optimizing compiler. I stopped it at 1.9 times their memory, since the import got only 2,000 events a second. No answer had been wrong. The page p99 of 5 s was mostly 30 to 55 ms |
 
 - **`stars` filled the list store.** Its heap was 7.2 GB, nearly full after the load, and full two minutes into the move. A full store now refuses likes too, so nearly every batch failed. This may also be why
   a `stars` run of 0.2.0 failed other users' calls. A large local cluster now gives its list nodes over 10 GB.

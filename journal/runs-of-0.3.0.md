@@ -11,7 +11,8 @@
 | de36328 | `growth` at `--fraction 0.01`, seed 3204, on 16 cores beside the tests, as root | row nodes of 512 MiB, which get no optimizing compiler. I stopped it at 1.9 times their memory, since the import got only 2,000 events a second. No answer had been wrong. The page p99 of 5 s was mostly 30 to 55 ms |
 
 - **`stars` filled the list store.** Its heap was 7.2 GB, nearly full after the load, and full two minutes into the move. A full store now refuses likes too, so nearly every batch failed. This may also be why
-  a `stars` run of 0.2.0 failed other users' calls. A large local cluster now gives its list nodes over 10 GB.
+  a `stars` run of 0.2.0 failed other users' calls. A large local cluster now gives its list nodes over 10 GB. **That only put it off:** the next run was full 215 s into a move of 235 s. A list copy frees nothing
+  while a digest pins it, which may be what tipped it over. I did not measure that. A shorter move would avoid it.
 - **The move is 1.6 times as long as 0.2.0's,** whose worst pages were 3 to 6 times slower. I did not isolate the cause. The throttle allows acks a fifth more than their baseline, and the baseline fell from 14.4 ms to 9.4, so its limit is
   tighter. Filling the cache before a copy is verified is paced too. The ack p99 in the move is lower than 0.2.0's in every pair.
 - **The prototype's bad acks did not come back,** and I did not find their cause. This release has neither its mapped files nor its replay to the newest cut. One run of 0.2.0 itself had an ack p99 of 352 ms in the move, and one `app` run

@@ -30,6 +30,25 @@ dropped by the app, and a loss cannot be seen. The stores know nothing of this. 
 
 One case remains. If the reader unfollows an author between two pages, that author's post is marked and not shown, and a new follow does not bring it. The top was given out before.
 
+## Partitions
+
+0.3.0 lost posts in two ways. Its floor rose with the clock while the other side's posts could not come: a refresh every 5 s through 180 s of partition lost 7 of 36.
+And only a cursor among recent entries carried the session, so the other side ended a refresh of older posts early: 15 of 20 were lost.
+
+Every cursor of a refresh now carries the session. If a refill has lost what it names, the page gets 409, since the `top` already covers those entries.
+
+| option for the floor | against |
+| --- | --- |
+| 503 for refreshes while a side is behind | both sides must serve through a partition |
+| hold it at the time when the side was last complete | it jumps at the heal, and passes a post that an app server could not send until then |
+| **count only seconds in which the side was complete** (`RefreshClock`) | marks pile up in a long partition |
+
+A standard feed fills 1,000 marks in under three hours. Repeating everything below them at each refresh is allowed, but a day's partition would make each refresh read a day.
+So such a `top` goes back to the clock and notes a debt, and gets 410 when the missing posts are there to reload. An immediate 410 would loop, since the reloaded page has the same gap.
+
+A gateway that starts during a spell behind learns its beginning from control. One that starts in the 150 seconds after it does not know of it. The other side's posts have all arrived by then,
+so this matters only for a post from before the spell that an app sends after it.
+
 ## How it is checked
 
 The random traffic keeps four screens refreshing, and `RefreshCheck` follows each chain. With the 150 seconds set to 0, 6 of 12 seeds failed. Those seeds

@@ -41,10 +41,18 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
   }
 
   Duration retryAfter() {
+    return seconds("Retry-After", "\\d{1,4}");
+  }
+
+  Duration behind() {
+    return seconds("Feedshift-Behind", "\\d{1,18}");
+  }
+
+  private Duration seconds(String header, String form) {
     return Duration.ofSeconds(
         headers
-            .firstValue("Retry-After")
-            .filter(value -> value.matches("\\d{1,4}"))
+            .firstValue(header)
+            .filter(value -> value.matches(form))
             .map(Long::parseLong)
             .orElse(0L));
   }

@@ -31,7 +31,8 @@ public final class Feed implements Iterable<Entry> {
 
   /**
    * What has entered the feed since a {@link Page#top}. Read it to its end, and keep its first
-   * page's top for the next refresh. Null gives the whole feed.
+   * page's top for the next refresh. Null gives the whole feed. A {@link RefusedException} with
+   * status 410 says that the top is of no more use: reload the first page.
    */
   public Feed newerThan(@Nullable String top) {
     return new Feed(session, path, pageSize, top);

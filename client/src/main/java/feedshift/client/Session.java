@@ -1,6 +1,7 @@
 package feedshift.client;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Session {
   private final Transport transport;
   private volatile String token;
   private volatile String viewerParameter = "";
+  private volatile Duration behind = Duration.ZERO;
 
   Session(Transport transport, String token) {
     this.transport = transport;
@@ -39,6 +41,14 @@ public final class Session {
   /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
   public String token() {
     return token;
+  }
+
+  /**
+   * For how long the data center that answered the last read had lacked the other's events, as in a
+   * partition. Zero if that answer was fresh.
+   */
+  public Duration behind() {
+    return behind;
   }
 
   /** Saves one event, and throws a {@link RefusedException} if it is invalid or in conflict. */
@@ -119,8 +129,10 @@ public final class Session {
     return read("/v1/counters", query).expect(Counters.class);
   }
 
-  Answer read(String path, String query) {
-    return send(path + "?" + query + viewerParameter, null);
+  synchronized Answer read(String path, String query) {
+    Answer answer = send(path + "?" + query + viewerParameter, null);
+    behind = answer.behind();
+    return answer;
   }
 
   static RefusedException conflict() {

@@ -35,6 +35,19 @@ class RetryTest {
   }
 
   @Test
+  void showsHowFarBehindTheLastReadWas() throws IOException {
+    try (var gateway = new ScriptedGateway(404, 404)) {
+      Session session = client(gateway).build().session();
+      gateway.behind = "184";
+      assertThat(session.post(new PostId(1, 2))).isEmpty();
+      assertThat(session.behind()).hasSeconds(184);
+      gateway.behind = "";
+      assertThat(session.post(new PostId(1, 2))).isEmpty();
+      assertThat(session.behind()).isZero();
+    }
+  }
+
+  @Test
   void doesNotRepeatARefusal() throws IOException {
     try (var gateway = new ScriptedGateway(401)) {
       assertThatThrownBy(() -> client(gateway).build().session().save(EVENT))

@@ -21,6 +21,7 @@ final class ScriptedGateway implements AutoCloseable {
   record Seen(String body, String session) {}
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
+  volatile String behind = "";
   private final Queue<Integer> statuses;
   private final HttpServer server;
 
@@ -50,6 +51,9 @@ final class ScriptedGateway implements AutoCloseable {
               ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
               : "<h1>No</h1>";
       exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
+      if (!behind.isEmpty()) {
+        exchange.getResponseHeaders().add("Feedshift-Behind", behind);
+      }
       exchange.sendResponseHeaders(status, answer.length());
       exchange.getResponseBody().write(answer.getBytes(UTF_8));
     }

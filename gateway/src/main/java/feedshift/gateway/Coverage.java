@@ -36,6 +36,11 @@ record Coverage(FeedKey floor, NavigableSet<Mark> marks) {
     return entry.compareTo(floor) >= 0 || marks.contains(Mark.of(entry));
   }
 
+  /** Whether marks may have been left out. */
+  boolean isFull() {
+    return marks.size() == MOST_MARKS;
+  }
+
   /** Keeps the newest marks, as many as there is room for. */
   void add(Mark mark) {
     if (mark.time() >= floor.time() && marks.add(mark) && marks.size() > MOST_MARKS) {

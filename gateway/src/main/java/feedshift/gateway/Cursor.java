@@ -14,20 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param seen in a {@code top}, what the reader has; in the {@code next} of a refresh, what the
  *     rest of that refresh is to show
  * @param session what the next page must include, as a session's token, or empty
+ * @param reloadAt in a {@code top} whose floor has passed posts that may still arrive, the Unix
+ *     milliseconds from which the app must reload; otherwise 0
  */
-record Cursor(FeedKey place, @Nullable Coverage seen, String session) {
+record Cursor(FeedKey place, @Nullable Coverage seen, String session, long reloadAt) {
+  Cursor(FeedKey place, @Nullable Coverage seen, String session) {
+    this(place, seen, session, 0);
+  }
+
   Cursor(FeedKey place) {
     this(place, null, "");
   }
 
   String encode() {
     return TokenFormat.CURSOR.seal(
-        seen == null ? 1 : 2,
+        seen == null ? 1 : reloadAt == 0 ? 2 : 3,
         out -> {
           write(place, out);
           if (seen != null) {
             seen.write(out);
             out.putSized(session.getBytes(US_ASCII));
+          }
+          if (reloadAt != 0) {
+            out.putVarLong(reloadAt);
           }
         });
   }
@@ -40,7 +49,10 @@ record Cursor(FeedKey place, @Nullable Coverage seen, String session) {
             version == 1
                 ? new Cursor(readPlace(in))
                 : new Cursor(
-                    readPlace(in), Coverage.read(in), new String(in.getSized(), US_ASCII)));
+                    readPlace(in),
+                    Coverage.read(in),
+                    new String(in.getSized(), US_ASCII),
+                    version == 2 ? 0 : in.getVarLong()));
   }
 
   static ByteWriter write(FeedKey place, ByteWriter out) {

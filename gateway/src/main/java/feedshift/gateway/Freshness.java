@@ -46,6 +46,7 @@ public final class Freshness {
   private final LogSampler home;
   private final LogSampler abroad;
   private final Silence silence;
+  private final RefreshClock refreshClock = new RefreshClock();
   private long pullFailsUntil;
   private long mirroredEvents;
   private long cutOffAt;
@@ -54,6 +55,9 @@ public final class Freshness {
   private long catchUpBy;
 
   private boolean hasBeenComplete;
+
+  /** Whether {@link #refreshClock} has a time at which this side was complete. */
+  private volatile boolean isClockSet;
 
   /**
    * When this side last had all of the other's events. Until this gateway has seen that, it is
@@ -79,6 +83,7 @@ public final class Freshness {
     catchUpBy = now;
     completeAt = nanosAt(0);
     partedUntil = now;
+    refreshClock.restartAt(completeAt);
   }
 
   /** Whether the cut may be shown: it holds every event that is due. Thread-safe. */
@@ -86,6 +91,16 @@ public final class Freshness {
     long now = node.host().nanoTime();
     return home.holdsAllBefore(now - PROMISE_NANOS, cut)
         && (partedUntil - now > 0 || holdsAbroad(now, cut));
+  }
+
+  /** The time by which a page's recent entries go. Thread-safe. */
+  RefreshClock.Reading refreshTime() {
+    long now = node.host().nanoTime();
+    boolean isBehind = !isComplete(now, node.safeCut());
+    return new RefreshClock.Reading(
+        node.status().earliestWallMillis(),
+        isClockSet || isBehind ? refreshClock.lostMillis(now) : 0,
+        isBehind);
   }
 
   /** Thread-safe. */
@@ -131,6 +146,7 @@ public final class Freshness {
   /** Call once, on the shared loop. */
   void start() {
     home.sample();
+    loop.every(Silence.LOOK_EVERY, this::tickIfComplete);
     if (isAlone) {
       return;
     }
@@ -145,6 +161,22 @@ public final class Freshness {
     compareWithControl();
     loop.every(TELL_CONTROL_EVERY, this::compareWithControl);
     loop.every(Silence.LOOK_EVERY, this::review);
+  }
+
+  private boolean isComplete(long now, Cut cut) {
+    return home.holdsAllBefore(now - PROMISE_NANOS, cut) && holdsAbroad(now, cut);
+  }
+
+  private void tickIfComplete() {
+    long now = node.host().nanoTime();
+    if (!isComplete(now, node.safeCut())) {
+      return;
+    }
+    if (!isClockSet) {
+      refreshClock.restartAt(now);
+      isClockSet = true;
+    }
+    refreshClock.tick(now);
   }
 
   private boolean holdsAbroad(long now, Cut cut) {
@@ -164,6 +196,10 @@ public final class Freshness {
     long at = nanosAt(known.millis());
     if (!hasBeenComplete && at - completeAt > 0) {
       completeAt = at;
+    }
+    if (!isClockSet && known.millis() > 0) {
+      refreshClock.restartAt(at);
+      isClockSet = true;
     }
   }
 

@@ -346,7 +346,7 @@ public final class Gateway {
             call.id(0, subjectName),
             call.token.scope() == Token.Scope.ADMIN,
             call.exchange.session(),
-            node.status().earliestWallMillis());
+            node.freshness().refreshTime());
     long viewer = call.parameters.viewer();
     if (page.unbatched()) {
       call.exchange.countAs(Kind.UNBATCHED_PAGE);

@@ -3,7 +3,6 @@ package feedshift.gateway;
 import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.StoreApi.Stretch;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -16,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A first page's {@code top} marks every recent entry that the feed has at the page's cut, on
  * the page or below it. A refresh shows what its {@code top} does not cover. Its later pages keep
  * to the entries that the new {@code top} covers, and leave later arrivals to the next refresh.
+ *
+ * <p>Time in which this side was behind makes more entries recent. If a {@code top} cannot mark
+ * them all, the chain goes on by the clock, and is told to reload once the missing posts are here.
  */
 final class Paging {
-  /** The two minutes in which a post may arrive, and a margin for stale cuts and for clocks. */
-  private static final long RECENT_MILLIS = Duration.ofSeconds(150).toMillis();
+  private static final long RECENT_MILLIS = RefreshClock.RECENT.toMillis();
 
   private final int limit;
   private final @Nullable FeedKey after;
@@ -27,21 +28,45 @@ final class Paging {
   /** What the reader had before this refresh; null if the page is not part of one. */
   private final @Nullable Coverage had;
 
-  /** What a later page of a refresh keeps to; null once it is past the recent entries. */
+  /** What a later page of a refresh keeps to; null on any other page. */
   private final @Nullable Coverage planned;
 
   /** The entries above this place are the recent ones. */
   private final FeedKey horizon;
 
-  Paging(int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, long nowMillis) {
+  /** The horizon if all time counts. */
+  private final FeedKey horizonByClock;
+
+  private final RefreshClock.Reading time;
+
+  /** From when the chain must reload, or 0. */
+  private final long reloadAt;
+
+  Paging(
+      int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, RefreshClock.Reading time) {
     this.limit = limit;
+    this.time = time;
+    reloadAt = newerThan == null ? 0 : newerThan.reloadAt();
+    if (cursor == null && reloadAt != 0 && !time.isBehind() && time.nowMillis() >= reloadAt) {
+      throw new Problem(
+          410,
+          "newer_than cannot tell which posts are new, since a data center was behind for too long: reload the feed's first page, and keep its top",
+          -1,
+          "newer_than");
+    }
     after = cursor == null ? null : cursor.place();
     planned = cursor == null || newerThan == null ? null : cursor.seen();
-    FeedKey byClock = new FeedKey(Math.max(0, nowMillis - RECENT_MILLIS), 0, 0);
     Coverage seen = newerThan == null ? null : newerThan.seen();
     had = seen == null && newerThan != null ? new Coverage(newerThan.place()) : seen;
+    horizonByClock = horizonAt(time.nowMillis(), seen);
+    horizon =
+        reloadAt != 0 ? horizonByClock : horizonAt(time.nowMillis() - time.lostMillis(), seen);
+  }
+
+  private static FeedKey horizonAt(long millis, @Nullable Coverage seen) {
+    FeedKey place = new FeedKey(Math.max(0, millis - RECENT_MILLIS), 0, 0);
     // A slow clock must not uncover the entries whose marks were dropped.
-    horizon = seen == null ? byClock : higher(byClock, seen.floor());
+    return seen == null ? place : higher(place, seen.floor());
   }
 
   int limit() {
@@ -88,7 +113,17 @@ final class Paging {
     if (after != null) {
       return new Cursor(first);
     }
-    Coverage seen = new Coverage(lower(horizon, FeedEntries.key(read, 0)));
+    Coverage seen = cover(read, horizon);
+    if (!seen.isFull() || horizon.equals(horizonByClock)) {
+      return new Cursor(first, seen, "", reloadAt);
+    }
+    // A side that has caught up owes late posts only until its lost time is no longer recent.
+    long owedUntil = time.nowMillis() + (time.isBehind() ? 0 : RECENT_MILLIS);
+    return new Cursor(first, cover(read, horizonByClock), "", owedUntil);
+  }
+
+  private Coverage cover(long[] read, FeedKey from) {
+    Coverage seen = new Coverage(lower(from, FeedEntries.key(read, 0)));
     for (int i = 0; i < FeedEntries.count(read); i++) {
       FeedKey entry = FeedEntries.key(read, i);
       if (entry.compareTo(seen.floor()) >= 0) {
@@ -100,30 +135,27 @@ final class Paging {
       // This data center may lack them so far, or an unfollow may hide them for a while.
       had.marks().forEach(seen::add);
     }
-    return new Cursor(first, seen, "");
+    return seen;
   }
 
   /**
    * The {@code next} of a page that ends at {@code last}. In a refresh it carries the session, lest
-   * the other data center leave out an entry that {@code top} has marked.
+   * the other data center leave out an entry that {@code top} covers.
    */
   Cursor next(Cursor top, FeedKey last, Supplier<String> session) {
-    Coverage whole = after == null ? top.seen() : planned;
-    if (had == null || whole == null) {
+    if (had == null) {
       return new Cursor(last);
     }
+    Coverage whole =
+        Objects.requireNonNullElse(after == null ? top.seen() : planned, new Coverage(last));
     // A full top may have left out entries, from the millisecond of its last mark down.
     Coverage rest =
         new Coverage(
-            whole.marks().size() < Coverage.MOST_MARKS
-                ? whole.floor()
-                : new FeedKey(whole.marks().getLast().time() + 1, 0, 0));
+            whole.isFull() ? new FeedKey(whole.marks().getLast().time() + 1, 0, 0) : whole.floor());
     whole.marks().stream()
         .filter(mark -> mark.time() <= last.time() && !had.marks().contains(mark))
         .forEach(rest::add);
-    return last.compareTo(rest.floor()) < 0
-        ? new Cursor(last, rest, session.get())
-        : new Cursor(last);
+    return new Cursor(last, rest, session.get());
   }
 
   private int usualCount() {

@@ -63,7 +63,8 @@ final class Parameters {
   }
 
   /** Adds what the cursor requires to the session. */
-  Query.Page page(FeedKind kind, long subject, boolean admin, Session session, long nowMillis) {
+  Query.Page page(
+      FeedKind kind, long subject, boolean admin, Session session, RefreshClock.Reading time) {
     String limitText = single("limit");
     long limit = limitText == null ? DEFAULT_LIMIT : Decimals.parse(limitText);
     if (limit < 1 || limit > MAX_LIMIT) {
@@ -78,7 +79,7 @@ final class Parameters {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
     Cursor cursor = cursor("cursor");
-    Paging paging = new Paging((int) limit, cursor, cursor("newer_than"), nowMillis);
+    Paging paging = new Paging((int) limit, cursor, cursor("newer_than"), time);
     if (cursor != null && !cursor.session().isEmpty()) {
       session.include(cursor.session());
     }

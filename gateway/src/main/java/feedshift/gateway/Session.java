@@ -145,10 +145,11 @@ final class Session {
     }
   }
 
-  /** Adds what another session has written or seen, less what a refill has lost. */
+  /** Adds what another session has written or seen, and its loss if a refill has caused one. */
   void include(String token) {
     Session other = decode(layout, token);
     other.follow(dcState);
+    hasLoss |= other.hasLoss;
     for (int stream = 0; stream < required.length; stream++) {
       require(stream, other.required[stream]);
     }

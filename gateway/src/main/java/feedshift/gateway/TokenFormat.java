@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 enum TokenFormat {
-  CURSOR("cursor", 2),
+  CURSOR("cursor", 3),
   SESSION(Session.HEADER, 2),
   POSITION("since", 1);
 

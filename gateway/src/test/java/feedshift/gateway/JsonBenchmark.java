@@ -68,7 +68,11 @@ final class JsonBenchmark {
         () -> {
           PageAnswer page =
               new PageAnswer(
-                  new Paging(50, null, null, TIME), row, 0, Cut.first(LAYOUT), new Session(LAYOUT));
+                  new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false)),
+                  row,
+                  0,
+                  Cut.first(LAYOUT),
+                  new Session(LAYOUT));
           Values values = page.values();
           List.of(values.posts, values.users, values.restaurants)
               .forEach(column -> column.fill(all, counters));

@@ -27,7 +27,8 @@ class TokensTest {
           .longs(random.nextInt(20), 0, 200_000)
           .forEach(
               later -> seen.add(new Coverage.Mark(seen.floor().time() + later, random.nextInt())));
-      Cursor given = random.nextBoolean() ? new Cursor(key) : new Cursor(key, seen, "session");
+      Cursor given =
+          random.nextBoolean() ? new Cursor(key) : new Cursor(key, seen, "session", number());
       String cursor = given.encode();
       assertThat(cursor).matches("[A-Za-z0-9_-]+");
       assertThat(Cursor.decode("cursor", cursor)).isEqualTo(given);

@@ -105,16 +105,93 @@ class RefreshTest {
     play(s -> {
       show(s, post(s, AUTHOR, 1, 0));
       Screen screen = new Screen(s, READERS_FEED, 1);
-      s.clients.excusing(
-          Fault.Reach.PARTITION,
+      inPartition(
+          s,
           () -> {
-            s.cluster.cutLink();
             show(s, post(s, AUTHOR, 2, -20_000), post(s, AUTHOR, 3, 0));
             assertThat(screen.nextPage(EAST)).containsExactly(3L);
             assertThat(s.app.once(WEST, App.read(screen.path())).status()).isEqualTo(503);
-            s.world.heal();
           });
       assertThat(screen.refresh(WEST)).containsExactly(2L);
+    });
+  }
+
+  @Test
+  void aRefreshOfOlderPostsWaitsInTheOtherDataCenterToo() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 0, -2 * HOUR));
+      Screen screen = new Screen(s, READERS_FEED, 5);
+      List<Long> shown = new ArrayList<>();
+      inPartition(
+          s,
+          () -> {
+            show(s, App.each(1, 20, id -> post(s, AUTHOR, id, -HOUR - id)));
+            for (int page = 0; page < 2; page++) {
+              shown.addAll(screen.nextPage(EAST));
+              assertThat(s.app.once(WEST, App.read(screen.path())).status()).isEqualTo(503);
+            }
+          });
+      shown.addAll(screen.refresh(WEST));
+      assertThat(shown).isEqualTo(ids(1, 20));
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeInAPartitionDoesNotCount(boolean restartsGateways) {
+    play(s -> {
+      s.clients.setRate(1);
+      show(s, post(s, AUTHOR, 0, 0));
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      List<Long> shown = new ArrayList<>();
+      String heldUp = post(s, AUTHOR, 100, -10_000);
+      inPartition(
+          s,
+          () -> {
+            for (long id = 1; id < 41; id += 2) {
+              s.app.save(WEST, post(s, AUTHOR, id, 0));
+              s.app.save(EAST, post(s, READER, id + 1, 0));
+              if (restartsGateways && id == 35) {
+                s.cluster.kill(s.east(Role.GATEWAY));
+                s.cluster.start(s.east(Role.GATEWAY));
+              }
+              s.runMillis(10_000);
+              shown.addAll(screen.refresh(EAST));
+            }
+          });
+      shown.addAll(screen.refresh(EAST));
+      show(s, heldUp);
+      shown.addAll(screen.refresh(WEST));
+      assertThat(shown).hasSize(41).containsAll(ids(1, 40)).contains(100L);
+    });
+  }
+
+  @Test
+  void aChainThatCannotRememberAPartitionIsToldOnceToReload() {
+    play(s -> {
+      s.clients.setRate(1);
+      show(s, post(s, AUTHOR, 0, 0));
+      Screen screen = new Screen(s, READERS_FEED, 200);
+      List<Long> shown = new ArrayList<>();
+      inPartition(
+          s,
+          () -> {
+            s.app.save(WEST, post(s, AUTHOR, 4000, 0));
+            for (long id = 1; id < 1500; id += 300) {
+              show(s, App.each(id, 300, next -> post(s, AUTHOR, next, -next % 300)));
+              shown.addAll(screen.refresh(EAST));
+              s.runMillis(55_000);
+            }
+          });
+      assertThat(shown).containsExactlyInAnyOrderElementsOf(ids(1, 1500));
+      s.runMillis(10_000);
+      var refusal = s.app.once(EAST, App.read(screen.path()));
+      assertThat(refusal.status()).isEqualTo(410);
+      assertThat(refusal.json().get("detail").asString()).contains("reload");
+
+      Screen reloaded = new Screen(s, READERS_FEED, 200);
+      show(s, post(s, AUTHOR, 4001, -30_000));
+      assertThat(reloaded.refresh(EAST)).containsExactly(4001L);
     });
   }
 
@@ -226,6 +303,16 @@ class RefreshTest {
         s -> {
           show(s, s.app.follow(READER, 5000, AUTHOR));
           script.accept(s);
+        });
+  }
+
+  private static void inPartition(Scenario s, Runnable meanwhile) {
+    s.clients.excusing(
+        Fault.Reach.PARTITION,
+        () -> {
+          s.cluster.cutLink();
+          meanwhile.run();
+          s.world.heal();
         });
   }
 

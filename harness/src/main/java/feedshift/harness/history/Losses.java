@@ -82,12 +82,22 @@ public final class Losses {
           && call.path().contains(ExportCheck.SINCE)
           && losses.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
     }
-    Long session = call.session();
     return exchange.reply().status() == 409
         && !call.isWrite()
-        && session != null
         && doubtful.stream()
-            .anyMatch(earlier ->
-                session.equals(earlier.call().session()) && earlier.end() <= exchange.start());
+            .anyMatch(
+                earlier -> continues(call, earlier.call()) && earlier.end() <= exchange.start());
+  }
+
+  /** Whether a call is of an earlier one's session, or a later page of the same refresh. */
+  private static boolean continues(Call call, Call earlier) {
+    Call.Chain chain = call.chain();
+    Call.Chain before = earlier.chain();
+    return (call.session() != null && call.session().equals(earlier.session()))
+        || (chain != null
+            && before != null
+            && call.path().contains("cursor=")
+            && chain.id() == before.id()
+            && chain.keptAtMillis() == before.keptAtMillis());
   }
 }

@@ -103,7 +103,7 @@ final class Copies {
     });
   }
 
-  /** Frees a list copy, and returns the empty one that takes its place. */
+  /** Frees a copy, and returns the empty one that takes its place. */
   Copy empty(Copy copy) {
     free(copy);
     open(copy.shard);

@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 
 /** Where a node keeps its copies: all that differs between the two stores. */
 interface Storage {
-  static Storage open(Role role, Host host, Layout layout, Throttle throttle) {
-    return role == Role.LIST ? new ListStorage(host) : new RowStorage(host, layout, throttle);
+  static Storage open(Role role, Host host, Layout layout, Throttle throttle, LogReserve reserve) {
+    return role == Role.LIST
+        ? new ListStorage(host)
+        : new RowStorage(host, layout, throttle, reserve);
   }
 
   /** The shards that an earlier run of this node left behind. */

@@ -19,9 +19,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A list or row node: it holds the copies that control's plan gives it, and keeps them current. */
 public final class StoreRole {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRole.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(600);
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
@@ -42,6 +45,7 @@ public final class StoreRole {
   private final LeaderFinder control;
   private final DcWatch watch;
   private final Throttle throttle;
+  private final LogReserve reserve;
   private final CutHistory cuts = new CutHistory();
   private final Copies copies;
   private final Advancer advancer;
@@ -72,7 +76,8 @@ public final class StoreRole {
         .forEach(loop::keepWarm);
     watch = DcWatch.start(host, loop, layout);
     throttle = new Throttle(host);
-    copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
+    reserve = new LogReserve(host, layout);
+    copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle, reserve));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(node, advancer.log(), throttle, advancer, this::report);
@@ -120,7 +125,7 @@ public final class StoreRole {
   }
 
   private void tick() {
-    freeDiskBytes = host.disk().freeBytes();
+    freeDiskBytes = reserve.freeBytes();
     work();
     if (!isCalling && host.nanoTime() - lastCall > REPORT_WAIT_NANOS + slack.toNanos()) {
       report();
@@ -137,6 +142,7 @@ public final class StoreRole {
       copies.openSaved();
       if (plan != null) {
         copies.keepOnly(wanted);
+        makeWayForTheLog();
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();
@@ -161,6 +167,24 @@ public final class StoreRole {
                     Role.servingIn(newest.epochs()[copy.shard]) != role
                         || (copy.store.isCached()
                             && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
+  }
+
+  private void makeWayForTheLog() {
+    Cut newest = cuts.newest();
+    if (role != Role.ROW || newest == null) {
+      return;
+    }
+    BitSet standby = new BitSet();
+    wanted.stream()
+        .filter(shard -> Role.servingIn(newest.epochs()[shard]) != role)
+        .forEach(standby::set);
+    reserve.setStandby(standby);
+    for (Copy copy : List.copyOf(copies.all())) {
+      if (copy.bytes() > 0 && reserve.reclaims(copy.shard)) {
+        LOG.warn("shard {} will be replayed again: the log needs its disk space", copy.shard);
+        copies.empty(copy);
+      }
+    }
   }
 
   /** Reports, and waits for news. A newer call replaces the one in flight. */

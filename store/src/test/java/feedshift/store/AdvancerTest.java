@@ -227,7 +227,11 @@ class AdvancerTest {
     Loop loop = host.newLoop("store");
     Throttle throttle = new Throttle(host);
     throttle.setPace(pace, false);
-    copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle));
+    copies =
+        new Copies(
+            loop,
+            layout,
+            () -> Storage.open(role, host, layout, throttle, new LogReserve(host, layout)));
     BitSet all = new BitSet();
     all.set(0, SHARDS);
     copies.keepOnly(all);

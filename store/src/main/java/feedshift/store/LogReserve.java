@@ -1,0 +1,147 @@
+package feedshift.store;
+
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.AsyncReads;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.Host;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The disk space that a move leaves to a log on the same machine, which refuses writes once 128 MiB
+ * are left. To a row copy that serves nothing, the disk is full that much sooner.
+ */
+final class LogReserve {
+  private static final long BYTES = 512L << 20;
+
+  /** With less than this free, the log is about to need what such copies already take. */
+  private static final long LAST_BYTES = 192L << 20;
+
+  private final Disk disk;
+  private final boolean hasLog;
+  private volatile BitSet standby = new BitSet();
+
+  LogReserve(Host host, Layout layout) {
+    disk = host.disk();
+    String machine = layout.node(host.node()).host();
+    hasLog =
+        layout.config().nodes().stream()
+            .anyMatch(node -> node.host().equals(machine) && node.roles().contains(Role.LOG));
+  }
+
+  /** Names the shards whose copies here serve nothing. The set must not change afterwards. */
+  void setStandby(BitSet shards) {
+    standby = shards;
+  }
+
+  /** How much a move may still write. */
+  long freeBytes() {
+    return Math.max(0, disk.freeBytes() - (hasLog ? BYTES : 0));
+  }
+
+  /** Whether the shard's copy must give its space back. */
+  boolean reclaims(int shard) {
+    return hasLog && standby.get(shard) && disk.freeBytes() < LAST_BYTES;
+  }
+
+  Disk guardShard(Disk folder, int shard) {
+    return hasLog ? new Folder(folder, () -> standby.get(shard)) : folder;
+  }
+
+  Disk guardScratch(Disk folder) {
+    return hasLog ? new Folder(folder, () -> !standby.isEmpty()) : folder;
+  }
+
+  private record Folder(Disk inner, BooleanSupplier isGuarded) implements Disk {
+    @Override
+    public Disk folder(String name) {
+      return new Folder(inner.folder(name), isGuarded);
+    }
+
+    @Override
+    public List<String> list() {
+      return inner.list();
+    }
+
+    @Override
+    public DiskFile open(String name) {
+      return new File(inner.open(name), this);
+    }
+
+    @Override
+    public void delete(String name) {
+      inner.delete(name);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+      inner.rename(from, to);
+    }
+
+    @Override
+    public void sync() {
+      inner.sync();
+    }
+
+    @Override
+    public long freeBytes() {
+      return Math.max(0, inner.freeBytes() - (isGuarded.getAsBoolean() ? BYTES : 0));
+    }
+  }
+
+  private record File(DiskFile inner, Folder folder) implements DiskFile {
+    @Override
+    public void write(long position, byte[] from, int offset, int length) {
+      if (folder.isGuarded().getAsBoolean() && folder.freeBytes() < length) {
+        throw new UncheckedIOException(new IOException("the free space is kept for the log"));
+      }
+      inner.write(position, from, offset, length);
+    }
+
+    @Override
+    public long size() {
+      return inner.size();
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int length) {
+      inner.read(position, into, offset, length);
+    }
+
+    @Override
+    public AsyncReads asyncReads() {
+      return inner.asyncReads();
+    }
+
+    @Override
+    public void truncate(long size) {
+      inner.truncate(size);
+    }
+
+    @Override
+    public void sync() {
+      inner.sync();
+    }
+
+    @Override
+    public void writeBack() {
+      inner.writeBack();
+    }
+
+    @Override
+    public MemorySegment map(long position, long length) {
+      return inner.map(position, length);
+    }
+
+    @Override
+    public void close() {
+      inner.close();
+    }
+  }
+}

@@ -1,35 +1,17 @@
 package feedshift.cli;
 
 import feedshift.cli.MigrationStatus.Shard;
-import feedshift.core.Dc;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
-/**
- * What one {@code migrate finish} reaches. Control takes the wish only for shards that the row
- * store serves at that moment, so a shard that moves later would be awaited in vain.
- */
-record Finish(Map<Dc, MigrationStatus> before) {
-  boolean awaits(Shard shard) {
-    MigrationStatus earlier = before.get(shard.dc());
-    return shard.isIn("moved")
-        && !shard.hasMismatch()
-        && earlier != null
-        && earlier.shards().stream()
-            .anyMatch(then -> then.number() == shard.number() && then.epoch() == shard.epoch());
-  }
+/** Says what a {@code migrate finish} frees, and what it leaves. */
+final class Finish {
+  private Finish() {}
 
-  /** Whether the shard was sent back or is still on its way, and not kept back by the operator. */
-  boolean hasMissed(Shard shard) {
-    boolean isHeld = shard.isIn("idle") || (shard.isIn("ready") && shard.detail().isEmpty());
-    return !isReached(shard) && !isHeld;
-  }
-
-  List<String> describe(MigrationStatus status) {
+  static List<String> describe(MigrationStatus status) {
     List<String> lines = new ArrayList<>();
     BiConsumer<String, Predicate<Shard>> tell =
         (sentence, test) -> {
@@ -38,7 +20,7 @@ record Finish(Map<Dc, MigrationStatus> before) {
             lines.add(sentence.replace("SHARDS", ShardList.format(shards)));
           }
         };
-    if (status.numbersOf(this::isReached).isEmpty()) {
+    if (status.numbersOf(Finish::isReached).isEmpty()) {
       lines.add("nothing is freed");
     }
     tell.accept(
@@ -67,7 +49,8 @@ record Finish(Map<Dc, MigrationStatus> before) {
     return shard.paused() && shard.isIn("moved");
   }
 
-  private boolean isReached(Shard shard) {
-    return shard.isIn("finished") || awaits(shard);
+  private static boolean isReached(Shard shard) {
+    return shard.isIn("finished")
+        || (shard.isIn("moved") && shard.hasGoal("finished") && !shard.hasMismatch());
   }
 }

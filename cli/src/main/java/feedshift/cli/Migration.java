@@ -1,6 +1,6 @@
 package feedshift.cli;
 
-import feedshift.cli.MigrationStatus.Shard;
+import feedshift.cli.Awaited.Kind;
 import feedshift.core.Dc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,6 +23,7 @@ final class Migration {
 
   private final Map<Dc, Gateways> gateways = new EnumMap<>(Dc.class);
   private final BitSet shards;
+  private final boolean areNamed;
   private final boolean json;
   private final List<Failure> failures = new ArrayList<>();
 
@@ -30,10 +31,12 @@ final class Migration {
     void run(Dc dc, Gateways gateways) throws InterruptedException;
   }
 
-  Migration(Target target, List<Dc> dcs, BitSet shards, boolean json) {
+  /** {@code named} is the operator's list of shards, or null for all. */
+  Migration(Target target, List<Dc> dcs, @Nullable String named, boolean json) {
     ClientFile client = target.client();
+    shards = ShardList.parse(named == null ? "0-" + (client.shards() - 1) : named, client.shards());
+    areNamed = named != null;
     String token = target.credentials().adminToken();
-    this.shards = shards;
     this.json = json;
     for (Dc dc : dcs) {
       gateways.put(
@@ -42,33 +45,63 @@ final class Migration {
     }
   }
 
-  /** Records a wish in each data center. */
-  void ask(String action, Map<String, Object> options) throws InterruptedException {
-    Map<String, Object> request = new TreeMap<>(options);
-    request.put("shards", shards.stream().toArray());
-    send(action, request);
+  /**
+   * Gives a command in each data center, follows it if asked to, and prints the status. Call {@link
+   * #throwIfIncomplete} afterwards.
+   */
+  Map<Dc, MigrationStatus> run(
+      String action, Map<String, Object> options, Awaited awaited, WaitFlags wait)
+      throws InterruptedException {
+    Duration patience = wait.patience();
+    Map<Dc, Watch> watches = new EnumMap<>(Dc.class);
+    inEachDc((dc, dcGateways) -> {
+      MigrationStatus asked = send(dc, dcGateways, action, options);
+      watches.put(dc, new Watch(awaited, asked, patience));
+      if (action.equals("start")) {
+        asked.shortages().forEach(shortage -> tell(dc, shortage));
+      }
+    });
+    if (wait.isOn) {
+      await(watches);
+    }
+    Map<Dc, MigrationStatus> statuses = new EnumMap<>(Dc.class);
+    watches.forEach((dc, watch) -> statuses.put(dc, watch.latest()));
+    print(statuses);
+    watches.forEach((dc, watch) -> watch.describe(Kind.LEFT_OUT).forEach(line -> tell(dc, line)));
+    if (wait.isOn) {
+      conclude(awaited, watches);
+    } else {
+      watches.forEach((dc, watch) -> watch.describe(Kind.MISSED).forEach(line -> tell(dc, line)));
+    }
+    return statuses;
   }
 
-  /** The same, for a wish that names no shards. */
-  void send(String action, Map<String, Object> request) throws InterruptedException {
-    byte[] body = JsonMapper.shared().writeValueAsBytes(request);
-    inEachDc((dc, dcGateways) ->
-        dcGateways.post(
-            PATH + "/" + action,
-            "application/json",
-            body,
-            answer -> {
-              if (answer.status() != 202) {
-                throw answer.refusal();
-              }
-              JsonNode audit = answer.json().path("audit");
-              JsonNode last = audit.path(audit.size() - 1);
-              if (last.path("action").asString("").equals(action)
-                  && last.path("shards").isEmpty()) {
-                System.err.println(dc + ": " + action + " changed no shard");
-              }
-              return answer;
-            }));
+  static void tell(Dc dc, String note) {
+    System.err.println(dc + ": " + note);
+  }
+
+  private MigrationStatus send(
+      Dc dc, Gateways dcGateways, String action, Map<String, Object> options)
+      throws InterruptedException {
+    Map<String, Object> request = new TreeMap<>(options);
+    if (areNamed) {
+      request.put("shards", shards.stream().toArray());
+    }
+    return dcGateways.post(
+        PATH + "/" + action,
+        "application/json",
+        JsonMapper.shared().writeValueAsBytes(request),
+        answer -> {
+          if (answer.status() != 202) {
+            throw answer.refusal();
+          }
+          JsonNode status = answer.json();
+          JsonNode last = status.path("audit").path(status.path("audit").size() - 1);
+          if (last.path("action").asString("").equals(action) && last.path("shards").isEmpty()) {
+            tell(dc, action + " changed no shard");
+          }
+          return MigrationStatus.of(status, shards);
+        });
   }
 
   Map<Dc, MigrationStatus> status() throws InterruptedException {
@@ -82,28 +115,52 @@ final class Migration {
                   if (answer.status() != 200) {
                     throw answer.refusal();
                   }
-                  return MigrationStatus.of(dc, answer.json(), shards);
+                  return MigrationStatus.of(answer.json(), shards);
                 })));
     return statuses;
   }
 
-  /** Shows progress until every shard has arrived, failed or been stopped. */
-  Map<Dc, MigrationStatus> await(Predicate<Shard> arrived) throws InterruptedException {
+  /** Shows progress until the wait is over in every data center that still answers. */
+  private void await(Map<Dc, Watch> watches) throws InterruptedException {
     try (ProgressLine progress = new ProgressLine()) {
+      long polledAt = System.nanoTime();
       while (true) {
         Thread.sleep(POLL);
         Map<Dc, MigrationStatus> statuses = status();
-        if (statuses.values().stream()
-            .flatMap(status -> status.shards().stream())
-            .allMatch(shard -> arrived.test(shard) || shard.isIn("failed") || shard.isStopped())) {
-          return statuses;
+        Duration sinceLast = Duration.ofNanos(System.nanoTime() - polledAt);
+        polledAt += sinceLast.toNanos();
+        watches.keySet().retainAll(statuses.keySet());
+        statuses.forEach(
+            (dc, status) -> Objects.requireNonNull(watches.get(dc)).see(status, sinceLast));
+        if (watches.values().stream().allMatch(Watch::isOver)) {
+          return;
         }
         progress.show(
-            statuses.entrySet().stream()
-                .map(dc -> dc.getKey() + ": " + dc.getValue().summary() + dc.getValue().holdUp())
+            watches.entrySet().stream()
+                .map(dc ->
+                    dc.getKey() + ": " + dc.getValue().latest().summary() + dc.getValue().holdUp())
                 .collect(Collectors.joining("; ")));
       }
     }
+  }
+
+  /** A shard may be left out only if the operator did not name it, and others were reached. */
+  private void conclude(Awaited awaited, Map<Dc, Watch> watches) {
+    watches.forEach((dc, watch) -> {
+      Failure failure = watch.failure();
+      if (failure != null) {
+        fail(dc, failure);
+      }
+    });
+    if (failures.isEmpty() && watches.values().stream().noneMatch(watch -> watch.has(Kind.DONE))) {
+      failures.add(Failure.failed("nothing was " + awaited.pastTense));
+    } else if (areNamed && watches.values().stream().anyMatch(watch -> watch.has(Kind.LEFT_OUT))) {
+      failures.add(Failure.failed("not all of the named shards were " + awaited.pastTense));
+    }
+  }
+
+  void fail(Dc dc, Failure failure) {
+    failures.add(new Failure(failure.exitCode(), dc + ": " + failure.getMessage()));
   }
 
   void print(Map<Dc, MigrationStatus> statuses) {
@@ -120,7 +177,7 @@ final class Migration {
     return !gateways.isEmpty();
   }
 
-  /** Fails if any data center dropped out along the way. */
+  /** Fails if any data center dropped out along the way, or a wait was in vain. */
   void throwIfIncomplete() {
     if (!failures.isEmpty()) {
       throw new Failure(
@@ -135,7 +192,7 @@ final class Migration {
       try {
         step.run(dc, Objects.requireNonNull(gateways.get(dc)));
       } catch (Failure e) {
-        failures.add(new Failure(e.exitCode(), dc + ": " + e.getMessage()));
+        fail(dc, e);
         gateways.remove(dc);
       }
     }

@@ -15,18 +15,23 @@ import tools.jackson.databind.JsonNode;
 
 /** One data center's answer to {@code GET /v1/admin/migration}, narrowed to the chosen shards. */
 record MigrationStatus(JsonNode json, List<Shard> shards) {
+  private static final long STALE_MILLIS = 10_000;
+
   record Shard(
-      Dc dc,
       int number,
       String serving,
       int epoch,
       String state,
+      String goal,
       double progress,
       boolean paused,
       boolean relocating,
       boolean hasMismatch,
-      boolean isHeld,
+      boolean blocked,
+      boolean verifying,
+      long verifiedCut,
       long liveRowCopies,
+      List<String> absentHolders,
       String detail) {
     boolean isIn(String... states) {
       return List.of(states).contains(state);
@@ -34,7 +39,20 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
 
     /** Control has stopped the cutovers, and this shard waits for the operator. */
     boolean isStopped() {
-      return detail.startsWith("cutovers have stopped");
+      return hasGoal("stopped") && isIn("ready");
+    }
+
+    boolean hasGoal(String... goals) {
+      return List.of(goals).contains(goal);
+    }
+
+    /** A pause does not hold up the way back. */
+    boolean isHeldByPause() {
+      return paused && !hasGoal("list") && !isIn("rolling_back");
+    }
+
+    boolean needsOperator() {
+      return blocked || isHeldByPause();
     }
 
     boolean isWorking() {
@@ -42,24 +60,27 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     }
   }
 
-  static MigrationStatus of(Dc dc, JsonNode json, BitSet chosen) {
+  static MigrationStatus of(JsonNode json, BitSet chosen) {
     return new MigrationStatus(
         json,
         json.path("shards")
             .valueStream()
             .map(shard ->
                 new Shard(
-                    dc,
                     shard.path("shard").asInt(),
                     shard.path("serving").asString(),
                     shard.path("epoch").asInt(),
                     shard.path("state").asString(),
+                    shard.path("goal").asString(""),
                     shard.path("progress").asDouble(0),
                     shard.path("paused").asBoolean(false),
                     shard.path("relocating").asBoolean(false),
                     !shard.path("mismatch").asString("").isEmpty(),
-                    shard.path("goal").asString("").equals("ready"),
+                    shard.path("blocked").asBoolean(false),
+                    shard.path("verifying").asBoolean(false),
+                    shard.path("verified_cut").asLong(0),
                     liveRowCopies(shard),
+                    absentHolders(shard),
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
@@ -68,6 +89,25 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
   private static long liveRowCopies(JsonNode shard) {
     List<JsonNode> rows = shard.path("rows").valueStream().toList();
     return shard.path("live").valueStream().filter(rows::contains).count();
+  }
+
+  private static List<String> absentHolders(JsonNode shard) {
+    List<JsonNode> live = shard.path("live").valueStream().toList();
+    return shard
+        .path("holders")
+        .valueStream()
+        .filter(node -> !live.contains(node))
+        .map(node -> Gateways.printable(node.asString()))
+        .toList();
+  }
+
+  long version() {
+    return json.path("version").asLong(0);
+  }
+
+  /** Whether the gateway has had no word from control for longer than an election takes. */
+  boolean isStale() {
+    return json.path("age_ms").asLong(0) > STALE_MILLIS;
   }
 
   BitSet numbersOf(Predicate<Shard> test) {
@@ -110,15 +150,17 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
         .toList();
   }
 
-  /** Why the first waiting shard waits, as the end of a sentence, or empty. */
-  String holdUp() {
+  /** Names the copies that a verification goes without. */
+  List<String> absentCopies() {
     return shards.stream()
-        .map(shard ->
-            shard.paused() && shard.isWorking() ? "waiting for migrate resume" : shard.detail())
-        .filter(reason -> !reason.isEmpty())
-        .findFirst()
-        .map(reason -> ", " + reason)
-        .orElse("");
+        .flatMap(shard -> shard.absentHolders().stream())
+        .distinct()
+        .map(node ->
+            "warning: the copies of shards %s on %s are not live, and may not be compared"
+                .formatted(
+                    ShardList.format(numbersOf(shard -> shard.absentHolders().contains(node))),
+                    node))
+        .toList();
   }
 
   /** A table in which shards that look alike share a line. */
@@ -136,6 +178,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                 100 * json.path("pace").asDouble(1)));
     String heldBy = json.path("pace_held_by").asString("");
     out.append(heldBy.isEmpty() ? "" : " (held by " + heldBy + ")").append('\n');
+    if (isStale()) {
+      out.append(
+          "  this is %d s OLD, since control does not answer%n"
+              .formatted(json.path("age_ms").asLong() / 1000));
+    }
     for (String kind : List.of("reads", "writes")) {
       long failed = json.path("requests").path("failed_" + kind).asLong(0);
       if (failed > 0) {
@@ -154,7 +201,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                   shard.state(),
                   shard.isWorking() ? ProgressLine.bar(shard.progress()) + "  " : "",
                   (shard.paused() ? "paused  " : "")
-                      + (shard.isHeld() ? "held until cutover  " : ""),
+                      + (shard.hasGoal("ready") ? "held until cutover  " : ""),
                   shard.detail());
       alike.computeIfAbsent(line.stripTrailing(), _ -> new BitSet()).set(shard.number());
     }

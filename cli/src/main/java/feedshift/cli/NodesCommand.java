@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -126,24 +125,15 @@ final class NodesCommand {
   }
 
   @Command(description = "Spreads the shards over the row nodes that are not drained.")
-  void rebalance(
-      @Mixin Scope scope,
-      @Option(
-              names = "--wait",
-              description = "Follow progress to the end. Ctrl-C stops only the waiting.")
-          boolean wait)
-      throws InterruptedException {
+  void rebalance(@Mixin Scope scope, @Mixin WaitFlags wait) throws InterruptedException {
     ClusterConfig config = scope.target.read();
     try (Inventory inventory = new Inventory(scope.target)) {
       for (Dc dc : scope.dcs()) {
         requireFitToRebalance(config, inventory, dc);
       }
     }
-    BitSet shards = new BitSet();
-    shards.set(0, config.shards());
-    Migration migration = new Migration(scope.target, scope.dcs(), shards, false);
-    migration.send("rebalance", Map.of());
-    migration.print(wait ? migration.await(shard -> !shard.relocating()) : migration.status());
+    Migration migration = new Migration(scope.target, scope.dcs(), null, false);
+    migration.run("rebalance", Map.of(), Awaited.REBALANCE, wait);
     migration.throwIfIncomplete();
   }
 

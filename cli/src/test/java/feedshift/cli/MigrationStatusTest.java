@@ -2,7 +2,7 @@ package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import feedshift.core.Dc;
+import java.time.Duration;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -15,18 +15,36 @@ class MigrationStatusTest {
          "detail": "disk is tight on a; replicas are short: no word from b; waiting for c"},
         {"shard": 1, "serving": "list", "epoch": 1, "state": "backfilling",
          "detail": "disk is tight on a; lag is high"},
-        {"shard": 2, "serving": "list", "epoch": 1, "state": "ready",
+        {"shard": 2, "serving": "list", "epoch": 1, "state": "ready", "goal": "stopped",
          "detail": "cutovers have stopped, because a shard failed its verification"}]}
       """;
 
   private final MigrationStatus status =
-      MigrationStatus.of(
-          Dc.EAST, JsonMapper.shared().readTree(STATUS), BitSet.valueOf(new long[] {7}));
+      MigrationStatus.of(JsonMapper.shared().readTree(STATUS), BitSet.valueOf(new long[] {7}));
 
   @Test
   void namesEachShortageOnce() {
     assertThat(status.shortages())
         .containsExactly("disk is tight on a", "replicas are short: no word from b", "lag is high");
+  }
+
+  @Test
+  void aStallWithNoKnownCauseEndsAWaitAfterTenMinutes() {
+    Watch watch = new Watch(Awaited.START, status, Duration.ofSeconds(30));
+    watch.see(status, Duration.ZERO);
+    watch.see(status, Duration.ofSeconds(599));
+    assertThat(watch.isOver()).isFalse();
+    watch.see(status, Duration.ofSeconds(1));
+    assertThat(watch.isOver()).isTrue();
+    assertThat(watch.failure()).hasMessageContaining("shards 0-1 are not moved");
+  }
+
+  @Test
+  void aRebalanceIsNotDoneBecauseTheCutoversHaveStopped() {
+    String json = STATUS.replace("\"state\"", "\"relocating\": true, \"state\"");
+    MigrationStatus relocating =
+        MigrationStatus.of(JsonMapper.shared().readTree(json), BitSet.valueOf(new long[] {4}));
+    assertThat(new Watch(Awaited.REBALANCE, relocating, Duration.ofSeconds(30)).isOver()).isFalse();
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * Guards readers against a cutover that goes badly. It sends the latest shards back while the row
  * store harms pages, and it stops the cutovers until the operator acts: when a verification fails,
  * when the row store stays much slower than the list store, or at the third retreat. A stop is
- * recorded in the shards' goals, so it outlasts the leader.
+ * recorded in the shards' goals and the rest in a {@link Probation}, so both outlast the leader.
  */
 final class Brake {
   /**
@@ -45,8 +45,18 @@ final class Brake {
   private int failedTries;
   private boolean hasRetreated;
 
-  Brake(Waves waves) {
+  Brake(Waves waves, Probation recorded) {
     this.waves = waves;
+    probationLeft = recorded.isOn() ? PROBATION_PERIODS : 0;
+    failedTries = recorded.failedTries();
+    hasRetreated = recorded.hasRetreated();
+    if (failedTries > 0) {
+      waves.retreated();
+    }
+  }
+
+  Probation probation() {
+    return new Probation(probationLeft > 0, failedTries, hasRetreated);
   }
 
   static long periodsIn(long millis) {
@@ -78,7 +88,7 @@ final class Brake {
     calmPeriods =
         switch (verdict) {
           case IDLE -> CALM_PERIODS_TO_FINISH;
-          case HARMFUL -> 0;
+          case HARMFUL, SLOW -> 0;
           default -> calmPeriods + 1;
         };
     probationLeft = Math.max(0, probationLeft - 1);

@@ -18,10 +18,11 @@ public record Checkpoint(
     List<Shard> shards,
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    @Nullable Probation probation) {
 
-  /** Version 1 ends before the origin. */
-  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(1);
+  /** Version 1 ends before the origin, and releases before 0.4.0 end before the probation. */
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(2);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -31,6 +32,7 @@ public record Checkpoint(
         Collections.nCopies(layout.shards(), Shard.FIRST),
         List.of(),
         List.of(),
+        null,
         null);
   }
 

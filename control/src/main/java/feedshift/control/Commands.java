@@ -27,11 +27,13 @@ final class Commands {
     };
   }
 
+  /** It leaves a hold in place, so it may be repeated to change the throttle. */
   private static Shard start(Command command, Shard shard) {
     Goal goal = command.cutover() ? Goal.ROW : Goal.READY;
     Goal before = shard.wish().goal();
     boolean knowsOfLatency = before == Goal.STOPPED_BY_LATENCY || before == Goal.ROW_THOUGH_SLOW;
-    if ((shard.isOnRowStore() && shard.wish().wantsRow())
+    if (before == Goal.READY
+        || (shard.isOnRowStore() && shard.wish().wantsRow())
         || (command.cutover() && knowsOfLatency)) {
       goal = before;
     }
@@ -63,7 +65,7 @@ final class Commands {
     }
     return switch (shard.phase()) {
       case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().afresh());
-      case MOVED, FINISHED -> shard.with(shard.check().afresh());
+      case MOVED, FINISHED, RETREATING -> shard.with(shard.check().afresh());
       default -> shard;
     };
   }

@@ -42,6 +42,7 @@ final class Controller {
   private final Brake brake;
   private final FlowControl flow;
   private final String[] waitsFor;
+  private final boolean[] isBlocked;
   private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
   private long lagMillis;
   private long lastCutAt;
@@ -60,11 +61,12 @@ final class Controller {
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     target = new VisibleTarget(ledger, fleet, times);
     Waves waves = new Waves(layout.shards());
-    brake = new Brake(waves);
+    brake = new Brake(waves, ledger.probation());
     move = new Move(fleet, times, inspector, brake, waves);
     relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
+    isBlocked = new boolean[layout.shards()];
   }
 
   CutPlanner planner() {
@@ -134,18 +136,20 @@ final class Controller {
       }
       int[] changed =
           IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
-      audit.add(new AuditEntry(wallMillis, command.action(), changed, command.origin()));
+      audit.add(AuditEntry.of(wallMillis, command, changed));
     }
-    if (visibleCut >= 0) {
+    shownCut = Math.max(shownCut, visibleCut);
+    // A node that has not reported yet would pass every check for room.
+    if (visibleCut >= 0 && fleet.hasHeardAll()) {
       Shard[] wished = next.clone();
       move.beginRound(ledger, wished, visibleCut, lagMillis);
-      shownCut = visibleCut;
       for (int turn = 0; turn < next.length; turn++) {
         // Content shards take most of the calls, so they get the first and smallest waves.
         int number = (layout.sharding().feedShards() + turn) % next.length;
         NextStep step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
+        isBlocked[number] = step.isBlocked();
       }
       Shard[] braked = brake.apply(wished, next, number -> move.canRetreat(number, next[number]));
       Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
@@ -155,7 +159,13 @@ final class Controller {
             .filter(number -> next[number].version() == version)
             .mapToObj(number -> new Decision.Change(number, next[number]))
             .toList();
-    return new Decision(version, advance(next, now), changes, audit);
+    Probation probation = brake.probation();
+    return new Decision(
+        version,
+        advance(next, now),
+        changes,
+        audit,
+        probation.equals(ledger.probation()) ? null : probation);
   }
 
   private void refresh(long now) {
@@ -194,9 +204,10 @@ final class Controller {
       return step;
     }
     NextStep relocated = relocation.step(number, shard);
-    return relocated.waitsFor().isEmpty()
-        ? new NextStep(relocated.next(), step.waitsFor())
-        : relocated;
+    return new NextStep(
+        relocated.next(),
+        relocated.waitsFor().isEmpty() ? step.waitsFor() : relocated.waitsFor(),
+        step.isBlocked() || relocated.isBlocked());
   }
 
   private static Shard stamp(Shard before, Shard after, long version) {
@@ -224,7 +235,8 @@ final class Controller {
     flow.listMemory().update(fleet.listNodes(ledger, flow.isInTouch()));
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
-        lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
+        fleet.hasHeardAll()
+            && lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
     brake.endPeriod(
         ledger.shards(),
         (int)
@@ -354,7 +366,10 @@ final class Controller {
         !shard.seats().isSettled(),
         shard.check().entries(),
         shard.check().fault(),
-        detail);
+        detail,
+        isBlocked[number],
+        shard.check().wanted(),
+        shard.check().passedCut());
   }
 
   private double progress(int number, Shard shard) {

@@ -6,17 +6,27 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Codec;
 import feedshift.runtime.NewerFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of the control log.
  *
  * @param version it takes effect only on the state with the version before this one
  * @param advance how far a new cut moves each stream, or empty if the record makes no cut
+ * @param probation the new one, if it changes. Releases before 0.4.0 lack it, and skip it
  */
 public record Decision(
-    long version, List<Long> advance, List<Change> changes, List<AuditEntry> commands) {
+    long version,
+    List<Long> advance,
+    List<Change> changes,
+    List<AuditEntry> commands,
+    @Nullable Probation probation) {
   private static final int FORMAT = 1;
-  private static final Codec<Decision> CODEC = Codec.of(Decision.class);
+  private static final Codec<Decision> CODEC = Codec.of(Decision.class).paddedWithZeros(1);
+
+  Decision(long version, List<Long> advance, List<Change> changes, List<AuditEntry> commands) {
+    this(version, advance, changes, commands, null);
+  }
 
   /** A shard's new state. */
   public record Change(int number, Shard shard) {}
@@ -38,6 +48,6 @@ public record Decision(
   }
 
   boolean isEmpty() {
-    return advance.isEmpty() && changes.isEmpty() && commands.isEmpty();
+    return advance.isEmpty() && changes.isEmpty() && commands.isEmpty() && probation == null;
   }
 }

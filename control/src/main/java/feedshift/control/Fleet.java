@@ -185,6 +185,13 @@ final class Fleet {
     }
   }
 
+  /** False while a new leader has yet to hear from a store node that may well be running. */
+  boolean hasHeardAll() {
+    return members.values().stream()
+        .allMatch(member ->
+            member.heard || member.copies.isEmpty() || now - member.heardAt > DEAD_MILLIS);
+  }
+
   /** Every copy that has a node. */
   long placed(int shard) {
     return where(shard, _ -> true);
@@ -334,6 +341,17 @@ final class Fleet {
   /** The copies that are not built, since they do not fit. */
   long lackingRoom(int shard) {
     return where(shard, Copy::lacksRoom);
+  }
+
+  /** The copies that cannot catch up, since their node is dead or short of memory or disk. */
+  long stuck(int shard) {
+    long lacking = shortOfDisk(shard) | where(shard, copy -> !copy.shortage().isEmpty());
+    return placed(shard) & (~reachable(shard) | (lacking & ~live(shard)));
+  }
+
+  /** Whether waiting for one of these copies is in vain. */
+  boolean areStuck(int shard, long set) {
+    return (set & placed(shard) & ~stuck(shard)) == 0;
   }
 
   /** What a shard's copies say that they lack. */

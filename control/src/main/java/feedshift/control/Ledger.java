@@ -6,6 +6,7 @@ import feedshift.core.Dc;
 import feedshift.core.Layout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the committed records add up to. Every replica keeps one. */
@@ -17,6 +18,7 @@ final class Ledger {
   private final Dc dc;
   private final Shard[] shards;
   private AuditTrail audit;
+  private Probation probation;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
   private long firstKnown;
@@ -42,6 +44,7 @@ final class Ledger {
     recent[(int) (firstKnown % WINDOW)] = newest;
     version = from.version();
     origin = from.origin();
+    probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
   }
 
@@ -56,6 +59,7 @@ final class Ledger {
       planVersion = version;
     }
     audit.add(decision.commands());
+    probation = Objects.requireNonNullElse(decision.probation(), probation);
     if (decision.makesCut()) {
       long[] positions = newest.positions().clone();
       Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
@@ -76,7 +80,8 @@ final class Ledger {
   }
 
   Checkpoint checkpoint(long index) {
-    return new Checkpoint(index, version, newest, shards(), audit.all(), history.all(), origin);
+    return new Checkpoint(
+        index, version, newest, shards(), audit.all(), history.all(), origin, probation);
   }
 
   long version() {
@@ -109,6 +114,10 @@ final class Ledger {
 
   List<Shard> shards() {
     return List.of(shards);
+  }
+
+  Probation probation() {
+    return probation;
   }
 
   AuditTrail audit() {

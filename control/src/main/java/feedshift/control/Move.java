@@ -92,7 +92,13 @@ final class Move {
     if (rebuilt != 0) {
       return NextStep.to(shard.with(shard.check().withVerified(verified & ~rebuilt)));
     }
-    if (shard.wish().goal() == Goal.LIST || shard.phase() == Phase.ROLLING_BACK) {
+    // A hold can follow a rollback so closely that the shard has not set out yet.
+    boolean isHeldOnRowStore =
+        shard.wish().goal() == Goal.READY
+            && (shard.phase() == Phase.MOVED || shard.phase() == Phase.FINISHED);
+    if (shard.wish().goal() == Goal.LIST
+        || shard.phase() == Phase.ROLLING_BACK
+        || isHeldOnRowStore) {
       return rollBack(number, shard);
     }
     if (shard.isHeldByPause()) {
@@ -119,16 +125,18 @@ final class Move {
   }
 
   private NextStep check(int number, Shard shard) {
+    boolean passes = preflight.passes(number);
     return new NextStep(
-        preflight.passes(number) ? shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)) : shard,
-        preflight.shortages(number, ""));
+        passes ? shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)) : shard,
+        preflight.shortages(number, ""),
+        !passes);
   }
 
   private NextStep backfill(int number, Shard shard) {
-    String shortage = verifier.rowShortage(number, shard);
-    return shortage.isEmpty()
+    NextStep wait = verifier.awaitRows(number, shard);
+    return wait == null
         ? NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
-        : new NextStep(shard, preflight.shortages(number, shortage));
+        : new NextStep(shard, preflight.shortages(number, wait.waitsFor()), wait.isBlocked());
   }
 
   private NextStep cutOver(int number, Shard shard) {
@@ -149,10 +157,11 @@ final class Move {
       return new NextStep(shard, Brake.whyStopped(shard));
     }
     if (Long.bitCount(fit) < Verifier.LEAST_ROW_COPIES) {
+      long unfit = shard.holders() & Shard.ROWS & ~fit;
       return new NextStep(
           shard,
-          "cutover needs two live row copies; waiting for "
-              + fleet.names(number, shard.holders() & Shard.ROWS & ~fit));
+          "cutover needs two live row copies; waiting for " + fleet.names(number, unfit),
+          fleet.areStuck(number, unfit));
     }
     String hold = waves.admit(shard.wish().goal() != Goal.ROW_THOUGH_SLOW);
     return hold.isEmpty() ? NextStep.to(moved) : new NextStep(shard, hold);
@@ -185,8 +194,12 @@ final class Move {
     if (hasNewWitness || hasUnverifiedCopy(number, shard)) {
       return NextStep.to(shard.with(shard.check().at(0)));
     }
-    return new NextStep(
-        shard, isFinishing && !hasLiveCopy ? "the list copy stays until a row copy is live" : "");
+    return isFinishing && !hasLiveCopy
+        ? new NextStep(
+            shard,
+            "the list copy stays until a row copy is live",
+            fleet.areStuck(number, Shard.ROWS & shard.readable()))
+        : NextStep.to(shard);
   }
 
   private NextStep retreat(int number, Shard shard) {
@@ -227,7 +240,7 @@ final class Move {
               .with(shard.check().calledOff()));
     }
     return rollbackLacksRoom
-        ? new NextStep(shard, "the rollback waits until all of its list copies fit")
+        ? new NextStep(shard, "the rollback waits until all of its list copies fit", true)
         : handToListCopy(number, shard);
   }
 
@@ -236,7 +249,9 @@ final class Move {
     boolean areMoreComing = (Shard.LIST & fleet.reachable(number) & ~live) != 0;
     if (live == 0 || (areMoreComing && Long.bitCount(live) < fleet.enough(number, Shard.LIST))) {
       return new NextStep(
-          shard, "waiting for the list copy on " + fleet.names(number, Shard.LIST & ~live));
+          shard,
+          "waiting for the list copy on " + fleet.names(number, Shard.LIST & ~live),
+          fleet.areStuck(number, Shard.LIST & ~live));
     }
     return NextStep.to(visibleCut >= shard.epochCut() ? shard.onOtherStoreFrom(nextCut) : shard);
   }

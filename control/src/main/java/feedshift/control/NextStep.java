@@ -5,8 +5,13 @@ package feedshift.control;
  *
  * @param next its next state, which may be the same
  * @param waitsFor what holds it up, for operators, or empty
+ * @param isBlocked whether that takes an operator, as a dead node or a full disk does
  */
-record NextStep(Shard next, String waitsFor) {
+record NextStep(Shard next, String waitsFor, boolean isBlocked) {
+  NextStep(Shard next, String waitsFor) {
+    this(next, waitsFor, false);
+  }
+
   static NextStep to(Shard next) {
     return new NextStep(next, "");
   }

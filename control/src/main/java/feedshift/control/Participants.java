@@ -76,6 +76,7 @@ final class Participants {
     long copies =
         shard.holders()
             & fleet.reachable(number)
+            & ~fleet.lackingRoom(number)
             & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
     long rows = copies & Shard.ROWS;
     long prompt = prompt(number, shard, rows);

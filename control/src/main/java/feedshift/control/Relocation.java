@@ -71,10 +71,11 @@ final class Relocation {
           (unfit & ~fleet.reachable(number)) != 0
               ? ", but not all of them report"
               : (unfit & fleet.shortOfDisk(number)) != 0 ? ", but disk is short" : "";
-      return new NextStep(shard, "copying to " + fleet.names(number, unfit) + why);
+      return new NextStep(
+          shard, "copying to " + fleet.names(number, unfit) + why, fleet.areStuck(number, unfit));
     }
     if (shard.check().wanted() || !shard.check().fault().isEmpty()) {
-      return NextStep.to(shard);
+      return new NextStep(shard, "", !shard.check().wanted());
     }
     // With more target nodes than fit at once, old ones keep some seats until the next round.
     List<Integer> arrived = seats.target().stream().filter(together::contains).toList();
@@ -89,7 +90,8 @@ final class Relocation {
     if (Long.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
       return new NextStep(
           shard,
-          "keeping the copy on " + fleet.names(number, leaving) + " until two others are live");
+          "keeping the copy on " + fleet.names(number, leaving) + " until two others are live",
+          fleet.areStuck(number, seated & ~live));
     }
     return fleet.now() - seatedAt.computeIfAbsent(number, _ -> fleet.now()) < LINGER_MILLIS
         ? new NextStep(shard, "leaving " + fleet.names(number, leaving))

@@ -102,6 +102,11 @@ public record Shard(
   public record Check(boolean wanted, long cut, int verified, long entries, String fault) {
     static final Check NONE = new Check(false, 0, 0, 0, "");
 
+    /** The cut at which the copies last agreed, or 0 if a later verification has not passed. */
+    long passedCut() {
+      return wanted || !fault.isEmpty() ? 0 : cut;
+    }
+
     Check at(long newCut) {
       return new Check(true, newCut, verified, entries, fault);
     }

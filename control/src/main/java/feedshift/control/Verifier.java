@@ -36,22 +36,24 @@ final class Verifier {
     participants.watch(number, shard);
   }
 
-  /** What keeps the row copies from being ready to compare, or empty. */
-  String rowShortage(int number, Shard shard) {
+  /** The wait until the row copies are ready to compare, or null if they are. */
+  @Nullable NextStep awaitRows(int number, Shard shard) {
     long rows = shard.holders() & Shard.ROWS;
     long live = rows & fleet.live(number);
     long behind = participants.of(number, shard) & rows & ~live;
     if (behind == 0 && Long.bitCount(live) >= LEAST_ROW_COPIES) {
-      return "";
+      return null;
     }
+    long awaited = behind != 0 ? behind : fleet.all(number) & Shard.ROWS & ~live;
     long shortOfDisk = rows & ~live & fleet.shortOfDisk(number);
-    if (shortOfDisk != 0) {
-      return "too little free disk on " + fleet.names(number, shortOfDisk);
-    }
-    return behind != 0
-        ? "waiting for " + fleet.names(number, behind) + " to catch up"
-        : "needs two live row copies; none on "
-            + fleet.names(number, fleet.all(number) & Shard.ROWS & ~live);
+    String why =
+        behind != 0
+            ? "waiting for " + fleet.names(number, awaited) + " to catch up"
+            : "needs two live row copies; none on " + fleet.names(number, awaited);
+    return new NextStep(
+        shard,
+        shortOfDisk != 0 ? "too little free disk on " + fleet.names(number, shortOfDisk) : why,
+        fleet.areStuck(number, awaited));
   }
 
   /** Takes a wanted verification one step on. {@code freshCut} is yet to be made. */
@@ -60,13 +62,16 @@ final class Verifier {
     long rebuilding = copies & ~fleet.built(number);
     Check check = shard.check();
     if (check.cut() == 0) {
-      String shortage = rowShortage(number, shard);
-      if (!shortage.isEmpty()) {
-        return new NextStep(shard, shortage);
+      NextStep wait = awaitRows(number, shard);
+      if (wait != null) {
+        return wait;
       }
       long absent = rebuilding | (copies & Shard.LIST & ~fleet.reachable(number));
       return absent != 0
-          ? new NextStep(shard, "waiting for " + fleet.names(number, absent) + " to rebuild")
+          ? new NextStep(
+              shard,
+              "waiting for " + fleet.names(number, absent) + " to rebuild",
+              fleet.areStuck(number, absent))
           : new NextStep(shard.with(check.at(freshCut)), "verifying");
     }
     boolean spoiled =
@@ -88,7 +93,9 @@ final class Verifier {
     }
     return missing != 0
         ? new NextStep(
-            shard, "verifying: waiting for the digest of " + fleet.names(number, missing))
+            shard,
+            "verifying: waiting for the digest of " + fleet.names(number, missing),
+            fleet.areStuck(number, missing))
         : judge(number, shard, copies, digests);
   }
 

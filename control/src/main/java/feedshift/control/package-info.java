@@ -3,8 +3,9 @@
  * {@link Leader} connects the {@link Controller}, which only decides, to the log and the network.
  *
  * <ul>
- *   <li>The record: each {@link Decision} adds to the {@link Ledger}, which holds the newest cut
- *       and every {@link Shard}. What store nodes report stays in the {@link Fleet}.
+ *   <li>The record: each {@link Decision} adds to the {@link Ledger}, which holds the newest cut,
+ *       every {@link Shard} and the {@link Probation}. What store nodes report stays in the {@link
+ *       Fleet}.
  *   <li>Trust: the {@link Warden} records an {@link Origin}, which says whether the data center may
  *       answer. {@link Pairing} judges it by the other one, and {@link Refilling} ends a refill.
  *   <li>Cuts: the {@link CutPlanner} picks the next, {@link VisibleTarget} picks the one to show,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.Dc;
 import feedshift.runtime.NewerFormat;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,17 @@ class LedgerTest {
     ledger.apply(decision);
     ledger.apply(decision);
     assertThat(ledger.newest().positions()).containsExactly(1, 2, 0, 0);
+  }
+
+  @Test
+  void aRecordOfAnEarlierReleaseEndsBeforeTheProbationAndLeavesIt() {
+    Probation probation = new Probation(true, 2, true);
+    ledger.apply(
+        Decision.decode(new Decision(1, List.of(), List.of(), List.of(), probation).encode()));
+    byte[] entry = new Decision(2, List.of(), List.of(), List.of()).encode();
+    ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 1)));
+    assertThat(ledger.version()).isEqualTo(2);
+    assertThat(ledger.probation()).isEqualTo(probation);
   }
 
   @Test

@@ -88,6 +88,7 @@ class MoveTest {
         on.command(Action.RESUME);
         on.run(500);
         on.command(Action.START);
+        on.command(Action.CUTOVER);
         on.runUntil(() -> on.allAre(ShardState.MOVED) || on.allAre(ShardState.FINISHED));
         on.command(Action.FINISH);
         on.runUntil(ShardState.FINISHED);

@@ -92,6 +92,7 @@ class RelocationTest {
         run.run(200);
         run.command(Action.RESUME);
         run.command(Action.START);
+        run.command(Action.CUTOVER);
         run.runUntil(() ->
             run.status().shards().stream()
                 .allMatch(shard -> !shard.relocating() && shard.epoch() % 2 == 0));

@@ -231,6 +231,9 @@ public final class ControlApi {
    * @param entries home-feed entries at the last verification
    * @param mismatch how its copies differed at the last verification, or empty
    * @param detail why it failed or what it waits for, or empty
+   * @param blocked whether that wait takes an operator, as a dead node or a full disk does
+   * @param verifying whether a verification is due or under way, in any state
+   * @param verifiedCut the cut at which the latest verification passed, or 0 if it has not
    */
   public record ShardStatus(
       ShardState state,
@@ -244,15 +247,37 @@ public final class ControlApi {
       boolean relocating,
       long entries,
       String mismatch,
-      String detail) {}
+      String detail,
+      boolean blocked,
+      boolean verifying,
+      long verifiedCut) {}
 
   /**
    * An operator's command, as recorded. It is stored, so its fields cannot change.
    *
    * @param shards the shards that it changed; in records of release 0.1.0, those that it named
-   * @param origin who sent it, as {@code TOKEN@ADDRESS via GATEWAY}; release 0.1.0 names no token
+   * @param origin who sent it, as {@code TOKEN@ADDRESS via GATEWAY}; release 0.1.0 names no token.
+   *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}
    */
-  public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {}
+  public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {
+    public static AuditEntry of(long wallMillis, Command command, int[] changed) {
+      String flags =
+          (command.action() == Action.START
+                  ? "\ncutover=" + command.cutover() + "\nthrottle=" + command.throttle()
+                  : "")
+              + (command.ifVersion() > 0 ? "\nif_version=" + command.ifVersion() : "");
+      return new AuditEntry(
+          wallMillis, command.action(), changed, command.origin().replaceAll("\\R", " ") + flags);
+    }
+
+    public String sender() {
+      return origin.lines().findFirst().orElse("");
+    }
+
+    public List<String> flags() {
+      return origin.lines().skip(1).toList();
+    }
+  }
 
   /** Reads the audit trail, from its end. */
   public static final Method<AuditQuery, AuditPage> AUDIT =

@@ -28,14 +28,26 @@ record AuditEndpoint(GatewayNode node, Loop loop) {
   }
 
   static void write(JsonOut json, AuditEntry entry) {
-    int endOfName = entry.origin().indexOf('@');
+    String sender = entry.sender();
+    int endOfName = sender.indexOf('@');
     json.beginObject().name("time").number(entry.wallMillis());
     json.name("action").string(entry.action().name().toLowerCase(Locale.ROOT));
-    json.name("token").string(entry.origin().substring(0, Math.max(0, endOfName)));
-    json.name("origin").string(entry.origin().substring(endOfName + 1));
-    json.name("shards").beginArray();
+    json.name("token").string(sender.substring(0, Math.max(0, endOfName)));
+    json.name("origin").string(sender.substring(endOfName + 1));
+    json.name("flags").beginObject();
+    entry.flags().forEach(flag -> writeFlag(json, flag));
+    json.endObject().name("shards").beginArray();
     Arrays.stream(entry.shards()).forEach(json::number);
     json.endArray().endObject();
+  }
+
+  private static void writeFlag(JsonOut json, String flag) {
+    String value = flag.substring(flag.indexOf('=') + 1);
+    json.name(flag.substring(0, flag.indexOf('=')));
+    switch (value) {
+      case "true", "false" -> json.bool(Boolean.parseBoolean(value));
+      default -> json.number(Long.parseLong(value));
+    }
   }
 
   private static Response toResponse(AuditPage page) {

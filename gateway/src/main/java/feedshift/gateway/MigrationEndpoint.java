@@ -177,6 +177,8 @@ final class MigrationEndpoint {
     writeNames(json.name("rows"), status.rows());
     json.name("relocating").bool(status.relocating());
     json.name("mismatch").string(status.mismatch());
+    json.name("blocked").bool(status.blocked()).name("verifying").bool(status.verifying());
+    json.name("verified_cut").number(status.verifiedCut());
     json.endObject();
   }
 

@@ -133,6 +133,19 @@ class AdminTest {
   }
 
   @Test
+  void anAuditEntryShowsItsFlags() {
+    var start =
+        new ControlApi.Command(
+            ControlApi.Action.START, new int[0], false, true, "ann@10.0.0.1 via g", 7);
+    JsonOut json = new JsonOut();
+    AuditEndpoint.write(json, ControlApi.AuditEntry.of(1, start, new int[0]));
+    assertThat(StandardCharsets.UTF_8.decode(json.view()).toString())
+        .contains(
+            "\"origin\":\"10.0.0.1 via g\"",
+            "\"flags\":{\"cutover\":false,\"throttle\":true,\"if_version\":7}");
+  }
+
+  @Test
   void aRestoreForTheOtherDataCenterIsNotSavedInThisOne() {
     var answer = sim.post("/v1/admin/restore?dc=west", checkin(1, 1));
     assertThat(answer.status()).isEqualTo(400);

@@ -184,7 +184,10 @@ final class FakeCluster {
                     false,
                     9,
                     "",
-                    ""))
+                    "",
+                    false,
+                    false,
+                    0))
             .toList();
     return new ControlApi.Status(
         visible.number(),

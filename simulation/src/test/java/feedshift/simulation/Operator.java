@@ -161,7 +161,12 @@ final class Operator {
     cluster.world.runFor(Duration.ofMillis(2L * cluster.shape.cutIntervalMs()));
     await(
         dc,
-        shards -> shards.valueStream().allMatch(shard -> shard.get("detail").asString().isEmpty()));
+        shards ->
+            shards
+                .valueStream()
+                .allMatch(shard ->
+                    shard.get("verified_cut").asLong() > 0
+                        && shard.get("detail").asString().isEmpty()));
   }
 
   void await(Dc dc, Predicate<JsonNode> test) {

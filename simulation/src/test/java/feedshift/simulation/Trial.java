@@ -108,7 +108,8 @@ final class Trial {
     operator.stopMeddling();
     clients.setRate(20);
     operator.reach("resume");
-    operator.reach("start", "moved", "finished");
+    operator.reach("start");
+    operator.reach("cutover", "moved", "finished");
     if (drained != NONE) {
       operator.rebalance(Dc.EAST, cluster.name(drained));
     }

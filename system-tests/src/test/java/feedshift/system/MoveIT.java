@@ -95,6 +95,8 @@ class MoveIT {
     town.awaitIn(cluster);
     cluster.ask("resume", "{}");
     cluster.ask("start", "{}");
+    awaitStates("moved ready ready ready moved finished moved moved");
+    cluster.ask("cutover", "{}");
     awaitStates("moved moved moved moved moved finished moved moved");
     town.writeAndCheck(cluster.west());
   }

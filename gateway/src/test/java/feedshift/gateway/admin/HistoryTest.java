@@ -55,7 +55,8 @@ class HistoryTest {
   private void run(long seconds, ShardState state, long pageMicros) {
     int[] none = {};
     var shard =
-        new ShardStatus(state, ShardGoal.ROW, 1, false, 0, none, none, none, false, 0, "", "");
+        new ShardStatus(
+            state, ShardGoal.ROW, 1, false, 0, none, none, none, false, 0, "", "", false, false, 0);
     for (long second = 0; second < seconds; second++) {
       now += 1000;
       reads++;

@@ -68,7 +68,10 @@ final class Operator {
   void bringAll(String verb, Set<String> states) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (int dc = 0; dc < 2; dc++) {
-      while (!command(dc, "resume", List.of()) || !command(dc, verb, List.of())) {
+      while (!command(dc, "resume", List.of())
+          || !command(dc, verb, List.of())
+          // A plan that was cut short may have left a hold, which a start does not lift.
+          || (verb.equals("start") && !command(dc, "cutover", List.of()))) {
         waitOrFail(deadline, verb + " is refused");
       }
     }

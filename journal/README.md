@@ -23,6 +23,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | --- | --- |
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
 | [cutover-guard](cutover-guard.md) | waves wait for their evidence, and control sends shards back by itself |
+| [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
+| [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |
 | [split-shards](split-shards.md) | content has at most eight shards of its own, so a page's calls are bounded |
 | [not-waiting](not-waiting.md) | a move leaves slow copies behind, and separate builds take over from a lost list copy |
 | [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |

@@ -14,7 +14,7 @@ command. A status older than that answer is ignored, since a gateway that cannot
 A verification needs evidence of its own: the command voids `verified_cut`, and only a passed comparison sets it again.
 
 A command that names no shards still passes over those that were never started, as a staged move relies on. It fails if
-that leaves nothing.
+that leaves nothing in a data center.
 
 ## Giving up
 

@@ -101,7 +101,7 @@ final class MigrateCommand {
     run(wish, "resume", Awaited.RESUME);
   }
 
-  @Command(description = "Compares the digests of all copies at one cut.")
+  @Command(description = "Compares the digests of all live copies at one cut.")
   void verify(@Mixin Wish wish) throws InterruptedException {
     run(wish, "verify", Map.of(), Awaited.VERIFY, MigrationStatus::absentCopies);
   }

@@ -19,7 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** The move as an operator sees it: some shards, in one data center or both. */
 final class Migration {
   private static final String PATH = "/v1/admin/migration";
-  private static final Duration POLL = Duration.ofMillis(250);
+  private static final long FIRST_POLL_MILLIS = 20;
+  private static final long POLL_MILLIS = 250;
 
   private final Map<Dc, Gateways> gateways = new EnumMap<>(Dc.class);
   private final BitSet shards;
@@ -69,7 +70,12 @@ final class Migration {
     print(statuses);
     watches.forEach((dc, watch) -> watch.describe(Kind.LEFT_OUT).forEach(line -> tell(dc, line)));
     if (wait.isOn) {
-      conclude(awaited, watches);
+      watches.forEach((dc, watch) -> {
+        Failure failure = watch.failure(areNamed);
+        if (failure != null) {
+          fail(dc, failure);
+        }
+      });
     } else {
       watches.forEach((dc, watch) -> watch.describe(Kind.MISSED).forEach(line -> tell(dc, line)));
     }
@@ -124,8 +130,8 @@ final class Migration {
   private void await(Map<Dc, Watch> watches) throws InterruptedException {
     try (ProgressLine progress = new ProgressLine()) {
       long polledAt = System.nanoTime();
-      while (true) {
-        Thread.sleep(POLL);
+      for (long rest = FIRST_POLL_MILLIS; ; rest = Math.min(2 * rest, POLL_MILLIS)) {
+        Thread.sleep(rest);
         Map<Dc, MigrationStatus> statuses = status();
         Duration sinceLast = Duration.ofNanos(System.nanoTime() - polledAt);
         polledAt += sinceLast.toNanos();
@@ -141,21 +147,6 @@ final class Migration {
                     dc.getKey() + ": " + dc.getValue().latest().summary() + dc.getValue().holdUp())
                 .collect(Collectors.joining("; ")));
       }
-    }
-  }
-
-  /** A shard may be left out only if the operator did not name it, and others were reached. */
-  private void conclude(Awaited awaited, Map<Dc, Watch> watches) {
-    watches.forEach((dc, watch) -> {
-      Failure failure = watch.failure();
-      if (failure != null) {
-        fail(dc, failure);
-      }
-    });
-    if (failures.isEmpty() && watches.values().stream().noneMatch(watch -> watch.has(Kind.DONE))) {
-      failures.add(Failure.failed("nothing was " + awaited.pastTense));
-    } else if (areNamed && watches.values().stream().anyMatch(watch -> watch.has(Kind.LEFT_OUT))) {
-      failures.add(Failure.failed("not all of the named shards were " + awaited.pastTense));
     }
   }
 

@@ -86,7 +86,7 @@ final class Watch {
         || stalled.compareTo(patience.multipliedBy(PATIENCES_WITHOUT_PROGRESS)) >= 0;
   }
 
-  boolean has(Kind kind) {
+  private boolean has(Kind kind) {
     return latest.shards().stream().anyMatch(shard -> judge(shard).kind() == kind);
   }
 
@@ -104,8 +104,11 @@ final class Watch {
         .toList();
   }
 
-  /** Once the wait is over: why it did not succeed, or null. */
-  @Nullable Failure failure() {
+  /**
+   * Once the wait is over: why it did not succeed, or null. Shards that the operator has named may
+   * not be left out.
+   */
+  @Nullable Failure failure(boolean areNamed) {
     if (has(Kind.PENDING)) {
       return new Failure(
           latest.isStale() ? Failure.UNREACHABLE : Failure.SHARD_FAILED,
@@ -116,8 +119,14 @@ final class Watch {
                   stalled.toSeconds(),
                   holdUp()));
     }
-    return has(Kind.MISSED)
-        ? new Failure(Failure.SHARD_FAILED, String.join("; ", describe(Kind.MISSED)))
+    if (has(Kind.MISSED)) {
+      return new Failure(Failure.SHARD_FAILED, String.join("; ", describe(Kind.MISSED)));
+    }
+    if (!has(Kind.DONE)) {
+      return Failure.failed("nothing was " + awaited.pastTense);
+    }
+    return areNamed && has(Kind.LEFT_OUT)
+        ? Failure.failed("not all of the named shards were " + awaited.pastTense)
         : null;
   }
 

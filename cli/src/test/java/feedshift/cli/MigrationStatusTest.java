@@ -36,7 +36,7 @@ class MigrationStatusTest {
     assertThat(watch.isOver()).isFalse();
     watch.see(status, Duration.ofSeconds(1));
     assertThat(watch.isOver()).isTrue();
-    assertThat(watch.failure()).hasMessageContaining("shards 0-1 are not moved");
+    assertThat(watch.failure(false)).hasMessageContaining("shards 0-1 are not moved");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import java.io.IOException;
@@ -33,6 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 @Timeout(10)
 class WaitTest {
+  private static final ClusterConfig CONFIG = Plans.plan(Plans.hosts(8, 1));
+
   @TempDir Path dir;
   private final StringWriter errors = new StringWriter();
   private final AtomicInteger polls = new AtomicInteger();
@@ -152,10 +155,9 @@ class WaitTest {
 
   private Path clusterFile(HttpServer server) throws IOException {
     Path file = dir.resolve("cluster.json");
-    var config = Plans.plan(Plans.hosts(8, 1));
-    ClusterFile.write(file, config);
+    ClusterFile.write(file, CONFIG);
     String text = Files.readString(file);
-    for (String url : Gateways.urls(config, Dc.EAST)) {
+    for (String url : Gateways.urls(CONFIG, Dc.EAST)) {
       text = text.replace(url, "http://127.0.0.1:" + server.getAddress().getPort());
     }
     return Files.writeString(file, text);

@@ -47,6 +47,14 @@ The late row nodes stand in for a long replay. The worry was that a side which t
 the other side's reads would fail for want of fresh events. They did not. These clusters held a few thousand events: the time to upgrade a large one was not measured,
 and nor was an upgrade in the middle of a move.
 
+## The steps are a test
+
+The steps of 0.3.0 were never run in their order. The first made client files with the old command, which put the new S3 keys into them. And `nodes restart` skipped
+serving list nodes, whose reports the new control misread, so they died as they filled. `UpgradeIT` now builds the old release from its commit, and runs the changelog's own commands.
+
+For the list nodes, control could have gone on understanding every older report. That keeps code for old programs, and cannot give an old node a limit that it lacks. So they are restarted first,
+at the price of sending the apps to the other data center meanwhile.
+
 ## From now on
 
 Messages must be able to gain fields. The candidates were Protocol Buffers and a 32-bit length before each record of the existing codec. Commit b78ccd8 has the

@@ -2,14 +2,22 @@ package feedshift.cli;
 
 import feedshift.cli.Inventory.Entry;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.host.Release;
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Restarts nodes one at a time, and takes each down only while the rest of its data center is
- * sound.
+ * sound. In an upgrade the list nodes go first, since control cannot keep those of an earlier
+ * release within their memory.
  */
 final class RollingRestart {
   private static final Duration POLL = Duration.ofMillis(250);
@@ -31,8 +39,28 @@ final class RollingRestart {
   }
 
   void run(List<Node> nodes, boolean withServingLists) throws IOException, InterruptedException {
-    for (Node node : nodes) {
+    List<Node> first = new ArrayList<>();
+    for (Dc dc : nodes.stream().map(Node::dc).distinct().toList()) {
+      List<Entry> old = oldListNodes(dc);
+      List<Entry> left =
+          old.stream()
+              .filter(entry ->
+                  !nodes.contains(entry.node()) || (entry.serving() != 0 && !withServingLists))
+              .toList();
+      if (nodes.stream().anyMatch(node -> node.dc() == dc && isControl(node))) {
+        requireNone(
+            left,
+            "Nothing was restarted. Send apps to the %s, and run: feedshift nodes restart --dc %s --with-list"
+                .formatted(dc.other(), dc));
+      }
+      old.stream().map(Entry::node).filter(nodes::contains).forEach(first::add);
+    }
+    for (Node node : Stream.concat(first.stream(), nodes.stream()).distinct().toList()) {
       Entry before = awaitSound(node, false);
+      if (isControl(node) && !first.contains(node)) {
+        requireNone(
+            oldListNodes(node.dc()), "Install this release on their machines, and run this again");
+      }
       if (before.serving() > 0 && !withServingLists) {
         System.out.printf(
             "%s is skipped: it has the only copy of %d shards, whose reads would fail. --with-list restarts it anyway.%n",
@@ -42,6 +70,35 @@ final class RollingRestart {
       } else {
         restart(node, before.pid());
       }
+    }
+  }
+
+  private List<Entry> oldListNodes(Dc dc) throws InterruptedException {
+    return inventory.take(dc).stream()
+        .filter(entry -> entry.node().roles().contains(Role.LIST) && isOld(entry.release()))
+        .toList();
+  }
+
+  /** A silent node has no release, and starts on whichever is installed. */
+  private static boolean isOld(String release) {
+    return Stream.of(release, Release.NAME).allMatch(name -> name.matches("\\d+(\\.\\d+)*"))
+        && Version.parse(release).compareTo(Version.parse(Release.NAME)) < 0;
+  }
+
+  private static boolean isControl(Node node) {
+    return node.roles().contains(Role.CONTROL);
+  }
+
+  private static void requireNone(List<Entry> oldListNodes, String remedy) {
+    if (!oldListNodes.isEmpty()) {
+      throw Failure.failed(
+          "these list nodes must run release %s before control does, or they can run out of memory: %s. %s"
+              .formatted(
+                  Release.NAME,
+                  oldListNodes.stream()
+                      .map(entry -> entry.node().name() + " (" + entry.release() + ")")
+                      .collect(Collectors.joining(", ")),
+                  remedy));
     }
   }
 

@@ -18,13 +18,15 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A cluster made by {@code deploy --https}, whose machines are processes on loopback. */
 final class Deployment implements AutoCloseable {
@@ -36,11 +38,17 @@ final class Deployment implements AutoCloseable {
   private static final int METRICS_OFFSET = 2000;
 
   private final Path dir;
-  private final Map<String, Process> processes = new TreeMap<>();
+  private final Path launcher;
+  private final Map<String, Process> processes = new ConcurrentSkipListMap<>();
   private final HttpClient https;
 
   Deployment(Path dir) throws IOException, GeneralSecurityException {
+    this(dir, Shell.LAUNCHER);
+  }
+
+  Deployment(Path dir, Path launcher) throws IOException, GeneralSecurityException {
     this.dir = dir;
+    this.launcher = launcher;
     List<String> names =
         Cluster.DCS.stream()
             .flatMap(dc -> IntStream.rangeClosed(1, 4).mapToObj(i -> dc + i))
@@ -56,7 +64,8 @@ final class Deployment implements AutoCloseable {
             .filter(Deployment::isFreeFrom)
             .findFirst()
             .orElseThrow();
-    Shell.feedshift(
+    Shell.run(
+            launcher,
             "deploy",
             hosts,
             "--out",
@@ -84,14 +93,16 @@ final class Deployment implements AutoCloseable {
   }
 
   Shell.Result command(Object... arguments) {
-    return Shell.feedshift(
-        Stream.concat(Stream.of(arguments), Stream.of("--config", path())).toArray());
+    return Shell.run(
+        Stream.of(new Object[] {launcher}, arguments, new Object[] {"--config", path()})
+            .flatMap(Stream::of)
+            .toArray());
   }
 
   void start(String name, String... flags) throws IOException {
     ProcessBuilder node =
         new ProcessBuilder(
-            Shell.LAUNCHER.toString(),
+            launcher.toString(),
             "node",
             "--config",
             path().toString(),
@@ -104,6 +115,21 @@ final class Deployment implements AutoCloseable {
         node.redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log(name).toFile()))
             .start());
+  }
+
+  /** Starts the nodes that were told to stop, as systemd does. */
+  void supervise() throws IOException {
+    for (var node : processes.entrySet()) {
+      if (!node.getValue().isAlive()) {
+        start(node.getKey());
+      }
+    }
+  }
+
+  void editFile(Consumer<ObjectNode> change) throws IOException {
+    ObjectNode file = (ObjectNode) file();
+    change.accept(file);
+    Files.writeString(path(), file.toPrettyString());
   }
 
   void kill(String name) {

@@ -1,0 +1,162 @@
+package feedshift.system;
+
+import static feedshift.system.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Takes a cluster of an earlier release through the changelog's newest upgrade, step by step. */
+@Order(SharedCluster.LAST)
+class UpgradeIT {
+  /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
+  private static final String FROM = System.getProperty("upgrade.from", "521e8fc");
+
+  private static final String VERSION = System.getProperty("feedshift.version");
+  private static final Pattern COMMANDS = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
+
+  @TempDir Path dir;
+
+  /** The signatures of the requests that the archive gets. */
+  private final Queue<String> signatures = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void theStepsLeaveEveryNodeOnThisReleaseAndNoKeyInAClientFile()
+      throws IOException, GeneralSecurityException {
+    Path installed = Files.createDirectory(dir.resolve("opt")).resolve("feedshift");
+    Files.createSymbolicLink(installed, build(FROM));
+    String archive = "feedshift-" + VERSION + ".tar.gz";
+    Files.createSymbolicLink(dir.resolve(archive), Shell.ROOT.resolve("cli/target/" + archive));
+    HttpServer bucket = startBucket();
+    try (Deployment cluster = new Deployment(dir, installed.resolve("bin/feedshift"))) {
+      setKeys(cluster, bucket, "old");
+      cluster
+          .command(
+              "tokens",
+              "add",
+              "backup",
+              "--scope",
+              "read",
+              "--client-file",
+              dir.resolve("backup.json"))
+          .succeeded();
+      Town town = new Town();
+      town.writeAndCheck(cluster.gateway());
+      cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
+
+      Shell.feedshift("nodes", "restart", "--timeout", 60, "--config", dir.resolve("cluster.json"))
+          .failed(1, "list nodes must run release " + VERSION, "Nothing was restarted");
+      for (String step : steps()) {
+        if (step.contains("Make new keys")) {
+          setKeys(cluster, bucket, "new");
+        } else if (step.contains("Revoke the old")) {
+          signatures.clear();
+        }
+        for (Matcher commands = COMMANDS.matcher(step); commands.find(); ) {
+          run(cluster, commands.group(1));
+        }
+      }
+
+      assertThat(cluster.command("nodes", "list").succeeded().out().lines().skip(1))
+          .allMatch(line -> line.contains(" " + VERSION + " ") && line.contains(" ready"));
+      assertThat(dir.resolve("backup.json")).content().doesNotContain("-secret", "-key");
+      eventually(() -> assertThat(signatures).isNotEmpty());
+      assertThat(signatures).allMatch(signature -> signature.contains("new-key"));
+      town.writeAndCheck(cluster.gateway());
+      cluster.command("migrate", "start", "--wait").succeeded();
+      town.check(cluster.gateway());
+    } finally {
+      bucket.stop(0);
+      Files.delete(installed);
+      Files.delete(dir.resolve(archive));
+    }
+  }
+
+  private static List<String> steps() throws IOException {
+    String upgrade =
+        Files.readString(Shell.ROOT.resolve("CHANGELOG.md"))
+            .split("\n### Upgrading", -1)[1]
+            .split("\n##", -1)[0];
+    return List.of(upgrade.split("\n\\d+\\. ", -1));
+  }
+
+  private void run(Deployment cluster, String commands) throws IOException {
+    Path opt = dir.resolve("opt");
+    String script =
+        "set -euo pipefail; PATH=/opt/feedshift/bin:$PATH\n%s"
+            .formatted(commands)
+            .replace("/opt", opt.toString())
+            .replace("nodes restart", "nodes restart --timeout 60");
+    var ended =
+        CompletableFuture.supplyAsync(
+            () -> Shell.run(new ProcessBuilder("bash", "-c", script).directory(dir.toFile())));
+    while (!ended.isDone()) {
+      cluster.supervise();
+      LockSupport.parkNanos(50_000_000);
+    }
+    Shell.Result result = ended.join();
+    assertThat(result.exit()).as("%s%n%s", result, cluster.logs()).isZero();
+  }
+
+  /** It refuses everything, which a log that fits its disk can bear. */
+  private HttpServer startBucket() throws IOException {
+    HttpServer bucket =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bucket.createContext(
+        "/",
+        exchange -> {
+          signatures.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        });
+    bucket.start();
+    return bucket;
+  }
+
+  private static void setKeys(Deployment cluster, HttpServer bucket, String age)
+      throws IOException {
+    cluster.editFile(file ->
+        file.putObject("archive")
+            .putObject("east")
+            .put("local_mb", 1000)
+            .put("endpoint", "http://" + Deployment.HOST + ":" + bucket.getAddress().getPort())
+            .put("region", "here")
+            .put("bucket", "log")
+            .put("access_key", age + "-key")
+            .put("secret_key", age + "-secret"));
+  }
+
+  /** The unpacked release of a commit. It is built once, and kept. */
+  private static Path build(String commit) throws IOException {
+    Shell.onPath("git");
+    assumeTrue(
+        Shell.run("git", "-C", Shell.ROOT, "cat-file", "-e", commit).exit() == 0,
+        "this checkout lacks commit " + commit);
+    Path sources = Files.createDirectories(Shell.ROOT.resolve(".build/releases/" + commit));
+    Shell.run(
+            "bash",
+            "-c",
+            "set -o pipefail; git -C \"$0\" archive \"$1\" | tar -x -C \"$2\" && \"$2/bin/feedshift\" --version",
+            Shell.ROOT,
+            commit,
+            sources)
+        .succeeded();
+    return sources.resolve("cli/target/feedshift");
+  }
+}

@@ -73,7 +73,9 @@ In the same trial, the 100 events that the west then took were on sound disks, a
 
 I built the last. A replica finds the tail by the entries' stream checksums, looking back in doubling steps. A log begun by 0.1.0 has
 none, and is sent whole. It takes entries that were not known to be committed, since the last acknowledged one is always such an entry.
-Until it is done it tells nobody how far its log reaches. A read asks two replicas, so none is answered without the events.
+No replica tells anybody how far its log reaches until all three are done. In 0.3.0 each waited only for itself, on the argument that a read asks two replicas and one of any
+two held each acknowledged event. That is false in just the case that needs a refill: with two disks wiped, the empty replicas answered for 2 s, and a deleted post was back.
+A replica now asks its peers, and one that has heard from both speaks for all, so a later restart needs no more nodes than Raft does.
 
 Another cluster's log must not be carried over. Control does not keep earlier lineages, and a list of them would change two stored
 formats. A refill's lineage keeps the upper half of the one before instead.
@@ -84,8 +86,23 @@ waits for the same proof as that for a foreign session, a cut that holds all tha
 This needs no new message, since a replica that is still carrying gives no sample. The 409 stays even if every event came back: they have new
 offsets, and nothing maps the old ones to them.
 
-Two limits remain. Partitions carry over independently, so the survivor can show different actors' events in a new order. And an
-identity that already has two rival contents takes no third.
+Partitions carry over independently, so the survivor can show different actors' events in a new order.
+
+## What cannot be read
+
+In 0.3.0 one damaged byte in the ballot of the only surviving log disk lost 100 of 200 acknowledged events, and the refill succeeded. Damaged entries were skipped too, and a read error was retried for ever.
+
+| option | for | against |
+| --- | --- | --- |
+| skip it if another replica's old log was read whole | no operator in the common case | the other disk may be an old copy, and nothing shows that |
+| take a log without a ballot if its checksums match today's log at some point | recovers that case unaided | a test cluster that was restored from the same backup matches too |
+| serve meanwhile, and carry over later | no outage | reads go backward, and an actor's new events pass its old ones |
+| **name it and wait** | never wrong | the refilled side stays down until an operator decides |
+
+Only what may matter is named: stream checksums prove which entries today's log has, whatever the ballot says. The reader is its own class and changes nothing,
+because a live log stops at the first bad header and drops what looks like a torn tail.
+
+A damaged last entry was the hard case. It looks like a torn write, and the node cut it off when it started to take the refill's order, before anything could name it. A replica now keeps that tail until it may rejoin its group.
 
 ## Cuts of an earlier lineage
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
     description = {
       "Fills a lost data center again from the other, which goes on serving.",
       "Its nodes must be running, on empty or old disks. They set their logs aside and restart.",
-      "Events that only those logs hold are saved again."
+      "Events that only those logs hold are saved again. If one cannot be read, it is named, and the data center waits."
     })
 final class RefillCommand implements Callable<Integer> {
   /** Covers an election, and a restarted data center's wait for the other one. */
@@ -37,6 +38,7 @@ final class RefillCommand implements Callable<Integer> {
   private static final Duration DISCOVERY_WAIT = Duration.ofSeconds(6);
 
   private static final Duration START_WAIT = Duration.ofSeconds(60);
+  private static final Duration SILENCE_WAIT = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(250);
 
   @Mixin Target target = new Target();
@@ -52,6 +54,8 @@ final class RefillCommand implements Callable<Integer> {
 
   @Option(names = "--again", description = "Start over, though a refill is under way.")
   boolean again;
+
+  @Mixin OldLogWatch oldLogs = new OldLogWatch();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -74,9 +78,10 @@ final class RefillCommand implements Callable<Integer> {
       DcState source = requireSource(probe);
       DcState before = stateOfLost(probe, running);
       long lineage;
-      if (before != null && before.phase() == DcState.Phase.REFILLING && !again) {
+      if (before != null && isUnderWay(probe, before, running) && !again) {
         lineage = before.lineage();
       } else {
+        requireLost(probe, before, running);
         lineage = DcApi.RefillOrder.draw(new SecureRandom(), source).lineage();
         restartEmpty(probe, running, lineage, local);
       }
@@ -95,7 +100,7 @@ final class RefillCommand implements Callable<Integer> {
     if (!missing.isEmpty()) {
       throw new Failure(
           Failure.UNREACHABLE,
-          "every log and control node of the %s must be running, on an empty data folder if need be, but these do not answer: %s"
+          "every log and control node of the %s must be running, but these do not answer: %s. If one cannot start on its data folder, keep that folder and give it an empty one"
               .formatted(lost, names(missing)));
     }
     return running;
@@ -122,21 +127,29 @@ final class RefillCommand implements Callable<Integer> {
     return source;
   }
 
-  /** Its state, if its control has one. It fails if the data center is not lost at all. */
+  /** Its state, if its control has one. */
   private @Nullable DcState stateOfLost(Probe probe, List<Node> running) {
     boolean controlHasData =
         running.stream()
             .filter(node -> node.roles().contains(Role.CONTROL))
             .anyMatch(node -> ask(probe, node, DcApi.HOLDS_LOG, Method.NONE).holdsLog());
-    DcState state = controlHasData ? awaitState(probe, lost) : null;
+    return controlHasData ? awaitState(probe, lost) : null;
+  }
+
+  private static boolean isUnderWay(Probe probe, DcState state, List<Node> running) {
+    return state.phase() == DcState.Phase.REFILLING
+        || (state.isServing() && OldLogWatch.isAnyPending(probe, running));
+  }
+
+  private void requireLost(Probe probe, @Nullable DcState state, List<Node> running) {
     if (state != null
         && state.isServing()
+        && !isUnderWay(probe, state, running)
         && !Deadline.after(DISCOVERY_WAIT).await(() -> hasStopped(probe.state(lost)))
         && Deadline.after(VERDICT_WAIT).await(() -> probe.hasWholeLog(lost))) {
       throw Failure.failed(
           "the " + lost + " is serving and has its whole log, so it is left alone");
     }
-    return state;
   }
 
   private static boolean hasStopped(@Nullable DcState state) {
@@ -185,10 +198,12 @@ final class RefillCommand implements Callable<Integer> {
 
   private DcState awaitRefilled(Probe probe, List<Node> nodes, long lineage)
       throws InterruptedException {
+    Map<Node, Deadline> silent = new HashMap<>();
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {
         DcState state = probe.state(lost);
         Map<String, Probe.Health> health = probe.check(nodes);
+        requireNoneLongSilent(nodes, health, silent);
         List<Node> waiting =
             nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.READY).toList();
         if (state == null || state.lineage() != lineage) {
@@ -198,6 +213,7 @@ final class RefillCommand implements Callable<Integer> {
         } else if (!state.isServing()) {
           progress.show("copying the log from the " + lost.other());
         } else if (!waiting.isEmpty()) {
+          oldLogs.check(probe, waiting, lost);
           progress.show(
               "saving what only the old logs hold, and rebuilding the stores; waiting for "
                   + names(waiting));
@@ -209,13 +225,32 @@ final class RefillCommand implements Callable<Integer> {
     }
   }
 
+  private static void requireNoneLongSilent(
+      List<Node> nodes, Map<String, Probe.Health> health, Map<Node, Deadline> silent) {
+    for (Node node : nodes) {
+      if (health.get(node.name()) != Probe.Health.SILENT) {
+        silent.remove(node);
+      } else if (silent.computeIfAbsent(node, _ -> Deadline.after(SILENCE_WAIT)).hasPassed()) {
+        throw new Failure(
+            Failure.UNREACHABLE,
+            node.name()
+                + " does not answer: start it, and run this again. Its log says why it stopped");
+      }
+    }
+  }
+
   private void report(DcState state) {
     long kept = Arrays.stream(Objects.requireNonNull(state.refills().getLast()).kept()).sum();
     System.out.printf(
         "The %1$s serves again, with the %2$d of its own events that had reached the %3$s,%n"
-            + "and all that its own disks still held. Only what was on neither is gone. If disks were lost,%n"
+            + "and all that %4$s. Only what was on neither is gone. If disks were lost,%n"
             + "have apps send their writes again, from before it was last connected; repeats are harmless.%n",
-        lost, kept, lost.other());
+        lost,
+        kept,
+        lost.other(),
+        oldLogs.hasAcceptedLoss()
+            ? "could be taken from its own disks"
+            : "its own disks still held");
   }
 
   private static boolean hasRaftLog(Node node) {

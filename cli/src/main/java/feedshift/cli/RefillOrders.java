@@ -3,6 +3,7 @@ package feedshift.cli;
 import feedshift.consensus.RaftGroups;
 import feedshift.core.DcApi;
 import feedshift.core.DcApi.RefillOrder;
+import feedshift.log.OldLogFolders;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -55,13 +56,14 @@ final class RefillOrders {
     }
     for (String name : raftOwners(disk)) {
       if (holdsLog(disk, name)) {
-        String aside = "before-refill-%x-%s".formatted(order.lineage(), name);
+        String aside = OldLogFolders.asideName(order.lineage(), name);
         LOG.info("Setting {} aside as {}, for the refill", name, aside);
         disk.rename(name, aside);
       } else {
         disk.delete(name);
       }
     }
+    OldLogFolders.unmarkAll(disk);
     disk.delete("rows");
     disk.sync();
     RaftGroups.markRefill(disk, order.lineage());

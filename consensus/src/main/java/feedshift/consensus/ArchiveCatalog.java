@@ -45,6 +45,10 @@ final class ArchiveCatalog {
     }
   }
 
+  void close() {
+    file.close();
+  }
+
   Retention.Archiving settings() {
     return settings;
   }

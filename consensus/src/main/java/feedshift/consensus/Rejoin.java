@@ -58,7 +58,7 @@ final class Rejoin {
   }
 
   void start() {
-    if (onDisk(log::settle)) {
+    if (onDisk(log::secure)) {
       delivery.truncatedFrom(log.last().index() + 1);
       // With snapshots, a backlog that cannot be read is no obstacle.
       deliverBacklog(this::survey, owner.takesSnapshots() ? _ -> survey() : owner::storageFailed);
@@ -121,6 +121,9 @@ final class Rejoin {
       if (!onDisk(() -> ballot.replaceDurably(ballot.term(), ballot.vote(), lineage))) {
         return;
       }
+    }
+    if (!onDisk(log::settle)) {
+      return;
     }
     long needed = Math.max(log.firstIndex(), plan.source().status().firstIndex());
     if (delivery.hasMissedEntries()

@@ -8,11 +8,15 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,14 @@ final class Segment implements Records {
     this.onOpen = onOpen;
     this.folder = folder;
     this.firstIndex = firstIndex;
+  }
+
+  /** The first index of each segment in a folder. */
+  static NavigableSet<Long> firstIndexesIn(Disk folder) {
+    return folder.list().stream()
+        .filter(name -> name.matches("0\\d{19}\\.log"))
+        .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   @Override
@@ -259,7 +271,11 @@ final class Segment implements Records {
       return;
     }
     byte[] header = new byte[HEADER_BYTES];
-    open.read(0, header, 0, HEADER_BYTES);
+    try {
+      open.read(0, header, 0, HEADER_BYTES);
+    } catch (UncheckedIOException _) {
+      return;
+    }
     ByteReader in = new ByteReader(header);
     int magic = in.getInt();
     int version = in.getInt();

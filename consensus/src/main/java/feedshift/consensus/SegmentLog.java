@@ -46,6 +46,7 @@ final class SegmentLog {
   private long synced;
   private boolean syncFailed;
   private boolean settled;
+  private boolean isAsFound = true;
   private volatile long committed;
   private volatile long bytes;
 
@@ -60,12 +61,7 @@ final class SegmentLog {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.onDamage = onDamage;
-    for (String name : folder.list()) {
-      if (name.matches("0\\d{19}\\.log")) {
-        long first = Long.parseLong(name.replace(Segment.SUFFIX, ""));
-        segments.put(first, segmentAt(first));
-      }
-    }
+    Segment.firstIndexesIn(folder).forEach(first -> segments.put(first, segmentAt(first)));
     dropsOld = retention instanceof Retention.Snapshots;
     old =
         retention instanceof Retention.Archiving settings
@@ -163,11 +159,6 @@ final class SegmentLog {
         opened.add(segment);
       }
     }
-  }
-
-  /** Lets go of every descriptor. No read may be under way. */
-  void releaseAll() {
-    opened.forEach(Segment::close);
   }
 
   /** The local log's size when it was last measured. Safe on any thread. */
@@ -301,8 +292,22 @@ final class SegmentLog {
     segments.tailMap(index).clear();
   }
 
+  /**
+   * Makes the entries durable, but keeps a tail that was found at opening. It may be an
+   * acknowledged entry that is damaged, which a refill must see if no peer has it.
+   */
+  void secure() {
+    if (!isAsFound) {
+      settle();
+    } else if (!segments.isEmpty()) {
+      newest().sync();
+      folder.sync();
+    }
+  }
+
   /** Brings the files in line with this log: no torn tail, no half-written entry, all durable. */
   void settle() {
+    isAsFound = false;
     if (syncFailed) {
       // The system may have dropped the writes, and would not report that again.
       endBefore(synced + 1);

@@ -67,9 +67,52 @@ public final class LogApi {
   public static final Method<SavedQuery, Saved> SAVED =
       Method.of(25, "saved", SavedQuery.class, Saved.class);
 
-  public record SavedQuery(int partition) {}
+  /**
+   * Names the partition.
+   *
+   * @param isFromPeer whether another replica asks, after a refill. It gets an answer once this
+   *     one's old logs are saved again, and any other caller once those of all three are
+   */
+  public record SavedQuery(int partition, boolean isFromPeer) {
+    public SavedQuery(int partition) {
+      this(partition, false);
+    }
+  }
 
-  public record Saved(long homePosition) {}
+  /**
+   * How far the stream reaches.
+   *
+   * @param isWhole for a peer, whether the old logs of all three replicas are known to be saved
+   */
+  public record Saved(long homePosition, boolean isWhole) {
+    public Saved(long homePosition) {
+      this(homePosition, false);
+    }
+  }
+
+  /** Gives a node an operator's orders for its old logs, if any, and asks which are left. */
+  public static final Method<OldLogOrders, OldLogs> OLD_LOGS =
+      Method.of(36, "old_logs", OldLogOrders.class, OldLogs.class);
+
+  /**
+   * Names folders. The orders hold until the node restarts.
+   *
+   * @param trust those that are this cluster's, whatever their ballots say
+   * @param acceptLoss those of which only what is readable and this cluster's need be saved
+   */
+  public record OldLogOrders(List<String> trust, List<String> acceptLoss) {
+    public static final OldLogOrders NONE = new OldLogOrders(List.of(), List.of());
+  }
+
+  public record OldLogs(List<OldLog> pending) {}
+
+  /**
+   * A log that a refill has set aside, and whose events have yet to be saved again.
+   *
+   * @param obstacle why it waits for an operator, or empty
+   * @param isOfUnknownOrigin whether the obstacle is that it may be another cluster's
+   */
+  public record OldLog(String folder, String obstacle, boolean isOfUnknownOrigin) {}
 
   /**
    * Asks for the viewer's committed home events at or after a position of the home stream.

@@ -1,109 +1,123 @@
 package feedshift.log;
 
 import feedshift.consensus.ClosedLog;
-import feedshift.consensus.RaftGroups;
 import feedshift.consensus.Retention;
 import feedshift.core.Dc;
 import feedshift.core.DcState;
 import feedshift.core.LogApi;
-import feedshift.runtime.ByteWriter;
-import feedshift.runtime.DamagedData;
-import feedshift.runtime.Disk;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
-import feedshift.runtime.archive.Archived;
+import feedshift.runtime.Refused;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.IntStream;
 
 /**
- * After a refill, saves again the events that only this replica's earlier logs hold. They go to the
- * leader as a restore does, which ignores repeats. So all three replicas can do it, and one that
- * crashes just starts over.
+ * After a refill, saves again the events that only this replica's {@link OldLog}s hold. They go to
+ * the leader as a restore does, which ignores repeats. So all three replicas can do it, and one
+ * that crashes just starts over. The partition is <em>whole</em> once all three are done, since any
+ * one of their disks may be the only one left.
  */
 final class CarryOver {
-  private static final Logger LOG = LoggerFactory.getLogger(CarryOver.class);
-  private static final String DONE = "carried-over";
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration READ_RETRY = Duration.ofSeconds(1);
-
-  /** Sized events, and the entry that follows them. */
-  private record Batch(byte[] events, long next) {}
 
   private final Partition partition;
   private final Loop loop;
   private final RecentEntries recent;
   private final LogReader reader;
+  private final Retention retention;
+  private final int[] replicas;
   private final LeaderFinder leader;
-  private final ArrayDeque<String> folders;
-  private volatile boolean isPending;
-  private boolean hasStarted;
+  private final List<OldLog> pending = new CopyOnWriteArrayList<>();
+  private final Set<Integer> awaitedPeers = new TreeSet<>();
+  private volatile boolean arePeersDone;
 
-  CarryOver(Partition partition, Loop loop, RecentEntries recent, LogReader reader) {
+  /** The data center's, or 0 until it serves. */
+  private long lineage;
+
+  CarryOver(
+      Partition partition, Loop loop, RecentEntries recent, LogReader reader, Retention retention) {
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
     this.reader = reader;
-    leader = new LeaderFinder(partition.layout().logReplicas(partition.home(), partition.number()));
-    folders =
-        new ArrayDeque<>(
-            partition.host().disk().list().stream()
-                .filter(name -> name.matches("before-refill-\\w+-" + partition.folderName()))
-                .filter(name -> !folder(name).list().contains(DONE))
-                .toList());
-    isPending = !folders.isEmpty();
+    this.retention = retention;
+    replicas = partition.layout().logReplicas(partition.home(), partition.number());
+    leader = new LeaderFinder(replicas);
+    for (String name : OldLogFolders.pending(partition.host().disk(), this::answersFor)) {
+      pending.add(
+          new OldLog(partition, name, point -> holds(point, Dc.EAST) && holds(point, Dc.WEST)));
+    }
   }
 
-  /** Whether the log may still lack events that this replica once held. Safe on any thread. */
-  boolean isPending() {
-    return isPending;
+  /** A folder of a partition that the node does not hold falls to its first replica. */
+  private boolean answersFor(int number) {
+    int[] held = Partition.heldBy(partition.host(), partition.layout());
+    return number == partition.number()
+        || (held[0] == partition.number() && Arrays.stream(held).noneMatch(own -> own == number));
+  }
+
+  /** Whether the log has all that this replica's old logs hold. Safe on any thread. */
+  boolean isDoneHere() {
+    return pending.isEmpty();
+  }
+
+  /** Whether it has all that any replica's hold, in a given lineage. Safe on any thread. */
+  boolean isWhole(long current) {
+    return isDoneHere() && (arePeersDone || !DcState.isOfRefill(current));
+  }
+
+  /** Whether an old log here waits for an operator. Safe on any thread. */
+  boolean isStuck() {
+    return pending.stream().anyMatch(old -> !old.state().obstacle().isEmpty());
+  }
+
+  /** Takes an operator's orders, and tells what is left. Safe on any thread. */
+  List<LogApi.OldLog> follow(LogApi.OldLogOrders orders) {
+    pending.forEach(old -> old.follow(orders));
+    return pending.stream().map(OldLog::state).toList();
   }
 
   /** Call on the loop, whenever the data center serves. */
-  void startOnce(long lineage, Retention retention) {
-    if (!hasStarted) {
-      hasStarted = true;
-      next(lineage, retention);
-    }
-  }
-
-  private void next(long lineage, Retention retention) {
-    String name = folders.poll();
-    if (name == null) {
-      isPending = false;
+  void startOnce(long current) {
+    if (lineage != 0) {
       return;
     }
-    Runnable then = () -> next(lineage, retention);
-    Supplier<Disk> raft = () -> folder(name).folder("raft");
-    onDisk(
-        () -> DcState.areRelated(RaftGroups.lineageIn(raft.get()), lineage),
-        isOwn -> {
-          if (isOwn) {
-            onDisk(
-                () -> new ClosedLog(raft.get(), retention),
-                old -> onDisk(() -> firstUnsaved(old), from -> carry(name, old, from, then)));
-          } else {
-            LOG.warn("Nothing is taken from {}: it is not known to be this cluster's", name);
-            then.run();
-          }
-        });
+    lineage = current;
+    pending.forEach(this::carry);
+    if (DcState.isOfRefill(lineage)) {
+      Arrays.stream(replicas)
+          .filter(node -> node != partition.host().node())
+          .forEach(awaitedPeers::add);
+      awaitedPeers.forEach(this::awaitPeer);
+    }
   }
 
-  /** It looks back in doubling steps, so the work depends on what is missing and not on the log. */
-  private long firstUnsaved(ClosedLog old) {
-    for (long index = old.lastIndex(), step = 1; index > 0; index -= step, step *= 2) {
-      LogEntry entry = read(old, index);
-      if (entry != null && holds(entry.after(), Dc.EAST) && holds(entry.after(), Dc.WEST)) {
-        return index + 1;
-      }
+  /** A peer that is whole speaks for the third too, which may be down. */
+  private void awaitPeer(int peer) {
+    if (!arePeersDone) {
+      loop.call(
+          peer,
+          LogApi.SAVED,
+          new LogApi.SavedQuery(partition.number(), true),
+          TIMEOUT,
+          saved -> {
+            awaitedPeers.remove(peer);
+            if (saved.isWhole() || awaitedPeers.isEmpty()) {
+              arePeersDone = true;
+            }
+          },
+          _ -> loop.schedule(RETRY, () -> awaitPeer(peer)));
     }
-    return 1;
   }
 
   /** Whether today's log is proven to have the same events of a stream, up to a point. */
@@ -115,96 +129,74 @@ final class CarryOver {
             && point.checksum(stream) == reader.checksumAt(stream, position));
   }
 
-  private void carry(String name, ClosedLog old, long from, Runnable then) {
-    if (from <= old.lastIndex()) {
-      onDisk(
-          () -> batch(old, from),
-          batch -> send(batch.events(), () -> carry(name, old, batch.next(), then)));
-      return;
-    }
+  private void carry(OldLog old) {
     onDisk(
+        old,
+        () -> old.read(lineage, retention),
+        batch -> send(batch.events(), conflicts -> noteSaved(old, batch, conflicts)));
+  }
+
+  private void noteSaved(OldLog old, OldLog.Batch batch, long conflicts) {
+    onDisk(
+        old,
         () -> {
-          old.close();
-          folder(name).open(DONE).close();
-          folder(name).sync();
-          return name;
+          old.saved(batch, conflicts);
+          if (batch.next() == ClosedLog.END) {
+            old.finish();
+          }
+          return batch.next() == ClosedLog.END;
         },
-        _ -> {
-          LOG.info("The events of {} are in the log, and that folder may be deleted", name);
-          then.run();
+        isFinished -> {
+          if (isFinished) {
+            pending.remove(old);
+          } else {
+            carry(old);
+          }
         });
   }
 
-  /** It takes the mirrored stream too, since the other data center may have lost part of that. */
-  private Batch batch(ClosedLog old, long from) {
-    ByteWriter events = new ByteWriter();
-    long index = from;
-    for (; index <= old.lastIndex(); index++) {
-      LogEntry entry = read(old, index);
-      if (entry == null) {
-        continue;
-      }
-      int before = events.size();
-      entry.forEach((event, _, _, verdict) -> {
-        if (verdict != LogEntry.REPEAT
-            && partition.layout().partitionOf(event.actor()) == partition.number()) {
-          events.putSized(event.array(), event.offset(), event.length());
-        }
-      });
-      if (before > 0 && events.size() > MirrorApi.MIN_BYTES) {
-        return new Batch(Arrays.copyOf(events.array(), before), index);
-      }
+  private void send(byte[] events, Consumer<Long> withConflicts) {
+    if (events.length == 0) {
+      withConflicts.accept(0L);
+      return;
     }
-    return new Batch(events.toArray(), index);
-  }
-
-  /** A damaged entry is passed over. If it was acknowledged, another replica has it. */
-  private @Nullable LogEntry read(ClosedLog old, long index) {
-    try {
-      byte[] bytes = old.read(index);
-      return bytes == null ? null : new LogEntry(index, bytes);
-    } catch (Archived wrongThread) {
-      throw wrongThread;
-    } catch (DamagedData e) {
-      LOG.warn("In an earlier log of partition {}, {}", partition.number(), e.getMessage());
-      return null;
-    }
-  }
-
-  private void send(byte[] events, Runnable then) {
     int node = leader.leader();
     loop.call(
         node,
         LogApi.RESTORE,
         new LogApi.Append(partition.number(), events, false, true),
         TIMEOUT,
-        _ -> then.run(),
+        appended -> withConflicts.accept(conflictsIn(appended.outcomes())),
         refusal -> {
           leader.refusedBy(node, refusal);
-          loop.schedule(RETRY, () -> send(events, then));
+          loop.schedule(RETRY, () -> send(events, withConflicts));
         });
   }
 
-  /** Repeats work on other threads until it succeeds, and goes on with its result on the loop. */
+  private static long conflictsIn(byte[] outcomes) {
+    return IntStream.range(0, outcomes.length)
+        .filter(i -> outcomes[i] == LogApi.Outcome.CONFLICT.ordinal())
+        .count();
+  }
+
+  /** Works on other threads, and goes on with the result on the loop, or tries the log again. */
   @SuppressWarnings("FutureReturnValueIgnored") // the callback takes every outcome
-  private <T> void onDisk(Supplier<T> work, Consumer<T> then) {
+  private <T> void onDisk(OldLog old, Supplier<T> work, Consumer<T> then) {
     partition
         .read(partition.host().workers(), work)
         .whenComplete((result, failure) ->
             loop.execute(() -> {
               if (failure == null) {
                 then.accept(result);
-              } else {
-                LOG.warn(
-                    "Partition {} waits for an earlier log: {}",
-                    partition.number(),
-                    failure.getMessage());
-                loop.schedule(READ_RETRY, () -> onDisk(work, then));
+                return;
               }
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              // A refusal comes from today's log or a busy archive, and is no fault of the old one.
+              if (cause != null && !(cause instanceof Refused)) {
+                old.stuck(cause);
+              }
+              loop.schedule(READ_RETRY, () -> carry(old));
             }));
-  }
-
-  private Disk folder(String name) {
-    return partition.host().disk().folder(name);
   }
 }

@@ -69,6 +69,18 @@ final class LogEntry {
     return after;
   }
 
+  /** The log just before this entry. */
+  LogPoint before() {
+    StreamChecksum checksum = new StreamChecksum(after.checksum(stream));
+    forEach((event, _, offset, _) -> checksum.remove(event, offset));
+    return new LogPoint(
+        after.index() - 1,
+        Places.with(after.place(), stream, after.place().position(stream) - count),
+        after.eventBytes() - (end - eventsAt),
+        stream == Dc.EAST ? checksum.value() : after.eastChecksum(),
+        stream == Dc.WEST ? checksum.value() : after.westChecksum());
+  }
+
   /** Each event's actor, in order. */
   long[] actors() {
     long[] actors = new long[count];

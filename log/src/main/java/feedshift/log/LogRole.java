@@ -12,9 +12,9 @@ import feedshift.runtime.Refused;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.ObjectStore;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a node's replicas of the log's partitions, and serves {@link LogApi}. */
@@ -43,15 +43,12 @@ public final class LogRole {
         new RangeService.Caches(
             new ChangeCache(Math.min(host.heapBytes() / 32, 16 << 20)),
             new ChangeCache(host.heapBytes() / 8));
-    for (int partition = 0; partition < layout.partitions(); partition++) {
-      int[] members = layout.logReplicas(home, partition);
-      if (Arrays.stream(members).anyMatch(member -> member == host.node())) {
-        Replica replica =
-            new Replica(
-                new Partition(host, layout, partition, home, metrics, upkeep, archive), caches);
-        replica.join(groups, members);
-        role.replicas.put(partition, replica);
-      }
+    for (int partition : Partition.heldBy(host, layout)) {
+      Replica replica =
+          new Replica(
+              new Partition(host, layout, partition, home, metrics, upkeep, archive), caches);
+      replica.join(groups, layout.logReplicas(home, partition));
+      role.replicas.put(partition, replica);
     }
     metrics.watch(role.replicas);
     role.forecastDisk(host, upkeep, metrics);
@@ -85,7 +82,15 @@ public final class LogRole {
     host.serve(LogApi.RESTORE, (from, append) -> replica(append.partition()).append(append, true));
     host.serve(
         LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
-    host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).ownWrites().saved());
+    host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).saved(query));
+    host.serve(
+        LogApi.OLD_LOGS,
+        (from, orders) ->
+            CompletableFuture.completedFuture(
+                new LogApi.OldLogs(
+                    replicas.values().stream()
+                        .flatMap(replica -> replica.carryOver().follow(orders).stream())
+                        .toList())));
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
     host.serve(
         LogApi.NEWEST_POSTS,

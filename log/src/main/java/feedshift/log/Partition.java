@@ -9,10 +9,12 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archived;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,15 @@ record Partition(
     LogMetrics metrics,
     Loop upkeep,
     @Nullable Archive archive) {
+  /** The partitions of which a node has a replica, in order. */
+  static int[] heldBy(Host host, Layout layout) {
+    Dc home = layout.node(host.node()).dc();
+    return IntStream.range(0, layout.partitions())
+        .filter(number ->
+            Arrays.stream(layout.logReplicas(home, number)).anyMatch(node -> node == host.node()))
+        .toArray();
+  }
+
   /** Its folder on the node's disk, and in the archive. */
   String folderName() {
     return "log-" + number;

@@ -3,6 +3,7 @@ package feedshift.log;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.consensus.Retention;
+import feedshift.core.LogApi;
 import feedshift.core.LogApi.Append;
 import feedshift.core.LogApi.Appended;
 import feedshift.runtime.Disk;
@@ -39,6 +40,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Witnesses witnesses;
   private final IndexCheck indexCheck;
   private final Provenance provenance;
+  private final Retention retention;
   private final CarryOver carryOver;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
@@ -81,7 +83,6 @@ final class Replica implements ReplicatedLog.Listener {
     indexCheck = new IndexCheck(partition, loop, folder, this::log, recent.committed());
     provenance = new Provenance(partition, loop, this::log, recent, witnesses, indexCheck);
     LogReader reader = new LogReader(this::log, recent);
-    carryOver = new CarryOver(partition, loop, recent, reader);
     lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
     directory = new DirectoryKeeper(partition, folder, recent, reader);
     ranges =
@@ -90,12 +91,13 @@ final class Replica implements ReplicatedLog.Listener {
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);
+    retention = diskBudget.start();
+    carryOver = new CarryOver(partition, loop, recent, reader, retention);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
 
   void join(RaftGroups groups, int[] members) {
-    Retention retention = diskBudget.start();
     joined.complete(
         groups.open(
             partition.number(),
@@ -105,7 +107,7 @@ final class Replica implements ReplicatedLog.Listener {
             retention,
             recent.committed().index(),
             this));
-    loop.execute(() -> loop.every(TICK, () -> tick(retention)));
+    loop.execute(() -> loop.every(TICK, this::tick));
     loop.execute(() -> loop.every(DIRECTORY_TICK, () -> directory.keepUp(ownWrites.isReady())));
   }
 
@@ -131,16 +133,39 @@ final class Replica implements ReplicatedLog.Listener {
     return ranges;
   }
 
-  /**
-   * A read asks two replicas how far the log reaches, and one of any two held each acknowledged
-   * event. So no read is answered before that event is carried over.
-   */
+  CompletableFuture<LogApi.Saved> saved(LogApi.SavedQuery query) {
+    if (!query.isFromPeer()) {
+      return ownWrites().saved();
+    }
+    provenance.requireServing();
+    if (!carryOver.isDoneHere()) {
+      throw notWhole();
+    }
+    return CompletableFuture.completedFuture(
+        new LogApi.Saved(partition.homePosition(committedPoint().place()), isWhole()));
+  }
+
+  CarryOver carryOver() {
+    return carryOver;
+  }
+
+  /** Every read asks how far the log reaches, so none is answered without a carried-over event. */
   private void requireWhole() {
     provenance.requireServing();
-    if (carryOver.isPending()) {
-      throw new Refused(
-          Refused.Reason.NOT_READY, "the replica is saving its events from before the refill");
+    if (!isWhole()) {
+      throw notWhole();
     }
+  }
+
+  private boolean isWhole() {
+    return carryOver.isWhole(provenance.lineage());
+  }
+
+  private Refused notWhole() {
+    return new Refused(
+        Refused.Reason.NOT_READY,
+        "the events from before the refill have yet to be saved again; see: feedshift refill --dc "
+            + partition.home());
   }
 
   /** Safe on any thread. */
@@ -173,7 +198,7 @@ final class Replica implements ReplicatedLog.Listener {
 
   boolean isReady() {
     return provenance.isServing()
-        && !carryOver.isPending()
+        && isWhole()
         && ownWrites.isReady()
         && indexKeeper.isComplete()
         && directory.isReady()
@@ -295,7 +320,7 @@ final class Replica implements ReplicatedLog.Listener {
     }
   }
 
-  private void tick(Retention retention) {
+  private void tick() {
     waiters.wake();
     if (inquiry != null && inquiry.hasReported()) {
       inquiry.stop();
@@ -305,7 +330,7 @@ final class Replica implements ReplicatedLog.Listener {
     }
     provenance.tick(isLeading(), isFilled);
     if (provenance.isServing()) {
-      carryOver.startOnce(provenance.lineage(), retention);
+      carryOver.startOnce(provenance.lineage());
     }
     if (isLeading() && !isFilled && provenance.isRefilling()) {
       startCopyBack();
@@ -350,6 +375,8 @@ final class Replica implements ReplicatedLog.Listener {
     String flaw;
     if (objection != null) {
       flaw = objection;
+    } else if (carryOver.isStuck()) {
+      flaw = "its log from before a refill waits for an operator";
     } else if (!indexKeeper.isComplete()) {
       flaw = "its identity index is being rebuilt";
     } else if (indexKeeper.index().hasDamagedCopy()) {

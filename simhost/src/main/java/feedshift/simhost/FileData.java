@@ -21,6 +21,8 @@ final class FileData implements Stored {
   private final List<Mapping> mappings = new ArrayList<>();
   private byte[] bytes = new byte[0];
   private int size;
+  private long badFrom;
+  private long badTo;
 
   @Override
   public synchronized long size() {
@@ -34,7 +36,15 @@ final class FileData implements Stored {
     if (position + length > size) {
       throw new DamagedData("the file ends early");
     }
+    if (Math.max(position, badFrom) < Math.min(position + length, badTo)) {
+      throw Volume.failure("Input/output error");
+    }
     System.arraycopy(bytes, (int) position, into, offset, length);
+  }
+
+  synchronized void failReads(long from, long to) {
+    badFrom = from;
+    badTo = to;
   }
 
   synchronized void write(int position, byte[] written) {

@@ -97,6 +97,11 @@ public final class SimDisk implements Disk {
     file(path).damage(Math.toIntExact(position), length);
   }
 
+  /** Makes reads of a range fail, as bad sectors do. A length of 0 mends the file. */
+  public void failReads(String path, long position, long length) {
+    file(path).failReads(position, position + length);
+  }
+
   public Snapshot snapshot() {
     return new Snapshot(volume.copyOfRoot());
   }

@@ -5,6 +5,7 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
 import feedshift.core.Layout;
+import feedshift.core.LogApi;
 import feedshift.core.NodeApi;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
@@ -177,6 +178,45 @@ final class Cluster {
       world.call(readiness.length, node, DcApi.PREPARE_REFILL, order);
     }
     Arrays.stream(running).forEach(this::restart);
+  }
+
+  /** The old logs that {@code feedshift refill} would name, each after its node. */
+  List<String> stuckOldLogs(Dc dc) {
+    List<String> named = new ArrayList<>();
+    forStuckOldLogs(
+        dc, (node, old) -> named.add(name(node) + " " + old.folder() + ": " + old.obstacle()));
+    return named;
+  }
+
+  /** Does once what {@code refill --accept-loss} or {@code --trust-old-logs} does. */
+  void decideOnOldLogs(Dc dc, boolean trusts) {
+    forStuckOldLogs(
+        dc,
+        (node, old) -> {
+          diary.note("decide on " + old + " of " + name(node));
+          List<String> folder = List.of(old.folder());
+          var orders =
+              trusts
+                  ? new LogApi.OldLogOrders(folder, List.of())
+                  : new LogApi.OldLogOrders(List.of(), folder);
+          clients.send(node, LogApi.OLD_LOGS, orders);
+        });
+  }
+
+  private void forStuckOldLogs(Dc dc, BiConsumer<Integer, LogApi.OldLog> action) {
+    for (int node : nodes(dc, Role.LOG)) {
+      clients.call(
+          node,
+          LogApi.OLD_LOGS,
+          LogApi.OldLogOrders.NONE,
+          CLIENT_TIMEOUT,
+          left ->
+              left.pending().stream()
+                  .filter(old -> !old.obstacle().isEmpty())
+                  .forEach(old -> action.accept(node, old)),
+          _ -> {});
+    }
+    world.runFor(Duration.ofMillis(200));
   }
 
   /** Does what {@code feedshift vouch} does. */

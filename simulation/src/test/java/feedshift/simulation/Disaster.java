@@ -69,6 +69,7 @@ final class Disaster {
           cluster.refill(dc);
           if (random.nextBoolean()) {
             sufferStorm(trial, random);
+            acceptDamage(cluster, dc);
           }
         });
     if (keepsWrites) {
@@ -97,6 +98,17 @@ final class Disaster {
       cluster.world.disk(nodes[i]).restore(disks.get(i));
     }
     cluster.start(nodes);
+  }
+
+  /** A storm may have damaged one node's old logs. Another has what was acknowledged. */
+  private static void acceptDamage(Cluster cluster, Dc dc) {
+    cluster.await(
+        () -> {
+          cluster.decideOnOldLogs(dc, false);
+          return Arrays.stream(cluster.nodes(dc, Role.LOG)).allMatch(cluster::isReady);
+        },
+        Duration.ofSeconds(60),
+        () -> "the refill's log nodes are not ready");
   }
 
   private static void sufferStorm(Trial trial, RandomGenerator random) {

@@ -209,6 +209,11 @@ class SetbackTest {
     }
     cluster.start(cluster.nodes(WEST));
     cluster.refill(WEST);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.stuckOldLogs(WEST))
+        .isNotEmpty()
+        .allMatch(old -> old.contains("of another cluster"));
+    cluster.decideOnOldLogs(WEST, false);
     cluster.awaitReady(Duration.ofSeconds(30));
 
     assertPhotosInBoth(100);

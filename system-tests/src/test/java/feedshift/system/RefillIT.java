@@ -101,6 +101,46 @@ class RefillIT {
     }
   }
 
+  @Test
+  void aLogThatCannotBeTakenIsNamedAndWaitsForTheOperator(@TempDir Path dir) throws IOException {
+    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
+      cluster.partition();
+      ObjectNode onlyInTheWest = checkin(newId());
+      cluster.west().save(List.of(onlyInTheWest)).ok();
+      List<JsonNode> logNodes =
+          cluster
+              .file()
+              .path("nodes")
+              .valueStream()
+              .filter(node -> node.path("dc").asString().equals("west"))
+              .filter(node -> node.path("roles").toString().contains("log"))
+              .toList();
+      logNodes.forEach(node -> cluster.kill(node.path("name").asString()));
+      for (JsonNode node : logNodes) {
+        try (var files = Files.walk(Path.of(node.path("data_dir").asString()))) {
+          for (Path ballot : files.filter(file -> file.endsWith("raft/ballot")).toList()) {
+            byte[] bytes = Files.readAllBytes(ballot);
+            bytes[10] ^= 1;
+            Files.write(ballot, bytes);
+          }
+        }
+        Path folder = Path.of(node.path("data_dir").asString());
+        Shell.run("rm", "-rf", folder.resolve("control"), folder.resolve("new-cluster"))
+            .succeeded();
+      }
+      cluster.heal();
+
+      cluster
+          .command("refill", "--dc", "west")
+          .failed(1, "before-refill-", "ballot", "--trust-old-logs", "--accept-loss");
+      cluster.west().get(pathOf(onlyInTheWest)).is(503);
+      assertThat(cluster.command("refill", "--dc", "west", "--trust-old-logs").succeeded().out())
+          .contains("Trusting", "serves again")
+          .doesNotContain("Restarting");
+      cluster.west().get(pathOf(onlyInTheWest)).is(200);
+    }
+  }
+
   /** Leaves only the marker that {@code --new-cluster} writes. */
   private static void wipeAndMarkAsNew(Path folder) throws IOException {
     try (var entries = Files.list(folder)) {

@@ -1,0 +1,232 @@
+package feedshift.log;
+
+import feedshift.consensus.ClosedLog;
+import feedshift.consensus.RaftGroups;
+import feedshift.consensus.Retention;
+import feedshift.core.DcState;
+import feedshift.core.LogApi;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Disk;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One log that a refill has set aside. It gives the events that today's log may lack, in batches,
+ * and stops at whatever only an operator can decide. One thread reads at a time.
+ */
+final class OldLog {
+  private static final Logger LOG = LoggerFactory.getLogger(OldLog.class);
+
+  /** Sized events, and the entry that follows them, or {@link ClosedLog#END}. */
+  record Batch(byte[] events, long next) {}
+
+  /** The log may hold events that cannot be taken. */
+  static final class Obstacle extends RuntimeException {
+    private final boolean isOfOrigin;
+
+    Obstacle(String why, boolean isOfOrigin) {
+      super(why);
+      this.isOfOrigin = isOfOrigin;
+    }
+  }
+
+  private final Partition partition;
+  private final String name;
+
+  /** Whether today's log is proven to have all events up to a point. */
+  private final Predicate<LogPoint> isHeld;
+
+  private @Nullable ClosedLog log;
+  private boolean hasSearched;
+  private long next = 1;
+  private volatile LogApi.OldLog state;
+  private volatile boolean isTrusted;
+  private volatile boolean acceptsLoss;
+  private volatile boolean hasLoss;
+
+  OldLog(Partition partition, String name, Predicate<LogPoint> isHeld) {
+    this.partition = partition;
+    this.name = name;
+    this.isHeld = isHeld;
+    state = new LogApi.OldLog(name, "", false);
+  }
+
+  /** Safe on any thread. */
+  LogApi.OldLog state() {
+    return state;
+  }
+
+  /** Safe on any thread. */
+  void follow(LogApi.OldLogOrders orders) {
+    if (orders.trust().contains(name)) {
+      isTrusted = true;
+    }
+    if (orders.acceptLoss().contains(name)) {
+      acceptsLoss = true;
+    }
+  }
+
+  /** The next events, or none at the end. Throws if it cannot go on. */
+  Batch read(long lineage, Retention retention) {
+    try {
+      if (log == null) {
+        log = new ClosedLog(raftFolder(), retention);
+      }
+      if (!hasSearched) {
+        next = Math.max(next, firstUnsaved(log));
+        hasSearched = true;
+      }
+      Batch batch = batchFrom(log);
+      String doubt = batch.events().length == 0 || isTrusted ? null : doubtAboutOrigin(lineage);
+      if (doubt == null) {
+        return batch;
+      }
+      passOver(new Obstacle(doubt, true));
+    } catch (UncheckedIOException e) {
+      passOver(new Obstacle("it cannot be read: " + e.getMessage(), false));
+    }
+    return new Batch(new byte[0], ClosedLog.END);
+  }
+
+  /** Call when a batch is in today's log, but for some conflicts. */
+  void saved(Batch batch, long conflicts) {
+    if (conflicts > 0) {
+      passOver(
+          new Obstacle(
+              conflicts + " of its events reuse an identity that has two other contents", false));
+    }
+    next = batch.next();
+    state = new LogApi.OldLog(name, "", false);
+  }
+
+  /** Marks the folder, so that it is not read again before another refill. */
+  void finish() {
+    close();
+    OldLogFolders.markDone(partition.host().disk(), name, hasLoss);
+    if (!hasLoss) {
+      LOG.info("The events of {} are in the log, and that folder may be deleted", name);
+    }
+  }
+
+  /** Notes why it cannot go on. The next read starts afresh, in case the disk has been mended. */
+  void stuck(Throwable cause) {
+    close();
+    var now =
+        new LogApi.OldLog(
+            name,
+            String.valueOf(cause.getMessage()),
+            cause instanceof Obstacle obstacle && obstacle.isOfOrigin);
+    if (!now.equals(state)) {
+      LOG.warn(
+          "Partition {} answers nothing, because {} may hold saved events, but {}. Run: feedshift refill --dc {}",
+          partition.number(),
+          name,
+          now.obstacle(),
+          partition.home());
+    }
+    state = now;
+  }
+
+  private void passOver(Obstacle obstacle) {
+    if (!acceptsLoss) {
+      throw obstacle;
+    }
+    hasLoss = true;
+    LOG.warn("Events of {} are given up on an operator's word: {}", name, obstacle.getMessage());
+  }
+
+  private @Nullable String doubtAboutOrigin(long lineage) {
+    long own;
+    try {
+      own = RaftGroups.lineageIn(raftFolder());
+    } catch (UncheckedIOException e) {
+      return "its ballot, which says whose log it is, cannot be read: " + e.getMessage();
+    }
+    if (own == 0) {
+      return "its ballot, which says whose log it is, is damaged, missing or from release 0.1.0";
+    }
+    return DcState.areRelated(own, lineage)
+        ? null
+        : "its ballot says that it is of another cluster or data center";
+  }
+
+  /** It looks back in doubling steps, so the work depends on what is missing and not on the log. */
+  private long firstUnsaved(ClosedLog old) {
+    long held = 0;
+    long unheld = old.lastIndex() + 1;
+    for (long step = 1; held + 1 < unheld; step = Math.min(step * 2, unheld)) {
+      long probe = Math.max(unheld - step, (held + unheld) / 2);
+      LogEntry entry = firstBetween(old, probe, unheld);
+      if (entry != null && isHeld.test(entry.after())) {
+        held = entry.after().index();
+      } else if (entry != null && isHeld.test(entry.before())) {
+        return entry.after().index();
+      } else {
+        unheld = probe;
+      }
+    }
+    return held + 1;
+  }
+
+  private static @Nullable LogEntry firstBetween(ClosedLog old, long from, long to) {
+    for (long index = from; index < to; ) {
+      ClosedLog.Found found = old.read(index);
+      if (found.entry() != null) {
+        return new LogEntry(index, found.entry());
+      }
+      index = found.next();
+    }
+    return null;
+  }
+
+  /** It takes the mirrored stream too, since the other data center may have lost part of that. */
+  private Batch batchFrom(ClosedLog old) {
+    ByteWriter events = new ByteWriter();
+    long index = next;
+    while (index != ClosedLog.END) {
+      ClosedLog.Found found = old.read(index);
+      int before = events.size();
+      String flaw = found.flaw();
+      if (found.entry() != null && !addEvents(new LogEntry(index, found.entry()), events)) {
+        flaw = "it has events of another partition than " + partition.number();
+      }
+      if (before > 0 && (flaw != null || events.size() > MirrorApi.MIN_BYTES)) {
+        return new Batch(Arrays.copyOf(events.array(), before), index);
+      }
+      if (flaw != null) {
+        passOver(new Obstacle(flaw, false));
+      }
+      index = found.next();
+    }
+    return new Batch(events.toArray(), index);
+  }
+
+  /** Whether all of the entry's events are of this partition. Others are left out. */
+  private boolean addEvents(LogEntry entry, ByteWriter events) {
+    boolean[] areOwn = {true};
+    entry.forEach((event, _, _, verdict) -> {
+      if (partition.layout().partitionOf(event.actor()) != partition.number()) {
+        areOwn[0] = false;
+      } else if (verdict != LogEntry.REPEAT) {
+        events.putSized(event.array(), event.offset(), event.length());
+      }
+    });
+    return areOwn[0];
+  }
+
+  private Disk raftFolder() {
+    return partition.host().disk().folder(name).folder("raft");
+  }
+
+  private void close() {
+    if (log != null) {
+      log.close();
+      log = null;
+      hasSearched = false;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package feedshift.log;
+
+import feedshift.runtime.Disk;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The names of the folders that refills have set aside. A folder is marked by its name, since it
+ * may not be possible to write in it.
+ */
+public final class OldLogFolders {
+  private static final String NAME = "before-refill-\\w+-log-(\\d{1,9})";
+  private static final Pattern PENDING = Pattern.compile(NAME);
+  private static final Pattern DONE = Pattern.compile("(" + NAME + ")\\.(carried-over|given-up)");
+
+  private OldLogFolders() {}
+
+  /** The name that a refill gives to a Raft log's folder. */
+  public static String asideName(long lineage, String folder) {
+    return "before-refill-%x-%s".formatted(lineage, folder);
+  }
+
+  /** Has the folders of earlier refills read again, since their events may be lost once more. */
+  public static void unmarkAll(Disk disk) {
+    for (String name : disk.list()) {
+      Matcher done = DONE.matcher(name);
+      if (done.matches() && !disk.list().contains(done.group(1))) {
+        disk.rename(name, done.group(1));
+      }
+    }
+  }
+
+  /** The folders of these partitions whose events have yet to be saved again. */
+  static List<String> pending(Disk disk, IntPredicate partitions) {
+    return disk.list().stream()
+        .map(PENDING::matcher)
+        .filter(name -> name.matches() && partitions.test(Integer.parseInt(name.group(1))))
+        .map(Matcher::group)
+        .toList();
+  }
+
+  static void markDone(Disk disk, String name, boolean hasLoss) {
+    disk.rename(name, name + (hasLoss ? ".given-up" : ".carried-over"));
+    disk.sync();
+  }
+}

@@ -1,0 +1,243 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A refill with one log disk left neither skips nor outruns what that disk has. */
+class OldLogsTest {
+  private static final String COUNTERS = OF_AUTHOR + "/counters";
+  private static final int PER_ENTRY = 10;
+
+  private final SimWorld world = new SimWorld(11);
+  private final Cluster cluster = new Cluster(world, Shape.plain(1 << 20), new Diary(world));
+  private final App app = new App(cluster);
+  private final String log = "log-" + cluster.layout.partitionOf(AUTHOR);
+  private final String segment = "/raft/00000000000000000001.log";
+  private int spared = cluster.nodes(WEST, Role.LOG)[2];
+
+  /** Where the entries of the events that only the west has start and end. */
+  private long tailStart;
+
+  private long tailEnd;
+
+  enum Harm {
+    BALLOT_DAMAGED("ballot", 100),
+    BALLOT_GONE("ballot", 100),
+    BALLOT_UNREADABLE("Input/output error", 100),
+    RECORD_HEADER_DAMAGED("is damaged", 190),
+    ENTRY_DAMAGED("is damaged", 190),
+    LAST_ENTRY_DAMAGED("damaged or cut short", 190),
+    CUT_SHORT("damaged or cut short", 190),
+    SECTOR_UNREADABLE("Input/output error", 190),
+    FILE_UNREADABLE("Input/output error", 100);
+
+    final String cause;
+    final int photosLeft;
+
+    Harm(String cause, int photosLeft) {
+      this.cause = cause;
+      this.photosLeft = photosLeft;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatCannotBeReadIsNamedAndOnlyThatIsLost(Harm harm) {
+    refillWith(harm);
+    assertWestWaits();
+    assertThat(cluster.stuckOldLogs(WEST))
+        .singleElement()
+        .asString()
+        .contains(cluster.name(spared), log, harm.cause);
+
+    cluster.decideOnOldLogs(WEST, false);
+    assertPhotosInBoth(harm.photosLeft);
+    assertThat(disk().list()).anyMatch(name -> name.endsWith(log + ".given-up"));
+    app.save(WEST, app.photo(AUTHOR, 1000));
+    cluster.kill(spared);
+    cluster.start(spared);
+    assertPhotosInBoth(harm.photosLeft + 1);
+  }
+
+  @Test
+  void aLogWithADamagedBallotIsTakenOnceTrusted() {
+    refillWith(Harm.BALLOT_DAMAGED);
+    assertWestWaits();
+    cluster.decideOnOldLogs(WEST, true);
+    assertPhotosInBoth(200);
+  }
+
+  @Test
+  void aMendedDiskEndsTheWait() {
+    refillWith(Harm.SECTOR_UNREADABLE);
+    assertWestWaits();
+    disk().failReads(aside() + segment, 0, 0);
+    assertPhotosInBoth(200);
+  }
+
+  @Test
+  void aLaterRefillReadsWhatWasGivenUpAgain() {
+    refillWith(Harm.FILE_UNREADABLE);
+    assertWestWaits();
+    cluster.decideOnOldLogs(WEST, false);
+    assertPhotosInBoth(100);
+    disk().failReads(aside() + segment, 0, 0);
+    cluster.refill(WEST);
+    assertPhotosInBoth(200);
+  }
+
+  @Test
+  void damageToWhatTheOtherSideHasHoldsNothingUp() {
+    loseAllButOneLogDisk();
+    disk().damage(log + segment, tailStart - 100, 1);
+    startAndRefill();
+    assertPhotosInBoth(200);
+  }
+
+  /** The two empty replicas are a majority, and have nothing of their own to carry over. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noReadIsAnsweredBeforeTheOnlyDiskIsCarriedOver(int place) {
+    spared = cluster.nodes(WEST, Role.LOG)[place];
+    savePhotos(0, 100);
+    cluster.cutLink();
+    savePhotos(100, 100);
+    app.save(WEST, app.delete(AUTHOR, 5000, 0));
+    wipeAllButSpared();
+    world.setLoss((_, _, method) -> method.equals("restore"));
+    startAndRefill();
+    assertWestWaits();
+
+    app.watch(
+        WEST, OF_AUTHOR + "/posts/0", (reply, _) -> assertThat(reply.status()).isIn(0, 503, 410));
+    world.setLoss((_, _, _) -> false);
+    assertPhotosInBoth(200);
+  }
+
+  /** Once the partition is whole, a restarted replica needs the word of only one other. */
+  @Test
+  void aRefilledSideStillServesWithOneLogNodeDown() {
+    loseAllButOneLogDisk();
+    startAndRefill();
+    assertPhotosInBoth(200);
+    int[] logs = cluster.nodes(WEST, Role.LOG);
+    cluster.kill(logs[0]);
+    world.setLoss((from, to, method) -> from == logs[0] && to == logs[1] && method.equals("saved"));
+    cluster.start(logs[0]);
+    cluster.awaitReady(Duration.ofSeconds(10));
+    cluster.kill(logs[1]);
+    app.save(WEST, app.photo(AUTHOR, 1000));
+    assertThat(app.get(WEST, COUNTERS + "?viewer=" + AUTHOR).json().get("photos").asInt())
+        .isEqualTo(201);
+  }
+
+  /** A node must start on its disk to take the order, so read errors begin after that. */
+  private void refillWith(Harm harm) {
+    loseAllButOneLogDisk();
+    long middle = (tailStart + tailEnd) / 2 + 200;
+    switch (harm) {
+      case BALLOT_DAMAGED -> disk().damage(log + "/raft/ballot", 10, 1);
+      case BALLOT_GONE -> disk().folder(log).folder("raft").delete("ballot");
+      case RECORD_HEADER_DAMAGED -> disk().damage(log + segment, tailStart + 9, 1);
+      case ENTRY_DAMAGED -> disk().damage(log + segment, middle, 1);
+      case LAST_ENTRY_DAMAGED -> disk().damage(log + segment, tailEnd - 1, 1);
+      case CUT_SHORT -> {
+        try (var file = disk().folder(log).folder("raft").open(segment.substring(6))) {
+          file.truncate(tailEnd - 1);
+        }
+      }
+      default -> {}
+    }
+    startAndRefill();
+    world.runFor(Duration.ofMillis(10));
+    switch (harm) {
+      case BALLOT_UNREADABLE -> disk().failReads(aside() + "/raft/ballot", 0, 512);
+      case SECTOR_UNREADABLE -> disk().failReads(aside() + segment, tailEnd - 1, 1);
+      case FILE_UNREADABLE -> disk().failReads(aside() + segment, 0, tailEnd);
+      default -> {}
+    }
+  }
+
+  private void loseAllButOneLogDisk() {
+    savePhotos(0, 100);
+    cluster.cutLink();
+    tailStart = disk().size(log + segment);
+    savePhotos(100, 100);
+    tailEnd = disk().size(log + segment);
+    wipeAllButSpared();
+  }
+
+  private void wipeAllButSpared() {
+    world.runFor(Duration.ofMillis(100));
+    cluster.kill(cluster.nodes(WEST));
+    Arrays.stream(cluster.nodes(WEST))
+        .filter(node -> node != spared)
+        .forEach(node -> world.disk(node).wipe());
+    world.heal();
+  }
+
+  private void startAndRefill() {
+    cluster.start(cluster.nodes(WEST));
+    world.runFor(Duration.ofSeconds(2));
+    cluster.refill(WEST);
+  }
+
+  /** Each entry is longer than a sector. */
+  private void savePhotos(int from, int count) {
+    for (int id = from; id < from + count; id += PER_ENTRY) {
+      app.save(
+          WEST,
+          App.each(
+              id,
+              PER_ENTRY,
+              n -> app.photo(AUTHOR, n).replace("}", ",\"text\":\"" + "x".repeat(100) + "\"}")));
+    }
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void assertWestWaits() {
+    long end = world.nanoTime() + Duration.ofSeconds(15).toNanos();
+    while (world.nanoTime() < end) {
+      for (String path : List.of(COUNTERS, COUNTERS + "?viewer=" + AUTHOR, "/readyz")) {
+        Http.Reply reply = app.once(WEST, App.read(path));
+        assertThat(reply.status()).as(reply::text).isIn(0, 503);
+      }
+      world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(app.once(EAST, App.read(COUNTERS)).status()).isEqualTo(200);
+  }
+
+  private void assertPhotosInBoth(int photos) {
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(3));
+    for (Dc dc : Dc.values()) {
+      assertThat(app.counter(dc, OF_AUTHOR, "photos")).isEqualTo(photos);
+    }
+  }
+
+  private SimDisk disk() {
+    return world.disk(spared);
+  }
+
+  private String aside() {
+    return disk().list().stream()
+        .filter(name -> name.contains("-" + log))
+        .findFirst()
+        .orElseThrow();
+  }
+}

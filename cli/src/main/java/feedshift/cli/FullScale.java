@@ -1,12 +1,16 @@
 package feedshift.cli;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * What one data center needs for two billion feed entries, 300,000 events and 10,000 pages a
@@ -15,15 +19,22 @@ import java.util.Map;
 final class FullScale {
   private static final double ENTRIES = 2e9;
 
+  /** One row copy. */
   private static final double FEEDS_GIB = 47;
+
   private static final double CONTENT_GIB = 13;
-  static final double CONTENT_SHARE = CONTENT_GIB / (FEEDS_GIB + CONTENT_GIB);
+
+  /** The list store's live data, as {@code bench node} measures it. */
+  private static final double LIST_FEEDS_GIB = 54.1;
+
+  private static final double LIST_CONTENT_GIB = 15.8;
+  static final double CONTENT_SHARE = LIST_CONTENT_GIB / (LIST_FEEDS_GIB + LIST_CONTENT_GIB);
+
+  /** The list store must also hold ten minutes of traffic, in which the move is made. */
+  private static final double LIST_GROWTH = 1.21;
 
   /** A backfill's scratch files lie beside the copy. */
   private static final double PEAK_DISK_PER_DATA = 1.6;
-
-  /** The heap is four fifths of the machine, and works well until it is three quarters full. */
-  private static final double LIST_MEMORY_PER_DATA = 1 / 0.8 / 0.75;
 
   private static final double LOG_DISK_GIB = 200;
   private static final int ROW_COPIES = 3;
@@ -36,11 +47,12 @@ final class FullScale {
    * @param hasHubs whether the machines are so many that messages, not events, take their time
    */
   static double partOf(Role role, Machine machine, boolean hasHubs) {
-    double copy = FEEDS_GIB + CONTENT_GIB;
     double room =
         switch (role) {
-          case LIST -> room(role, machine) / copy;
-          case ROW -> room(role, machine) / (ROW_COPIES * copy);
+          case LIST ->
+              listGib(new ListBudget((long) Heaps.forList(machine) << 20))
+                  / (LIST_GROWTH * (LIST_FEEDS_GIB + LIST_CONTENT_GIB));
+          case ROW -> rowGib(machine) / (ROW_COPIES * (FEEDS_GIB + CONTENT_GIB));
           case LOG -> machine.diskGb() / LOG_DISK_GIB;
           case GATEWAY, CONTROL, HUB -> Double.MAX_VALUE;
         };
@@ -49,18 +61,26 @@ final class FullScale {
 
   /** How many feed entries, with the usual rest of the data, fill the first node of a store. */
   static double entriesThatFit(Layout layout, List<Machine> machines, Role store) {
-    Map<String, Double> held = new HashMap<>();
+    Map<Integer, Double> held = new HashMap<>();
     for (Dc dc : Dc.values()) {
       for (int shard = 0; shard < layout.shards(); shard++) {
         for (int node :
             store == Role.LIST ? layout.listNodes(dc, shard) : layout.rowNodes(dc, shard)) {
-          held.merge(layout.nameOf(node), size(layout.sharding(), shard), Double::sum);
+          held.merge(node, size(store, layout.sharding(), shard), Double::sum);
         }
       }
     }
-    return machines.stream()
-        .mapToDouble(
-            machine -> ENTRIES * room(store, machine) / held.getOrDefault(machine.name(), 0.0))
+    Map<String, Machine> byName =
+        machines.stream().collect(Collectors.toMap(Machine::name, machine -> machine));
+    return held.entrySet().stream()
+        .mapToDouble(load -> {
+          ClusterConfig.Node node = layout.node(load.getKey());
+          double room =
+              store == Role.LIST
+                  ? listGib(ListBudget.of(node))
+                  : rowGib(Objects.requireNonNull(byName.get(node.name())));
+          return ENTRIES * room / load.getValue();
+        })
         .min()
         .orElseThrow();
   }
@@ -76,17 +96,20 @@ final class FullScale {
     };
   }
 
-  /** How many GiB of shards a store node has room for. */
-  private static double room(Role store, Machine machine) {
-    return store == Role.LIST
-        ? machine.memoryMb() / 1024.0 / LIST_MEMORY_PER_DATA
-        : machine.diskGb() / PEAK_DISK_PER_DATA;
+  private static double listGib(ListBudget budget) {
+    return (double) budget.roomBytes() / (1 << 30);
   }
 
-  /** How many GiB one copy of a shard takes, in either store. */
-  private static double size(Sharding sharding, int shard) {
+  private static double rowGib(Machine machine) {
+    return machine.diskGb() / PEAK_DISK_PER_DATA;
+  }
+
+  /** How many GiB one copy of a shard takes. */
+  private static double size(Role store, Sharding sharding, int shard) {
+    double feeds = store == Role.LIST ? LIST_FEEDS_GIB : FEEDS_GIB;
+    double content = store == Role.LIST ? LIST_CONTENT_GIB : CONTENT_GIB;
     int withContent = sharding.isSplit() ? sharding.contentShards() : sharding.count();
-    return (sharding.holdsFeeds(shard) ? FEEDS_GIB / sharding.feedShards() : 0)
-        + (sharding.holdsContent(shard) ? CONTENT_GIB / withContent : 0);
+    return (sharding.holdsFeeds(shard) ? feeds / sharding.feedShards() : 0)
+        + (sharding.holdsContent(shard) ? content / withContent : 0);
   }
 }

@@ -4,9 +4,11 @@ import feedshift.core.Role;
 import java.util.List;
 import java.util.Map;
 
-/** How much of a machine's memory a node's heap gets. */
+/** How much of a machine's memory a node's {@code heap_mb} is. */
 final class Heaps {
   private static final int LIST_PERCENT = 85;
+  private static final int MOST_LIST_PERCENT = 95;
+  private static final int SYSTEM_MB = 768;
   private static final int USUAL_PERCENT = 45;
 
   private static final int BASE_MB = 512;
@@ -27,11 +29,16 @@ final class Heaps {
 
   private static int defaultFor(Role role, Machine machine) {
     return switch (role) {
-      case LIST -> share(machine, LIST_PERCENT);
+      case LIST -> forList(machine);
       case LOG, ROW, CONTROL ->
           Math.min(share(machine, USUAL_PERCENT), forWork(machine.memoryMb()));
       default -> share(machine, USUAL_PERCENT);
     };
+  }
+
+  /** Nearly all of a large machine, since what the system needs grows slowly with its size. */
+  static int forList(Machine machine) {
+    return Math.max(share(machine, LIST_PERCENT), share(machine, MOST_LIST_PERCENT) - SYSTEM_MB);
   }
 
   /** The heap of a node whose data is on disk. It holds only work in progress, at any data size. */

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +18,16 @@ final class JavaOptions implements Runnable {
 
   private static final int USUAL_HEAP_PERCENT = 85;
 
-  /** A list node's heap is mostly live data, and a collector that is short of room never rests. */
-  private static final int LIST_HEAP_PERCENT = 95;
+  /** A list node's heap can be smaller than this, which the pause-free collector would stall in. */
+  private static final int LEAST_PAUSE_FREE_HEAP_MB = 192;
 
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
   static List<String> of(Node node) {
+    if (node.roles().contains(Role.LIST)) {
+      int heapMb = (int) (ListBudget.of(node).heapBytes() >> 20);
+      return of(heapMb, node.heapMb() - heapMb, node.cores(), node.roles());
+    }
     // A cache that is sized by the machine is about as large as the heap, or larger.
     int cacheMb = node.hasCache() ? Objects.requireNonNullElse(node.cacheMb(), node.heapMb()) : 0;
     return of(node.heapMb(), cacheMb, node.cores(), node.roles());
@@ -37,19 +42,22 @@ final class JavaOptions implements Runnable {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The counters' mapped file can stall a safepoint behind a busy disk.
                 "-XX:+PerfDisableSharedMem"));
-    if (heapMb + cacheMb >= PAUSE_FREE_MB) {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
+    boolean isSmall = heapMb + cacheMb < PAUSE_FREE_MB;
+    if (isSmall) {
+      // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
+      options.add("-XX:TieredStopAtLevel=1");
+    } else {
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
+    }
+    if (!isSmall && (heapMb >= LEAST_PAUSE_FREE_HEAP_MB || !roles.contains(Role.LIST))) {
+      options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
-      int usual = roles.contains(Role.LIST) ? LIST_HEAP_PERCENT : USUAL_HEAP_PERCENT;
-      options.add("-XX:SoftMaxHeapSize=" + heapMb * usual / 100 + "m");
+      options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
     } else {
-      // Many small nodes share a few cores, which the optimizing compiler would take for minutes.
-      options.addAll(
-          List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMb / 3 + "m"));
-      if (roles.contains(Role.LIST) || roles.contains(Role.ROW)) {
-        // A store's data must fit the old generation, or every collection is a full one.
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms" + heapMb / 3 + "m"));
+      if (roles.contains(Role.ROW)) {
+        // A row store's runs must fit the old generation, or every collection is a full one.
         options.add("-XX:NewRatio=7");
       }
     }

@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import feedshift.core.Dc;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -191,6 +192,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                 .formatted(failed, json.path("requests").path(kind).asLong(0), kind));
       }
     }
+    listStoreNotes().forEach(note -> out.append("  ").append(note).append('\n'));
     Map<String, BitSet> alike = new LinkedHashMap<>();
     for (Shard shard : shards) {
       String line =
@@ -219,6 +221,31 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     addLine.accept("shards", "serving  epoch  state");
     alike.forEach((line, numbers) -> addLine.accept(ShardList.format(numbers), line));
     return out.toString();
+  }
+
+  private List<String> listStoreNotes() {
+    JsonNode lists = json.path("list_store");
+    List<String> notes = new ArrayList<>();
+    String refusal = Gateways.printable(lists.path("refusal").asString(""));
+    double fullness = lists.path("fullness").asDouble(0);
+    double kept = lists.path("kept_fullness").asDouble(0);
+    if (!refusal.isEmpty()) {
+      notes.add("WRITES ARE REFUSED: " + refusal);
+    } else if (fullness > 0 && fullness >= kept) {
+      notes.add("the list store is %d%% full".formatted((int) (100 * fullness)));
+    } else if (kept > 0) {
+      notes.add(
+          "the list store is %d%% full, and at 100%% gives up the copies of moved shards"
+              .formatted((int) (100 * kept)));
+    }
+    BitSet givenUp = new BitSet();
+    lists.path("given_up").forEach(shard -> givenUp.set(shard.asInt()));
+    if (!givenUp.isEmpty()) {
+      notes.add(
+          "NO WAY BACK for shards %s: their list copies do not fit"
+              .formatted(ShardList.format(givenUp)));
+    }
+    return notes;
   }
 
   private String latency(String field) {

@@ -36,7 +36,8 @@ final class ShardPlanner {
 
   /**
    * Splits the shards wherever a copy spans several nodes. Content gets about a quarter of them, so
-   * that they are a little smaller than the others, in a number that its nodes can share evenly.
+   * that they are a little smaller than the others, and nodes with as many shards have about as
+   * many bytes. The row nodes, which content keeps busiest, must be able to share them evenly.
    */
   static int contentShards(List<Machine> machines, @Nullable Integer shards, int rowCopies) {
     int listWidth = width(machines, Role.LIST, 1);
@@ -52,8 +53,8 @@ final class ShardPlanner {
     return evenest(
         Math.clamp((long) Math.ceil(all * FullScale.CONTENT_SHARE), 1, TEAM),
         Math.clamp(all / 3, 1, TEAM),
-        contentWidth(Role.LIST, listWidth),
-        contentWidth(Role.ROW, rowWidth));
+        1,
+        contentWidth(rowWidth));
   }
 
   /**
@@ -77,7 +78,7 @@ final class ShardPlanner {
           long teams = Math.round(share * nodes.size() / contentShards);
           withContent = Math.min(teams, Layout.MOST_COPIES) * contentShards;
         } else if (nodes.size() < (copies + 1) * TEAM) {
-          int width = contentWidth(store, Math.ceilDiv(nodes.size(), copies));
+          int width = contentWidth(Math.ceilDiv(nodes.size(), copies));
           withContent = (long) copies * Math.min(width, contentShards);
         }
         for (int i = 0; i < nodes.size(); i++) {
@@ -93,11 +94,10 @@ final class ShardPlanner {
 
   /**
    * How many nodes of a team take content. Fewer would spare a page calls, but content is about
-   * half of a row node's work, and needs the caches of two 4-core machines at full scale. A list
-   * team is sized by its memory, and so has cores to spare.
+   * half of a store's work, and every page waits for the busiest of them.
    */
-  private static int contentWidth(Role store, int width) {
-    return store == Role.LIST ? Math.max(1, Math.round(width / 4f)) : Math.ceilDiv(width, 2);
+  private static int contentWidth(int width) {
+    return Math.ceilDiv(width, 2);
   }
 
   /** All shards. Content's come on top where it has nodes of its own. */

@@ -7,6 +7,7 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ class DeployPlannerTest {
     hosts.addAll(Plans.hosts(6, 2));
     List<ClusterConfig.Node> nodes = Plans.plan(hosts).nodes();
     assertThat(nodes.getFirst().roles()).containsExactly(Role.LIST);
-    assertThat(nodes.getFirst().heapMb()).isEqualTo(85 * 1024);
+    assertThat(nodes.getFirst().heapMb()).isEqualTo(95 * 1024 - 768);
     assertThat(nodes.get(1).roles()).contains(Role.ROW);
     assertThat(nodes.get(1).heapMb()).isEqualTo(512 + 8192 / 6);
     assertThat(nodes.get(1).port()).isEqualTo(nodes.getFirst().port() + 1);
@@ -118,7 +119,7 @@ class DeployPlannerTest {
                 3L));
     assertThat(config.sharding()).isEqualTo(new Sharding(24, 6));
     Layout layout = new Layout(config);
-    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isEqualTo(4);
     assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isEqualTo(2);
     for (Role store : List.of(Role.LIST, Role.ROW)) {
       assertThat(FullScale.entriesThatFit(layout, Machine.parse("hosts", hosts), store))
@@ -133,7 +134,8 @@ class DeployPlannerTest {
     int lists = layout.nodes(Dc.EAST, Role.LIST).length;
     int rows = layout.nodes(Dc.EAST, Role.ROW).length;
     assertThat(layout.sharding().isSplit()).isEqualTo(lists > 1 || rows > 3);
-    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isLessThanOrEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s)))
+        .isLessThanOrEqualTo(Math.ceilDiv(lists, 2));
     assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isLessThanOrEqualTo(2);
     Layout unsplit = new Layout(Plans.plan(Plans.hosts(perDc, 4), 0));
     List<Machine> machines = Machine.parse("hosts", Plans.hosts(perDc, 4));
@@ -141,6 +143,36 @@ class DeployPlannerTest {
       assertThat(FullScale.entriesThatFit(layout, machines, store))
           .isGreaterThan(0.9 * FullScale.entriesThatFit(unsplit, machines, store));
     }
+  }
+
+  /** Release 0.3.0 promised 2,451M entries on eight such nodes, and was full at about 2,200M. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 10})
+  void eightToTenListMachinesHoldTheFullScaleAndTenMinutesOfItsTraffic(int lists) {
+    List<String> hosts = new ArrayList<>();
+    for (Dc dc : Dc.values()) {
+      Map.of("4 list", lists, "3 row", 15, "3 log", 11, "4 gateway", 6, "1 control", 3)
+          .forEach((kind, count) ->
+              IntStream.range(0, count)
+                  .forEach(i -> hosts.add(dc + kind.substring(2) + i + " " + dc + " " + kind)));
+    }
+    Layout layout = new Layout(Plans.plan(hosts));
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isGreaterThanOrEqualTo(3);
+
+    // As bench node has measured them, after 210 s of traffic.
+    double measuredEntries = 2e9 + 210 * 680e3;
+    double feedBytes = 24 * 2586e6 / layout.sharding().feedShards();
+    double contentBytes = 8 * 2236e6 / layout.sharding().contentShards();
+    double[] held = new double[layout.config().nodes().size()];
+    for (int shard = 0; shard < layout.shards(); shard++) {
+      held[layout.listNodes(Dc.EAST, shard)[0]] +=
+          layout.sharding().holdsFeeds(shard) ? feedBytes : contentBytes;
+    }
+    long room = ListBudget.of(layout.node(layout.nodes(Dc.EAST, Role.LIST)[0])).roomBytes();
+    double fitting = measuredEntries * room / Arrays.stream(held).max().orElseThrow();
+    assertThat(FullScale.entriesThatFit(layout, Machine.parse("hosts", hosts), Role.LIST))
+        .isBetween(0.97 * fitting, fitting)
+        .isGreaterThan(2e9 + 600 * 680e3);
   }
 
   @Test

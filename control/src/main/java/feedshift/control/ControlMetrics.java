@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.core.ControlApi.ListUsage;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Cut;
@@ -7,6 +8,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The control role's gauges. Those about the move and the stores are 0 except on the leader. */
@@ -18,6 +20,9 @@ final class ControlMetrics {
   private final Gauge pace;
   private final Gauge mirrorBacklog;
   private final Gauge listFullness;
+  private final Gauge keptFullness;
+  private final Gauge givenUp;
+  private final Gauge refusing;
   private final Gauge shards;
   private final Gauge visibleLag;
   private final Gauge troubled;
@@ -34,7 +39,20 @@ final class ControlMetrics {
         gauge("mirror_backlog_events", "The other data center's events that wait for a cut")
             .register(registry);
     listFullness =
-        gauge("list_fullness", "The share of its heap that the fullest list node's data takes")
+        gauge(
+                "list_fullness",
+                "The share of its room that the fullest list node's serving copies take")
+            .register(registry);
+    keptFullness =
+        gauge(
+                "list_kept_fullness",
+                "The same for all copies, on nodes that keep one of a moved shard")
+            .register(registry);
+    givenUp =
+        gauge("list_copies_given_up", "Shards on the row store whose list copy does not fit")
+            .register(registry);
+    refusing =
+        gauge("list_full", "1 while writes are refused since a list store is full")
             .register(registry);
     visibleLag =
         gauge("visible_lag_seconds", "How long the oldest committed cut has waited to be visible")
@@ -57,7 +75,8 @@ final class ControlMetrics {
     visibleCut.set(visible == null ? -1 : (double) visible.number());
     if (!leads) {
       troubled.clear();
-      List.of(lag, visibleLag, pace, mirrorBacklog, listFullness).forEach(gauge -> gauge.set(0));
+      List.of(lag, visibleLag, pace, mirrorBacklog, listFullness, keptFullness, givenUp, refusing)
+          .forEach(gauge -> gauge.set(0));
       shards.clear();
     }
   }
@@ -66,15 +85,16 @@ final class ControlMetrics {
     lag.set(status.lagMillis() / 1000.0);
     pace.set(status.pace());
     mirrorBacklog.set((double) backlog);
+    ListUsage lists = Objects.requireNonNull(status.lists());
+    listFullness.set(lists.fullness());
+    keptFullness.set(lists.keptFullness());
+    givenUp.set(lists.givenUp().length);
+    refusing.set(status.gate().noRoom().isEmpty() ? 0 : 1);
 
     for (ShardState state : ShardState.values()) {
       long count = status.shards().stream().filter(shard -> shard.state() == state).count();
       shards.labelValues(state.name().toLowerCase(Locale.ROOT)).set((double) count);
     }
-  }
-
-  void showListFullness(double share) {
-    listFullness.set(share);
   }
 
   void show(Health health) {

@@ -232,7 +232,7 @@ final class Controller {
     refresh(now);
     BackgroundPace.Work work = work();
     flow.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore));
-    flow.listMemory().update(fleet.listNodes(ledger, flow.isInTouch()));
+    flow.listMemory().update(fleet.listNodes(ledger), fleet.hasHeardAll());
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
         fleet.hasHeardAll()
@@ -330,7 +330,17 @@ final class Controller {
         flow.writeGate(),
         outcomes,
         ledger.audit().latest(),
-        wallMillis);
+        wallMillis,
+        listUsage());
+  }
+
+  private ControlApi.ListUsage listUsage() {
+    return new ControlApi.ListUsage(
+        flow.listMemory().fullness(),
+        flow.listMemory().keptFullness(),
+        IntStream.range(0, waitsFor.length)
+            .filter(n -> ledger.shard(n).isOnRowStore() && (fleet.lackingRoom(n) & Shard.LIST) != 0)
+            .toArray());
   }
 
   Health health(Cut visible, long now) {

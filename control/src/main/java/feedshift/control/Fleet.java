@@ -5,7 +5,7 @@ import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.ControlApi.StoreReport;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
-import feedshift.core.ListHeap;
+import feedshift.core.ListBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -50,12 +50,6 @@ final class Fleet {
     final int bit;
     @Nullable CopyReport report;
     long recoversUntil = Long.MIN_VALUE;
-
-    /** A serving list copy's size when it was last whole, which a rebuild will come to again. */
-    long wholeBytes;
-
-    /** The same when it last had all of the other side's events, or -1. */
-    long sharedBytes = -1;
 
     Copy(Member member, int bit) {
       this.member = member;
@@ -138,8 +132,6 @@ final class Fleet {
       if (known.member == member) {
         copy.report = known.report;
         copy.recoversUntil = known.recoversUntil;
-        copy.wholeBytes = known.wholeBytes;
-        copy.sharedBytes = known.sharedBytes;
       }
     }
     member.copies.add(copy);
@@ -359,44 +351,24 @@ final class Fleet {
     return Arrays.stream(copies[shard]).map(Copy::shortage).filter(why -> !why.isEmpty());
   }
 
-  /**
-   * The list nodes that have a set heap, by the copies that serve. A node gives up the others.
-   *
-   * @param isInTouch whether the other side's events are arriving as they are saved
-   */
-  List<ListMemory.Node> listNodes(Ledger ledger, boolean isInTouch) {
-    Map<Member, List<Copy>> serving = new LinkedHashMap<>();
+  /** The list nodes that have a set size, as they last reported. */
+  List<ListMemory.Node> listNodes(Ledger ledger) {
+    Map<Member, ListMemory.Node> nodes = new LinkedHashMap<>();
     for (int shard = 0; shard < copies.length; shard++) {
       for (Copy copy : among(shard, Shard.LIST).toList()) {
-        if (ledger.shard(shard).isOnRowStore()) {
-          copy.wholeBytes = 0;
-          copy.sharedBytes = -1;
-        } else if (copy.report != null && layout.node(copy.member.node).heapMb() > 0) {
-          serving.computeIfAbsent(copy.member, _ -> new ArrayList<>()).add(copy);
-          boolean isWhole = copy.applied() >= 0;
-          copy.wholeBytes = Math.max(copy.report.bytes(), isWhole ? 0 : copy.wholeBytes);
-          if (isWhole && (isInTouch || copy.sharedBytes < 0)) {
-            copy.sharedBytes = copy.wholeBytes;
-          }
+        Member member = copy.member;
+        if (copy.report != null && layout.node(member.node).heapMb() > 0) {
+          ListMemory.Node node =
+              ListMemory.Node.of(
+                  layout.nameOf(member.node),
+                  new ListBudget(member.heapBytes),
+                  copy.report,
+                  !ledger.shard(shard).isOnRowStore());
+          nodes.merge(member, node, ListMemory.Node::plus);
         }
       }
     }
-    List<ListMemory.Node> nodes = new ArrayList<>();
-    serving.forEach((member, held) -> {
-      long bytes = held.stream().mapToLong(copy -> copy.wholeBytes).sum();
-      long unshared =
-          held.stream()
-              .filter(copy -> copy.sharedBytes >= 0)
-              .mapToLong(copy -> copy.wholeBytes - copy.sharedBytes)
-              .sum();
-      nodes.add(
-          new ListMemory.Node(
-              layout.nameOf(member.node),
-              ListHeap.fullness(bytes, member.heapBytes),
-              ListHeap.fullness(bytes + Math.max(0, unshared), member.heapBytes),
-              held.stream().anyMatch(Copy::lacksRoom)));
-    });
-    return nodes;
+    return List.copyOf(nodes.values());
   }
 
   private boolean isReporting(Member member) {

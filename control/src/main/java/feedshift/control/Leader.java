@@ -129,7 +129,7 @@ final class Leader {
 
   void endThrottlePeriod(ControlMetrics metrics) {
     controller.endThrottlePeriod(now());
-    announceListMemory(metrics);
+    announceListMemory();
     Cut held = publisher.held();
     if (held != null) {
       metrics.show(status(held), controller.planner().backlog());
@@ -158,10 +158,11 @@ final class Leader {
     flow.heardRemoteLag(trailing.millis());
   }
 
-  private void announceListMemory(ControlMetrics metrics) {
+  private void announceListMemory() {
     ListMemory memory = flow.listMemory();
-    metrics.showListFullness(memory.fullness());
-    tellRemote(PeerApi.ROOM, new PeerApi.Room(memory.noRoomHere()));
+    if (memory.isKnown()) {
+      tellRemote(PeerApi.ROOM, new PeerApi.Room(memory.noRoomHere()));
+    }
     String warning = memory.warning();
     if (now() - warnedAt > WARNING_GAP_MILLIS) {
       warnings.clear();
@@ -274,7 +275,8 @@ final class Leader {
         visible,
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
         flow.background().pace(),
-        flow.background().isInForce());
+        flow.background().isInForce(),
+        flow.isInTouch());
   }
 
   private void requireHeld() {

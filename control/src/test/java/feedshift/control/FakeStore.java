@@ -30,6 +30,7 @@ final class FakeStore {
   final int node;
   long freeDisk = 1L << 40;
   long copyBytes;
+  long expectedBytes;
   long heapBytes = Long.MAX_VALUE;
   long replayMillis = REPLAY_MILLIS;
   boolean holdsDigests;
@@ -97,7 +98,8 @@ final class FakeStore {
                 copyBytes,
                 copy.vouched || isList,
                 new byte[] {(byte) sources, (byte) sources},
-                shard == lackingShard ? "memory is short" : "")));
+                shard == lackingShard ? "memory is short" : "",
+                expectedBytes)));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0);
   }
 

@@ -9,6 +9,7 @@ import feedshift.control.flow.ListMemory;
 import feedshift.core.EventType;
 import feedshift.core.FlowApi;
 import feedshift.core.FlowApi.Load;
+import feedshift.core.ListBudget;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,14 +144,13 @@ class FlowControlTest {
   void anImportSlowsBeforeItOverfillsAListNode() {
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
     long free = east.flow.paceBulk(held).nanosPerUnit()[0];
-    ListMemory memory = east.flow.listMemory();
 
-    for (double fullness : new double[] {0.52, 0.55, 0.58, 0.61}) {
-      memory.update(List.of(new ListMemory.Node("list", fullness, fullness, false)));
+    for (double fullness : new double[] {0.74, 0.78, 0.83, 0.87}) {
+      fill(fullness, false);
     }
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isGreaterThan(40 * free);
 
-    memory.update(List.of(new ListMemory.Node("list", 0.61, 0.61, false)));
+    fill(0.87, false);
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
   }
 
@@ -159,17 +159,25 @@ class FlowControlTest {
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
     long free = east.flow.paceBulk(held).nanosPerUnit()[0];
 
-    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.71, 0.71, false)));
+    fill(1.01, false);
     assertThat(Stream.of(EventType.values()).filter(east.flow.writeGate()::hasRoomFor))
         .containsExactlyInAnyOrder(EventType.DELETE, EventType.UNFOLLOW);
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
 
-    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.8, 0.8, false)));
+    fill(1.06, false);
     assertThat(EventType.values()).noneMatch(east.flow.writeGate()::hasRoomFor);
 
-    east.flow.listMemory().update(List.of(new ListMemory.Node("list", 0.8, 0.8, true)));
+    fill(1.06, true);
     assertThat(east.flow.writeGate().hasRoomFor(EventType.DELETE)).isTrue();
     assertThat(east.flow.writeGate().hasRoomFor(EventType.LIKE)).isFalse();
+  }
+
+  private void fill(double fullness, boolean lacksRoom) {
+    ListBudget budget = new ListBudget(4L << 30);
+    long bytes = (long) (fullness * budget.roomBytes());
+    east.flow
+        .listMemory()
+        .update(List.of(new ListMemory.Node("list", budget, bytes, bytes, 0, lacksRoom)), true);
   }
 
   @Test

@@ -54,6 +54,7 @@ final class FlowModel {
     Side(Dc dc) {
       this.dc = dc;
       flow = new FlowControl(Layouts.SMALL, dc, 0);
+      flow.listMemory().update(List.of(), true);
       planner = new CutPlanner(Layouts.SMALL, dc, Cut.first(Layouts.SMALL), flow, 0);
     }
 

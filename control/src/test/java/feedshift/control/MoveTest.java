@@ -12,6 +12,7 @@ import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardGoal;
 import feedshift.core.ControlApi.ShardState;
+import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -219,26 +220,32 @@ class MoveTest {
     assertThat(done.shard(2).live()).containsExactly(ROW_A, ROW_B, ROW_C);
   }
 
+  /** Gives the list node 4 GiB, and returns a hundredth of each shard's room. */
+  private long sizeListNode() {
+    bench.store(LIST).heapBytes = 4L << 30;
+    return new ListBudget(4L << 30).roomBytes() / 100 / Layouts.SHARDS;
+  }
+
   @Test
   void aFullListStoreRefusesGrowthUntilTheMoveMakesRoom() {
     FakeStore list = bench.store(LIST);
-    long percent = (40L << 20) / Layouts.SHARDS;
-    list.heapBytes = 100 * percent * Layouts.SHARDS;
-    list.copyBytes = 65 * percent;
-    runInTouch(500);
+    long percent = sizeListNode();
+    list.copyBytes = 99 * percent;
+    bench.run(500);
     assertThat(bench.controller.flow().listMemory().warning()).contains("nearly full");
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
-    list.copyBytes = 72 * percent;
-    runInTouch(500);
+    list.copyBytes = 101 * percent;
+    bench.run(500);
     assertThat(bench.status().gate().noRoom()).contains("list store is full", "migrate start");
+    assertThat(bench.status().lists().fullness()).isBetween(1.0, 1.02);
 
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
-    list.copyBytes = 80 * percent;
+    list.copyBytes = 110 * percent;
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
@@ -249,31 +256,36 @@ class MoveTest {
   }
 
   @Test
-  void aPartedSideTakesOnlyHalfOfTheRoomThatWasLeft() {
-    FakeStore list = bench.store(LIST);
-    long percent = (40L << 20) / Layouts.SHARDS;
-    list.heapBytes = 100 * percent * Layouts.SHARDS;
-    list.copyBytes = 30 * percent;
-    runInTouch(500);
-    bench.run(2000);
+  void aWarningComesBeforeTheWayBackIsGivenUp() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.store(LIST).copyBytes = 90 * sizeListNode();
+    bench.run(500);
+    assertThat(bench.controller.flow().listMemory().warning()).contains("a rollback needs");
+    assertThat(bench.status().lists().keptFullness()).isBetween(0.89, 0.9);
+    assertThat(bench.status().lists().givenUp()).isEmpty();
 
-    list.copyBytes = 49 * percent;
+    bench.store(LIST).lackingShard = 1;
+    bench.run(500);
+    assertThat(bench.status().lists().givenUp()).containsExactly(1);
+  }
+
+  @Test
+  void roomThatANodeKeepsForTheOtherSideCountsAsTaken() {
+    FakeStore list = bench.store(LIST);
+    long percent = sizeListNode();
+    list.copyBytes = 70 * percent;
+    list.expectedBytes = 99 * percent;
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
 
-    list.copyBytes = 51 * percent;
+    list.expectedBytes = 101 * percent;
     bench.run(500);
     assertThat(bench.status().gate().noRoom()).contains("keeps room for what the other");
 
-    runInTouch(500);
+    list.expectedBytes = list.copyBytes;
+    bench.run(500);
     assertThat(bench.status().gate().noRoom()).isEmpty();
-  }
-
-  private void runInTouch(int millis) {
-    for (int left = millis; left > 0; left -= 100) {
-      bench.controller.flow().heardRemote();
-      bench.run(100);
-    }
   }
 
   @Test

@@ -69,7 +69,7 @@ public final class ControlApi {
    *
    * @param knownCut the newest cut that it has been told of, or -1
    * @param knownPlan the version of the plan that it follows, or -1
-   * @param heapBytes the most heap that it may use
+   * @param heapBytes the most heap that it may use; for a list node, all of its {@link ListBudget}
    * @param lineage the history that its copies are of; see {@link DcState#requireLineage}
    */
   public record StoreReport(
@@ -88,11 +88,13 @@ public final class ControlApi {
    * @param digestCut the plan's {@code verifyCut} once the copy has dealt with it, else 0
    * @param digest its content's digest at that cut; empty if it did not hold that cut
    * @param entries its home-feed entries, counted with the digest
-   * @param bytes the memory and disk that it takes
+   * @param bytes a row copy's memory and disk, or a list copy's live data
    * @param isVouched false for a row copy that has passed no verification since it was built
    * @param sources for each partition, a bit for each log replica that its replay may have read
    *     from; empty if that is not known
    * @param shortage what a lack of memory or disk keeps it from, or empty
+   * @param expectedBytes what a serving list copy will take once it is rebuilt, and the other data
+   *     center's events have come; else 0
    */
   public record CopyReport(
       int shard,
@@ -104,7 +106,8 @@ public final class ControlApi {
       long bytes,
       boolean isVouched,
       byte[] sources,
-      String shortage) {}
+      String shortage,
+      long expectedBytes) {}
 
   /**
    * News for a store node.
@@ -114,9 +117,15 @@ public final class ControlApi {
    * @param plan left out if it is {@code knownPlan}
    * @param pace the share of its time, above 0 and up to 1, that a background thread may work
    * @param isThrottled whether the node should go slower still if its machine is busy
+   * @param isInTouch whether the other data center's events are known to arrive as they are saved
    */
   public record StoreOrders(
-      List<Cut> cuts, long visibleCut, @Nullable Plan plan, double pace, boolean isThrottled) {}
+      List<Cut> cuts,
+      long visibleCut,
+      @Nullable Plan plan,
+      double pace,
+      boolean isThrottled,
+      boolean isInTouch) {}
 
   /** Which copies should exist. A node follows the plan with the highest version it has seen. */
   public record Plan(long version, List<ShardPlan> shards) {}
@@ -302,6 +311,7 @@ public final class ControlApi {
    * @param outcomes the sum of what the gateways have reported to this leader
    * @param audit the latest commands, oldest first
    * @param wallMillis the leader's clock, or 0 from a release that does not tell it
+   * @param lists null from a release that does not tell it
    */
   public record Status(
       long version,
@@ -316,7 +326,18 @@ public final class ControlApi {
       FlowApi.WriteGate gate,
       Outcomes outcomes,
       List<AuditEntry> audit,
-      long wallMillis) {}
+      long wallMillis,
+      @Nullable ListUsage lists) {}
+
+  /**
+   * How full the fullest list node is, as a share of its room.
+   *
+   * @param fullness by the copies that serve. At 1, writes are refused
+   * @param keptFullness by all copies, among the nodes that keep one of a moved shard. At 1, such a
+   *     copy is given up
+   * @param givenUp the shards on the row store whose list copy does not fit
+   */
+  public record ListUsage(double fullness, double keptFullness, int[] givenUp) {}
 
   /** Records an operator's wish, and answers once it is committed. */
   public static final Method<Command, Status> COMMAND =

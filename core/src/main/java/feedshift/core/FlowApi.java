@@ -66,12 +66,15 @@ public final class FlowApi {
    * @param largestLiveNanos a live write that is assumed to take longer than this must wait
    * @param noRoom why all events but deletes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
+   * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room
+   *     stands
    */
-  public record WriteGate(long largestLiveNanos, String noRoom, boolean refusesDeletes) {
+  public record WriteGate(
+      long largestLiveNanos, String noRoom, boolean refusesDeletes, boolean isRoomUnknown) {
     public static final WriteGate OPEN = new WriteGate(LARGEST_LIVE_NANOS, "");
 
     public WriteGate(long largestLiveNanos, String noRoom) {
-      this(largestLiveNanos, noRoom, false);
+      this(largestLiveNanos, noRoom, false, false);
     }
 
     /** Any event may take memory, but those that mostly free it are refused last. */

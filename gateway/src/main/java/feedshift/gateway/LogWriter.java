@@ -114,8 +114,7 @@ final class LogWriter {
 
   /** Memory does not come back by itself, so control's last word on it stands. */
   private @Nullable Problem noRoomFor(EventBatch batch) {
-    StatusBoard.Seen seen = status.latest();
-    FlowApi.WriteGate gate = seen == null ? FlowApi.WriteGate.OPEN : seen.status().gate();
+    FlowApi.WriteGate gate = status.lastWordOnRoom();
     return gate.noRoom().isEmpty() || batch.types().stream().allMatch(gate::hasRoomFor)
         ? null
         : new Problem(503, gate.noRoom());

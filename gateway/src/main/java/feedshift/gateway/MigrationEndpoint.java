@@ -157,11 +157,25 @@ final class MigrationEndpoint {
     json.name("visible_events").number(status.visible().events());
     json.name("page_p99_ms").decimal(status.pageP99Micros() / 1000.0);
     json.name("ack_p99_ms").decimal(status.ackP99Micros() / 1000.0);
+    writeListStore(json, status);
     json.name("requests").beginObject();
     HistoryEndpoint.write(json, node.status().history().recent(node.host().wallMillis()));
     json.endObject().name("audit").beginArray();
     status.audit().forEach(entry -> AuditEndpoint.write(json, entry));
     exchange.send(Response.json(code, json.endArray().endObject()));
+  }
+
+  private void writeListStore(JsonOut json, Status status) {
+    json.name("list_store").beginObject();
+    json.name("refusal").string(node.status().lastWordOnRoom().noRoom());
+    ControlApi.ListUsage lists = status.lists();
+    if (lists != null) {
+      json.name("fullness").decimal(lists.fullness());
+      json.name("kept_fullness").decimal(lists.keptFullness()).name("given_up").beginArray();
+      Arrays.stream(lists.givenUp()).forEach(json::number);
+      json.endArray();
+    }
+    json.endObject();
   }
 
   private void writeShard(JsonOut json, int shard, ControlApi.ShardStatus status) {

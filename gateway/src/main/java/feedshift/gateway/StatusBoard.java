@@ -5,6 +5,7 @@ import feedshift.core.ControlApi.AuditPage;
 import feedshift.core.ControlApi.AuditQuery;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Dc;
+import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.admin.History;
@@ -44,6 +45,7 @@ final class StatusBoard {
   private final LeaderFinder finder;
   private final History history = new History();
   private volatile @Nullable Seen latest;
+  private volatile FlowApi.WriteGate lastWordOnRoom = FlowApi.WriteGate.OPEN;
   private volatile StoreRoutes routes;
   private volatile Route control;
 
@@ -65,6 +67,10 @@ final class StatusBoard {
 
   @Nullable Seen latest() {
     return latest;
+  }
+
+  FlowApi.WriteGate lastWordOnRoom() {
+    return lastWordOnRoom;
   }
 
   /** The time by this node's clock or by that of control's leader, whichever is behind. */
@@ -212,6 +218,9 @@ final class StatusBoard {
       routes = new StoreRoutes(layout, dc, status);
     }
     latest = new Seen(status, host.nanoTime());
+    if (!status.gate().isRoomUnknown()) {
+      lastWordOnRoom = status.gate();
+    }
     history.add(status, host.wallMillis());
   }
 

@@ -202,7 +202,8 @@ final class FakeCluster {
         gate,
         outcomes,
         List.of(),
-        0);
+        0,
+        null);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -99,6 +99,16 @@ class WriteFlowTest {
         .isEqualTo(200);
   }
 
+  @Test
+  void theLastWordOnRoomStandsUntilANewLeaderHasHeardTheListNodes() {
+    shut(new WriteGate(FlowApi.LARGEST_LIVE_NANOS, "move to the row store"));
+    shut(new WriteGate(FlowApi.LARGEST_LIVE_NANOS, "", false, true));
+    assertThat(sim.write(checkin(1, 1)).status()).isEqualTo(503);
+
+    shut(WriteGate.OPEN);
+    assertThat(sim.write(checkin(1, 1)).status()).isEqualTo(200);
+  }
+
   private void shut(WriteGate gate) {
     cluster.gate = gate;
     sim.world.runFor(Duration.ofMillis(500));

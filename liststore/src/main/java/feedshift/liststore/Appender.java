@@ -2,14 +2,14 @@ package feedshift.liststore;
 
 import feedshift.engine.Table;
 import feedshift.engine.Touches;
-import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Bytes;
 import feedshift.views.feeds.Chunk;
-import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 
-/** Gives keys their new blocks. A row's links grow with their age, so a row has only a few. */
+/**
+ * Gives keys their new blocks. A row's links grow with their age, so a row has only a few. Joining
+ * them makes garbage, and is put off while there is no room for that.
+ */
 final class Appender {
   /** New cells join a row's newest link while that is no longer than this. */
   private static final int SHORT_LINK_BYTES = 256;
@@ -17,152 +17,182 @@ final class Appender {
   /** Otherwise links are joined until the next is this many times as long as their sum. */
   private static final int GROWTH = 3;
 
-  private static final int MOST_KEPT_BUFFER_BYTES = 64 << 10;
+  private static final long MOST_LINK_BYTES = 1 << 30;
 
-  private final Lists[] tables;
-  private final ObjIntConsumer<Lists> onReplaced;
-  private final ObjLongConsumer<Lists> onMarkers;
-  private final Parts parts = new Parts();
-  private final Link.Writer link = new Link.Writer();
-  private final ByteReader older = new ByteReader();
-  private final ByteReader newer = new ByteReader();
-  private final ByteWriter buffer = new ByteWriter();
-  private final int[] starts = new int[Touches.BATCH];
+  private final Blocks blocks;
+  private final Index[] tables;
+  private final ObjLongConsumer<Index> onMarkers;
+  private final Parts parts;
+  private final BlockWriter writer;
+  private final Content older;
+  private final Content newer;
+  private final Chunk chunk = new Chunk();
+  private final ByteWriter sum = new ByteWriter();
+  private final int[] added = new int[Touches.BATCH];
+  private final Index[] indexes = new Index[Touches.BATCH];
   private final long[] hashes = new long[Touches.BATCH];
+  private long voids;
 
-  /**
-   * Writes to the tables.
-   *
-   * @param onReplaced gets each block that the newest content no longer needs
-   * @param onMarkers gets each feed that is given markers, which may void any of its entries
-   */
-  Appender(Lists[] tables, ObjIntConsumer<Lists> onReplaced, ObjLongConsumer<Lists> onMarkers) {
+  /** {@code onMarkers} gets each feed that is given markers, which may void any of its entries. */
+  Appender(Blocks blocks, Index[] tables, ObjLongConsumer<Index> onMarkers) {
+    this.blocks = blocks;
     this.tables = tables;
-    this.onReplaced = onReplaced;
     this.onMarkers = onMarkers;
+    parts = new Parts(blocks);
+    writer = new BlockWriter(blocks, tables[0].table);
+    older = new Content(blocks);
+    newer = new Content(blocks);
   }
 
-  /** Adds a piece of a {@link Batch}. */
-  void append(ByteWriter piece, long version) {
-    byte[] in = piece.array();
-    for (int at = 0; at < piece.size(); ) {
-      int count = 0;
-      for (; at < piece.size() && count < starts.length; count++) {
-        starts[count] = at;
-        hashes[count] =
-            tables[in[at]].hash(
-                Bytes.getLong(in, at + Batch.ROW), Bytes.getLong(in, at + Batch.COLUMN));
-        at += Batch.HEAD_BYTES + (Bytes.getInt(in, at + Batch.SIZE) >>> 1);
+  /** The sum of all feeds' {@link Blocks#voids}. */
+  long voids() {
+    return voids;
+  }
+
+  void append(Batch batch, long version) {
+    int count;
+    do {
+      count = 0;
+      for (int block; count < added.length && (block = batch.poll()) != 0; count++) {
+        Index index = tables[blocks.tableId(block)];
+        added[count] = block;
+        indexes[count] = index;
+        hashes[count] = index.hash(blocks.row(block), blocks.column(index.table, block));
       }
-      touch(in, count);
+      touch(count);
       for (int i = 0; i < count; i++) {
-        add(tables[in[starts[i]]], hashes[i], in, starts[i], version);
+        add(indexes[i], hashes[i], added[i], version);
       }
-    }
+    } while (count > 0);
   }
 
-  private void touch(byte[] in, int count) {
+  private void touch(int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += tables[in[starts[i]]].touchSlot(hashes[i]);
+      touched += indexes[i].touchSlot(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      touched += tables[in[starts[i]]].touchBlock(hashes[i]);
+      touched += indexes[i].touchBlock(hashes[i]);
     }
     Touches.keep(touched);
   }
 
-  private void add(Lists lists, long hash, byte[] in, int at, long version) {
-    long row = Bytes.getLong(in, at + Batch.ROW);
-    long column = Bytes.getLong(in, at + Batch.COLUMN);
-    int size = Bytes.getInt(in, at + Batch.SIZE);
-    newer.wrap(in, at + Batch.HEAD_BYTES, size >>> 1);
-    int top = lists.newest(hash, row, column);
-    int kept = lists.byRow && top != 0 ? firstKept(lists, top, size >>> 1) : 0;
-    if (lists.byRow) {
-      Link added = parts.clear().addOlder().open(!lists.isFeed, row, in, newer.position(), size);
-      if (lists.isFeed && kept != 0 && Chunk.count(added.value()) == 0) {
-        onMarkers.accept(lists, row);
-      }
-      size = kept == top ? size : join(lists, row, top, kept, size >>> 1);
-    } else if (top != 0) {
-      ((Table.CellMerger) lists.table.merger())
-          .merge(lists.content(top, older), newer, buffer.clear());
-      newer.wrap(buffer.array(), 0, buffer.size());
-      size = buffer.size() << 1;
-      onReplaced.accept(lists, top);
+  private void add(Index index, long hash, int block, long version) {
+    Table table = index.table;
+    int top = index.newest(hash, blocks.row(block), blocks.column(table, block));
+    int newest =
+        top == 0 ? block : table.readByRow() ? addLink(index, block, top) : sum(table, block, top);
+    blocks.stamp(newest, top, version);
+    index.put(hash, newest);
+  }
+
+  private int sum(Table table, int block, int top) {
+    ((Table.CellMerger) table.merger())
+        .merge(older.open(table, top).all(), newer.open(table, block).all(), sum.clear());
+    writer.start(table, blocks.row(top), blocks.column(table, top));
+    blocks.free(block);
+    writer.add(0, 0, sum.array(), 0, sum.size());
+    blocks.retireWithPieces(top);
+    return writer.finish();
+  }
+
+  private int addLink(Index index, int block, int top) {
+    long row = blocks.row(block);
+    int kept = firstKept(index.table, top, blocks.length(block));
+    parts.clear().addOlder(index.table, row, block, 0);
+    int newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
+    int joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
+    if (joined != 0) {
+      blocks.free(block);
     }
-    publish(lists, hash, lists.newBlock(top, version, size, row, lists.byRow ? kept : column));
+    int newest = joined == 0 ? block : joined;
+    int below = joined == 0 ? top : kept;
+    voids += blocks.stack(newest, below, below == 0 ? 0 : blocks.voids(top) + newVoids);
+    voids -= blocks.voids(top);
+    return newest;
+  }
+
+  /** Counts the removals and markers of the only link in {@code parts}. */
+  private int voidsOfNewLink(Index index, long row, boolean staysApart) {
+    Link link = parts.links.getFirst();
+    int count = 0;
+    do {
+      if (Chunk.count(link.value()) > 0) {
+        for (chunk.open(link.value()); chunk.next(); ) {
+          count += chunk.isRemoval ? 1 : 0;
+        }
+      } else {
+        count++;
+        if (staysApart) {
+          onMarkers.accept(index, row);
+        }
+      }
+    } while (link.next());
+    link.seek(row, 0);
+    return count;
   }
 
   /**
-   * Puts a key's content in one new block, which stands in for its newest in every version.
+   * Makes a row one link, which stands in for its newest in every version, if there is room.
    *
    * @return how many bytes it has read
    */
-  long rewrite(Lists lists, int top) {
-    long row = lists.row(top);
-    long column = lists.column(top);
-    long bytes = length(lists, top, 0);
-    int size = lists.size(top);
-    if (lists.below(top) == 0) {
-      lists.content(top, newer);
-      onReplaced.accept(lists, top);
-    } else {
-      parts.clear();
-      size = join(lists, row, top, 0, 0);
-    }
-    int block = lists.newBlock(lists.before(top), lists.version(top), size, row, column);
-    publish(lists, lists.hash(row, column), block);
-    return bytes;
-  }
-
-  /** Fills a new block from {@code newer}, and makes it its key's newest. */
-  private void publish(Lists lists, long hash, int block) {
-    byte[] out = lists.slabs.array(block);
-    System.arraycopy(newer.array(), newer.position(), out, lists.start(block), newer.remaining());
-    lists.put(hash, lists.row(block), lists.column(block), block);
-  }
-
-  /** Adds stored links to {@code parts}, leaves the sum in {@code newer}, and returns its size. */
-  private int join(Lists lists, long row, int top, int kept, int addedBytes) {
-    long bytes = addedBytes + length(lists, top, kept);
-    // A buffer that doubled its way up to a long row would take three times the row.
-    ByteWriter sum =
-        bytes <= MOST_KEPT_BUFFER_BYTES
-            ? buffer.clear()
-            : new ByteWriter(Math.toIntExact(bytes + bytes / 8));
-    parts
-        .addOlder(lists, row, top, kept)
-        .sumTo(lists.table, row, kept == 0, link.start(!lists.isFeed, sum));
-    for (int block = top; block != kept; block = lists.below(block)) {
-      onReplaced.accept(lists, block);
-    }
-    int size = link.finish();
-    newer.wrap(sum.array(), 0, sum.size());
-    return size;
-  }
-
-  private static long length(Lists lists, int top, int kept) {
+  long joinAll(Index index, int top) {
     long bytes = 0;
-    for (int block = top; block != kept; block = lists.below(block)) {
-      bytes += lists.length(block);
+    for (int block = top; block != 0; block = blocks.below(index.table, block)) {
+      bytes += blocks.length(block);
+    }
+    if (bytes > Math.min(MOST_LINK_BYTES, blocks.allocator.spareBytes())) {
+      return 0;
+    }
+    long row = blocks.row(top);
+    parts.clear();
+    int joined = join(index.table, row, top, 0, blocks.allocator.use);
+    if (joined != 0) {
+      voids -= blocks.voids(top);
+      blocks.stamp(joined, blocks.before(top), blocks.version(top));
+      index.put(index.hash(row, 0), joined);
     }
     return bytes;
+  }
+
+  /**
+   * Sums {@code parts} and stored links in a new block, and retires those. 0 if there is no room.
+   */
+  private int join(Table table, long row, int top, int kept, Pages.Use use) {
+    Pages.Use before = blocks.allocator.use;
+    blocks.allocator.use = use;
+    try {
+      parts
+          .addOlder(table, row, top, kept)
+          .sumTo(table, row, kept == 0, writer.start(table, row, 0));
+      int joined = writer.finish();
+      for (int block = top; block != kept; block = blocks.below(table, block)) {
+        blocks.retireWithPieces(block);
+      }
+      return joined;
+    } catch (Pages.Full _) {
+      writer.abandon();
+      return 0;
+    } finally {
+      blocks.allocator.use = before;
+    }
   }
 
   /** The newest of a row's links that stays as it is when so many bytes are added, or 0. */
-  private static int firstKept(Lists lists, int top, int added) {
-    long joined = lists.length(top);
-    int below = lists.below(top);
-    if (joined + added <= SHORT_LINK_BYTES) {
+  private int firstKept(Table table, int top, int added) {
+    long joined = (long) blocks.length(top) + added;
+    int below = blocks.below(table, top);
+    if (joined <= SHORT_LINK_BYTES) {
       return below;
     }
-    int kept = joined <= (long) GROWTH * added ? below : top;
-    joined += added;
-    while (below != 0 && lists.length(below) <= GROWTH * joined) {
-      joined += lists.length(below);
-      below = lists.below(below);
+    long most =
+        Math.clamp(
+            blocks.pages.spareBytes(Pages.Use.LONG_JOIN), blocks.pieceBytes, MOST_LINK_BYTES);
+    int kept = blocks.length(top) <= (long) GROWTH * added && joined <= most ? below : top;
+    while (below != 0 && blocks.length(below) <= Math.min(GROWTH * joined, most - joined)) {
+      joined += blocks.length(below);
+      below = blocks.below(table, below);
       kept = below;
     }
     return kept;

@@ -1,23 +1,26 @@
 package feedshift.liststore;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.stream.Stream;
 
 /**
- * Gives memory back, a little in each call. It joins the feeds whose markers may have voided
- * entries. And when gaps take too much of the slabs, it closes the emptiest ones and sweeps the
- * index for the keys that have blocks there.
+ * Gives memory back, a little in each call. It joins feeds whose removals and markers void entries,
+ * and it empties sparse pages by moving their blocks. A busy store with room to spare puts up with
+ * more of both, since its appends join rows and fill gaps anyway.
  */
 final class Compactor {
-  /** The gaps may take this part of a busy store, whose appends soon fill them. */
+  /** The least that a removal and its entry take. */
+  private static final int VOID_BYTES = 26;
+
+  /** The parts of a store that void entries and gaps may take. */
+  private static final int BUSY_VOID_PART = 32;
+
+  private static final int EAGER_VOID_PART = 512;
   private static final int BUSY_GAP_PART = 8;
 
-  private static final int IDLE_GAP_PART = 128;
-
-  /** A sweep moves this part of the store, which is in memory twice for a moment. */
-  private static final int MOVED_PART = 32;
-
-  private static final int LEAST_SLABS = 2;
+  /** The newest pages are never full. */
+  private static final int MOST_SPARSE_PAGES = 2;
 
   /** Work counts bytes. A call may do this much, or this part of the store. */
   private static final long LEAST_WORK = 2 << 20;
@@ -25,90 +28,156 @@ final class Compactor {
   private static final int WORK_PART = 1024;
   private static final int VISIT_WORK = 64;
 
-  private final Lists[] tables;
-  private final Slabs slabs;
+  /** Feeds with markers are joined at once, for their readers. A sweep finds any beyond these. */
+  private static final int MOST_MARKED = 512;
+
+  private final Blocks blocks;
+  private final Allocator allocator;
+  private final Index[] tables;
   private final LongLinkedOpenHashSet[] marked;
-  private final int buckets;
+  private final Appender appender;
 
-  /** The sweep has this many buckets left, of all the tables. */
-  private int unswept;
+  /** Where the sweep for void entries stands. It is over at the end of the tables. */
+  private int sweptTables;
 
-  /** One long row or bucket leaves a debt. */
+  private long sweptHashes;
+  private int nextPage;
+
+  /** One long row leaves a debt. */
   private long credit;
 
-  private long gapsBeforeSweep;
-
-  /** What a sweep has failed to win, as when each block takes just over half a slab. */
-  private long stubbornGaps;
-
-  Compactor(Lists[] tables, Slabs slabs) {
+  Compactor(Blocks blocks, Index[] tables) {
+    this.blocks = blocks;
     this.tables = tables;
-    this.slabs = slabs;
+    allocator = blocks.allocator;
     marked =
-        Stream.generate(LongLinkedOpenHashSet::new)
+        Stream.generate(() -> new LongLinkedOpenHashSet(0))
             .limit(tables.length)
             .toArray(LongLinkedOpenHashSet[]::new);
-    buckets = tables[0].buckets.length();
+    appender = new Appender(blocks, tables, this::mark);
+    sweptTables = tables.length;
   }
 
-  void mark(Lists feeds, long row) {
-    marked[feeds.table.id()].add(row);
+  Appender appender() {
+    return appender;
+  }
+
+  private void mark(Index feeds, long row) {
+    if (marked[feeds.table.id()].size() < MOST_MARKED) {
+      marked[feeds.table.id()].add(row);
+    } else if (sweptTables == tables.length) {
+      sweptTables = 0;
+    }
+  }
+
+  /** What joining all feeds would free at least. */
+  long voidBytes() {
+    return VOID_BYTES * appender.voids();
   }
 
   /** Whether a call would do nothing, even in an idle store. */
   boolean isDone() {
-    return !slabs.hasClosed()
-        && !hasGaps(IDLE_GAP_PART)
+    return sweptTables == tables.length
+        && !hasVoids(true)
+        && !hasGaps(true)
         && Stream.of(marked).allMatch(LongLinkedOpenHashSet::isEmpty);
   }
 
-  void work(Appender appender, boolean isIdle) {
-    credit = Math.min(credit, 0) + Math.max(LEAST_WORK, slabs.bytes() / WORK_PART);
-    if (!slabs.hasClosed()) {
-      planSweep(isIdle ? IDLE_GAP_PART : BUSY_GAP_PART);
-    }
-    for (Lists lists : tables) {
-      LongLinkedOpenHashSet rows = marked[lists.table.id()];
+  void work(boolean isIdle) {
+    boolean isEager = isIdle || blocks.pages.isShort();
+    credit = Math.min(credit, 0) + Math.max(LEAST_WORK, allocator.heldBytes() / WORK_PART);
+    joinMarked();
+    // Neither job may starve the other.
+    sweep(isEager, hasGaps(isEager) ? credit / 2 : 0);
+    emptySparsePages(isEager);
+  }
+
+  private boolean hasVoids(boolean isEager) {
+    return voidBytes() > allocator.takenBytes() / (isEager ? EAGER_VOID_PART : BUSY_VOID_PART);
+  }
+
+  private boolean hasGaps(boolean isEager) {
+    return allocator.sparsePages() > MOST_SPARSE_PAGES
+        && (isEager || allocator.gapBytes() > allocator.heldBytes() / BUSY_GAP_PART);
+  }
+
+  private void joinMarked() {
+    for (Index feeds : tables) {
+      LongLinkedOpenHashSet rows = marked[feeds.table.id()];
       while (credit > 0 && !rows.isEmpty()) {
         long row = rows.removeFirstLong();
-        credit -= VISIT_WORK + appender.rewrite(lists, lists.newest(lists.hash(row, 0), row, 0));
+        join(feeds, feeds.newest(feeds.hash(row, 0), row, 0));
       }
     }
-    while (credit > 0 && unswept > 0) {
-      unswept--;
-      Lists lists = tables[unswept / buckets];
-      for (long slot : lists.buckets.get(unswept % buckets)) {
-        if (isInClosedSlab(lists, (int) slot)) {
-          credit -= appender.rewrite(lists, (int) slot);
+  }
+
+  private void sweep(boolean isEager, long creditLeft) {
+    if (sweptTables == tables.length && hasVoids(isEager)) {
+      sweptTables = 0;
+    }
+    while (credit > Math.max(0, creditLeft) && sweptTables < tables.length) {
+      Index index = tables[sweptTables];
+      long bucket = index.isFeed ? index.bucket(sweptHashes) : 0;
+      for (int at = 0; at < Index.slots(bucket); at++) {
+        join(index, (int) index.slot(bucket, at));
+      }
+      sweptHashes = (sweptHashes + Index.span(bucket)) % Index.END;
+      sweptTables += sweptHashes == 0 ? 1 : 0;
+    }
+  }
+
+  private void join(Index feeds, int top) {
+    if (top != 0) {
+      credit -= VISIT_WORK + (blocks.voids(top) > 0 ? appender.joinAll(feeds, top) : 0);
+    }
+  }
+
+  private void emptySparsePages(boolean isEager) {
+    for (int left = allocator.pageCount(); left > 0 && credit > 0 && hasGaps(isEager); left--) {
+      nextPage = (nextPage + 1) % allocator.pageCount();
+      int page = allocator.page(nextPage);
+      credit -= VISIT_WORK / 8;
+      if (isEager ? allocator.isSparse(page) : allocator.hasGapsOver(page, BUSY_GAP_PART / 2)) {
+        try {
+          IntArrayList moved = allocator.setClosed(page, true);
+          for (int i = 0; i < moved.size(); i++) {
+            move(moved.getInt(i));
+          }
+        } catch (Pages.Full _) {
+          allocator.setClosed(page, false);
+          return;
         }
       }
     }
   }
 
-  private void planSweep(int gapPart) {
-    boolean hasFailed = gapsBeforeSweep > 0 && slabs.gapBytes() >= gapsBeforeSweep;
-    stubbornGaps = hasFailed ? gapsBeforeSweep : Math.min(stubbornGaps, slabs.gapBytes());
-    gapsBeforeSweep = 0;
-    if (hasGaps(gapPart)) {
-      gapsBeforeSweep = slabs.gapBytes();
-      slabs.closeEmptiest(partOfSlabs(MOVED_PART));
+  /** Copies a block elsewhere and points its owner at the copy, unless it is retired. */
+  private void move(int block) {
+    Index index = tables[blocks.tableId(block)];
+    credit -= 4 * VISIT_WORK + allocator.bytes(block);
+    if (blocks.type(block) == Blocks.BUCKET) {
+      index.move(block);
+      return;
     }
-    unswept = slabs.hasClosed() ? tables.length * buckets : 0;
-  }
-
-  private boolean hasGaps(int part) {
-    return slabs.gapBytes() - stubbornGaps > partOfSlabs(part);
-  }
-
-  private long partOfSlabs(int part) {
-    return Math.max(slabs.bytes() / part, (long) LEAST_SLABS * slabs.slabBytes());
-  }
-
-  private boolean isInClosedSlab(Lists lists, int top) {
-    int block = top;
-    for (; block != 0 && !slabs.isClosed(block); block = lists.below(block)) {
-      credit -= lists.byRow ? VISIT_WORK : 1;
+    long row = blocks.row(block);
+    long column = blocks.column(index.table, block);
+    long hash = index.hash(row, column);
+    int top = index.newest(hash, row, column);
+    if (top == block) {
+      index.put(hash, blocks.copy(block));
+      blocks.retire(block);
+      return;
     }
-    return block != 0;
+    boolean isPiece = blocks.type(block) == Blocks.PIECE;
+    for (int link = top; link != 0; link = blocks.below(index.table, link)) {
+      for (int owner = link; owner != 0; owner = isPiece ? blocks.more(owner) : 0) {
+        credit -= VISIT_WORK;
+        if ((isPiece ? blocks.more(owner) : blocks.below(index.table, owner)) == block) {
+          blocks.point(owner, isPiece ? Blocks.MORE : Blocks.BELOW, blocks.copy(block));
+          blocks.retire(block);
+          return;
+        }
+      }
+    }
   }
 }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's copy of one shard. It <em>replays</em> in large steps until it is near the newest
@@ -16,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * node's loop owns it; other threads use only the store, the window, the size and the closed flag.
  */
 final class Copy {
+  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+
+  /** Doubles with each failure in a row, up to about two minutes. */
+  private static final long WAIT_NANOS = 250_000_000;
+
+  private static final int MOST_DOUBLINGS = 9;
+
   /** Bounds memory while the visible cut stands still. */
   private static final int MOST_VERSIONS = 400;
 
@@ -51,7 +60,13 @@ final class Copy {
   int failures;
 
   long retryAt;
-  String waitsFor = "";
+
+  /** Whether it is live, and waits for memory to be freed. */
+  boolean isStalled;
+
+  long stalledAt;
+
+  private String waitsFor = "";
 
   /** What it has given up for room, or empty. */
   volatile String slowedBy = "";
@@ -114,10 +129,36 @@ final class Copy {
     keep(versions, oldestCut);
   }
 
+  /** Has it wait for room, the longer the more often it has failed. */
+  void holdBack(int failures, String why, long nowNanos) {
+    this.failures = failures;
+    retryAt = nowNanos + (WAIT_NANOS << Math.min(failures, MOST_DOUBLINGS));
+    waitsFor = why;
+    LOG.warn("shard {} waits: {}", shard, why);
+  }
+
+  boolean isHeldBack(long nowNanos) {
+    return (failures > 0 || isStalled) && nowNanos - retryAt < 0;
+  }
+
   /** Lets go of all that keeps an idle store from freeing memory. */
   void letGo(long oldestCut) {
     keep(window, oldestCut);
     window.forEach(version -> version.snapshots().empty());
+  }
+
+  /** Keeps only the version that the store stands at, which is none between two cuts. */
+  void shedVersions() {
+    if (standsAtCut()) {
+      letGo(Long.MAX_VALUE);
+    } else {
+      closeWindow();
+    }
+  }
+
+  private void closeWindow() {
+    window.forEach(version -> version.snapshots().close());
+    window = List.of();
   }
 
   private void keep(List<Version> versions, long oldestCut) {
@@ -165,8 +206,7 @@ final class Copy {
 
   void close() {
     isClosed = true;
-    window.forEach(version -> version.snapshots().close());
-    window = List.of();
+    closeWindow();
     store.close();
   }
 }

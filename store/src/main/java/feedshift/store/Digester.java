@@ -5,12 +5,15 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
+import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.Sums;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Digester {
   private static final long[] NO_DIGEST = {};
   private static final double LEAST_LIST_PACE = 0.7;
+  private static final long LEAST_GARBAGE_BYTES = 64 << 10;
   private static final int MOST_AT_ONCE_BESIDE_OTHERS = 2;
 
   private final Host host;
@@ -36,6 +40,9 @@ final class Digester {
   private final Step.Owner failures;
   private final Runnable onDigest;
   private final Map<Integer, Check> checks = new TreeMap<>();
+
+  /** The shards that have had a mismatch, whose next one is worth keeping a pin for. */
+  private final BitSet inspected = new BitSet();
 
   Digester(
       StoreNode node, LogClient log, Throttle throttle, Step.Owner failures, Runnable onDigest) {
@@ -76,11 +83,39 @@ final class Digester {
         checks.put(copy.shard, new Check(copy, cut));
       }
     }
+    if (isList) {
+      releasePins();
+    }
     for (Check check : checks.values()) {
       if (!check.isStarted
           && checks.values().stream().filter(any -> any.isReading).count() < mostAtOnce()) {
         check.start();
       }
+    }
+  }
+
+  /**
+   * A pinned list copy frees nothing. So a digested one keeps its pin, which names the rows behind
+   * a mismatch, only until it has any garbage to speak of. And no pin may hold up appends: its
+   * digest is then missed, and control asks for another.
+   */
+  private void releasePins() {
+    List<Check> pinned = checks.values().stream().filter(Check::isPinned).toList();
+    for (Check check : pinned) {
+      if (check.digest != null
+          && !inspected.get(check.copy.shard)
+          && check.garbageBytes() > Math.max(LEAST_GARBAGE_BYTES, check.copy.bytes() / 256)) {
+        check.unpin();
+      }
+    }
+    if (pinned.stream().anyMatch(Check::isPressed)) {
+      pinned.stream()
+          .filter(check -> check.isPinned() && check.garbageBytes() > 0)
+          .max(
+              Comparator.<Check>comparingInt(
+                      check -> check.digest != null ? 2 : check.isStarted ? 0 : 1)
+                  .thenComparingLong(Check::garbageBytes))
+          .ifPresent(Check::unpin);
     }
   }
 
@@ -90,7 +125,7 @@ final class Digester {
   }
 
   /** Holding the digest back holds the cutover back, so it waits for the copy's cache. */
-  ControlApi.CopyReport report(Copy copy, double progress) {
+  ControlApi.CopyReport report(Copy copy, double progress, long expectedBytes) {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
     // A digest lets control send reads here, so none is reported while others keep the node busy.
@@ -106,7 +141,8 @@ final class Digester {
           copy.bytes(),
           copy.isVouched,
           copy.sources(),
-          copy.shortage());
+          copy.shortage(),
+          expectedBytes);
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -118,14 +154,16 @@ final class Digester {
         copy.bytes(),
         copy.isVouched,
         copy.sources(),
-        copy.shortage());
+        copy.shortage(),
+        expectedBytes);
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {
     Check check = checks.get(query.shard());
+    inspected.set(query.shard());
     Refused refusal =
         new Refused(Refused.Reason.NOT_READY, "cut " + query.cut() + " is not pinned");
-    if (check == null || check.cut != query.cut() || check.snapshot == null || check.isReading) {
+    if (check == null || check.cut != query.cut() || !check.isPinned() || check.isReading) {
       answer.completeExceptionally(refusal);
       return;
     }
@@ -143,7 +181,8 @@ final class Digester {
     @Nullable Digest digest;
     boolean isStarted;
     boolean isReading;
-    volatile boolean isDropped;
+    boolean isDropped;
+    volatile boolean isUnpinned;
 
     Check(Copy copy, long cut) {
       this.copy = copy;
@@ -156,6 +195,18 @@ final class Digester {
 
     boolean isDigested() {
       return !copy.isClosed() && digest != null && digest.buckets().length > 0;
+    }
+
+    boolean isPinned() {
+      return snapshot != null && !isUnpinned;
+    }
+
+    long garbageBytes() {
+      return ((ListStore) copy.store).garbageBytes();
+    }
+
+    boolean isPressed() {
+      return ((ListStore) copy.store).pages().isPressed();
     }
 
     void start() {
@@ -179,7 +230,7 @@ final class Digester {
       isReading = true;
       loop.offload(
           host.background(),
-          () -> work.apply(pinned, throttle.pacer(() -> isDropped)),
+          () -> work.apply(pinned, throttle.pacer(() -> isUnpinned)),
           sums -> {
             endReading();
             new ReferenceSums(log, layout, sums, positions)
@@ -194,13 +245,18 @@ final class Digester {
 
     private void endReading() {
       isReading = false;
-      if (isDropped) {
-        drop();
+      if (isUnpinned) {
+        unpin();
       }
     }
 
     void drop() {
       isDropped = true;
+      unpin();
+    }
+
+    void unpin() {
+      isUnpinned = true;
       if (!isReading && snapshot != null) {
         snapshot.close();
         snapshot = null;

@@ -1,23 +1,45 @@
 package feedshift.store;
 
+import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import feedshift.core.ListBudget;
 import feedshift.engine.Store;
 import feedshift.liststore.ListStore;
+import feedshift.liststore.Pages;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.views.sort.Scratch;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.function.Consumer;
 
 /** Everything in memory, so nothing survives a restart. */
 final class ListStorage implements Storage {
   private static final String SCRATCH = "list-scratch";
 
-  private final Host host;
+  /** For a simulated node, which need not have a {@code heap_mb}. */
+  private static final ListBudget UNSIZED = new ListBudget(512L << 20);
+
+  private final Pages pages;
   private final Scratch scratch;
 
-  ListStorage(Host host) {
-    this.host = host;
+  ListStorage(Host host, ListBudget budget, int shards) {
     host.disk().delete(SCRATCH);
     scratch = new Scratch(host.disk().folder(SCRATCH));
+    pages = new Pages(host, budget, shards);
+    GaugeWithCallback.builder()
+        .name("feedshift_list_memory_bytes")
+        .help("The list store's fixed budget, and what its data and garbage take of that")
+        .labelNames("part")
+        .callback(gauge -> {
+          gauge.call((double) pages.budgetBytes(), "budget");
+          gauge.call((double) pages.usedBytes(), "used");
+        })
+        .register(host.metrics());
+  }
+
+  static ListBudget budget(Host host, Layout layout) {
+    ClusterConfig.Node node = layout.node(host.node());
+    return node.heapMb() > 0 ? ListBudget.of(node) : UNSIZED;
   }
 
   @Override
@@ -27,7 +49,7 @@ final class ListStorage implements Storage {
 
   @Override
   public Store open(int shard, Consumer<DamagedData> onDamage) {
-    return new ListStore(host);
+    return new ListStore(pages);
   }
 
   /** The list store has one copy, so it cannot wait for a comparison. */

@@ -70,8 +70,7 @@ final class StepPlanner {
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
     int builders = Math.min(isRead ? threads() : allThreads(), group.size());
     if (node.role() == Role.LIST) {
-      builders =
-          Math.clamp(CacheBudget.sorting(host, Role.LIST, true) / LEAST_BUILDER_BYTES, 1, builders);
+      builders = Math.clamp(CacheBudget.sorting(host, true) / LEAST_BUILDER_BYTES, 1, builders);
     }
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
@@ -101,7 +100,7 @@ final class StepPlanner {
         isReplay ? limits.forReplay() : limits,
         room,
         copies.scratch(),
-        CacheBudget.sorting(host, node.role(), isReplay) / Math.min(builders, host.cores()));
+        CacheBudget.sorting(host, isReplay) / Math.min(builders, host.cores()));
   }
 
   /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */

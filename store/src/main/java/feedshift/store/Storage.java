@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 interface Storage {
   static Storage open(Role role, Host host, Layout layout, Throttle throttle, LogReserve reserve) {
     return role == Role.LIST
-        ? new ListStorage(host)
+        ? new ListStorage(host, ListStorage.budget(host, layout), layout.shards())
         : new RowStorage(host, layout, throttle, reserve);
   }
 

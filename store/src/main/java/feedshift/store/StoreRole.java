@@ -52,6 +52,8 @@ public final class StoreRole {
   private final Digester digester;
   private final ReadService reads;
   private final Vouching vouching;
+  private final ListForecast forecast;
+  private final long memoryBytes;
   private final BitSet wanted = new BitSet();
 
   private ControlApi.@Nullable Plan plan;
@@ -82,6 +84,9 @@ public final class StoreRole {
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(node, advancer.log(), throttle, advancer, this::report);
     vouching = new Vouching(host);
+    forecast = new ListForecast(node);
+    memoryBytes =
+        role == Role.LIST ? ListStorage.budget(host, layout).nodeBytes() : host.heapBytes();
     reads = new ReadService(node, copies);
     registerGauge(
         layout,
@@ -91,7 +96,7 @@ public final class StoreRole {
     registerGauge(
         layout,
         "feedshift_store_bytes",
-        "Memory and disk that a copy takes",
+        "A row copy's memory and disk, or a list copy's live data",
         copy -> copy.store.bytes());
   }
 
@@ -112,6 +117,9 @@ public final class StoreRole {
     tick();
     report();
     loop.every(TICK, this::tick);
+    if (role == Role.LIST) {
+      forecast.keepSaving();
+    }
   }
 
   /** Whether it has heard from control, and every copy that owns its shard keeps up. */
@@ -194,7 +202,10 @@ public final class StoreRole {
     isCalling = true;
     lastCall = host.nanoTime();
     List<ControlApi.CopyReport> reports =
-        copies.all().stream().map(copy -> digester.report(copy, advancer.progress(copy))).toList();
+        copies.all().stream()
+            .map(copy ->
+                digester.report(copy, advancer.progress(copy), forecast.expectedBytes(copy)))
+            .toList();
     loop.call(
         leader,
         ControlApi.FOLLOW,
@@ -203,7 +214,7 @@ public final class StoreRole {
             plan == null ? -1 : plan.version(),
             reports,
             freeDiskBytes,
-            host.heapBytes(),
+            memoryBytes,
             watch.lineage()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
@@ -238,6 +249,10 @@ public final class StoreRole {
   private void obey(ControlApi.StoreOrders orders) {
     cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
     throttle.setPace(orders.pace(), orders.isThrottled());
+    Cut newest = cuts.newest();
+    if (role == Role.LIST && newest != null) {
+      forecast.update(copies.all(), newest, orders.isInTouch());
+    }
     ControlApi.Plan news = orders.plan();
     if (news != null && (plan == null || news.version() > plan.version())) {
       plan = news;

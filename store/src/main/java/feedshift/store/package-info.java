@@ -4,7 +4,8 @@
  *
  * <ul>
  *   <li>What is held: {@link Copies} opens each {@link Copy} in the role's {@link Storage}, and
- *       {@link CacheBudget} divides the heap.
+ *       {@link CacheBudget} divides the heap. The {@link Room} stops what does not fit, and a
+ *       {@link ListForecast} tells control what is still to come.
  *   <li>Writing: the {@link Advancer} picks copies and a cut from the {@link CutHistory}, and the
  *       {@link StepPlanner} makes their {@link Step}. That fetches changes from the {@link
  *       LogClient} or the {@link Relays} into a {@link Spool} and a {@link PostCollector}, and

@@ -11,7 +11,7 @@ import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.EventView;
 import feedshift.core.Layout;
-import feedshift.core.ListHeap;
+import feedshift.core.ListBudget;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One store node's steps through a log in which event n is a check-in by user n mod 100. */
 class AdvancerTest {
@@ -51,6 +51,7 @@ class AdvancerTest {
   private long eventsRead;
   private Duration logDelay = Duration.ZERO;
   private double pace = 1;
+  private int heapMb = 256;
   private Copies copies;
   private CutHistory cuts;
 
@@ -179,21 +180,21 @@ class AdvancerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0.82", "2, 0.7"})
-  void listCopiesStayWithinTheHeapAndSayWhatTheyLack(int epoch, double mostFullness) {
-    long heap = 8 << 20;
-    world.setMachine(2, heap);
+  @ValueSource(ints = {1, 2})
+  void listCopiesStayWithinTheBudgetAndSayWhatTheyLack(int epoch) {
+    world.setMachine(2, 8 << 20);
+    heapMb = 2;
+    ListBudget budget = new ListBudget(2 << 20);
     boot(Role.LIST, SHARDS, 1000, epoch);
     world.runFor(Duration.ofSeconds(2));
     assertThat(copies.all()).allMatch(copy -> copy.appliedCut() == 1 && copy.shortage().isEmpty());
 
     cuts.add(
-        List.of(new Cut(2, new long[] {100_000, 0}, cuts.newest().epochs())), 2, world.nanoTime());
+        List.of(new Cut(2, new long[] {30_000, 0}, cuts.newest().epochs())), 2, world.nanoTime());
     for (int look = 0; look < 150; look++) {
       world.runFor(Duration.ofMillis(100));
-      // An append can take a slab more than its run foretold.
       assertThat(copies.all().stream().mapToLong(Copy::bytes).sum())
-          .isLessThan(ListHeap.bytesAt(mostFullness, heap) + (2 << 18));
+          .isLessThan(budget.budgetBytes());
     }
     assertThat(copies.all())
         .anyMatch(
@@ -281,7 +282,7 @@ class AdvancerTest {
         0);
   }
 
-  private static Layout layout(Role role) {
+  private Layout layout(Role role) {
     List<ClusterConfig.Node> nodes =
         IntStream.range(0, LOG_NODES + 3)
             .mapToObj(n ->
@@ -295,7 +296,7 @@ class AdvancerTest {
                     null,
                     "n" + n,
                     2,
-                    256,
+                    heapMb,
                     0))
             .toList();
     return new Layout(

@@ -14,7 +14,6 @@ import feedshift.core.LogApi.Place;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
-import feedshift.liststore.ListStore;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
@@ -63,7 +62,8 @@ class DerivationTest {
     Disk scratchFolder = host.disk().folder("scratch");
     Scratch scratch = new Scratch(scratchFolder);
     ViewsRig list =
-        new ViewsRig(host, sharding, arrivals(events, random), _ -> new ListStore(host), random);
+        new ViewsRig(
+            host, sharding, arrivals(events, random), _ -> ViewsRig.listStore(host), random);
     ViewsRig row =
         new ViewsRig(
             host,
@@ -122,7 +122,7 @@ class DerivationTest {
               host,
               Sharding.unsplit(SHARDS),
               streams,
-              _ -> new ListStore(host),
+              _ -> ViewsRig.listStore(host),
               new SplittableRandom(count));
       List<Long> sums = new ArrayList<>();
       for (int shard = 0; shard < SHARDS; shard++) {

@@ -10,7 +10,6 @@ import feedshift.core.FeedKind;
 import feedshift.core.LogApi.Place;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
-import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import feedshift.simhost.SimWorld;
 import feedshift.store.ViewsRig.Logged;
@@ -173,7 +172,7 @@ class HeavyEventsTest {
             host,
             Sharding.unsplit(1),
             List.of(east, List.of()),
-            _ -> new ListStore(host),
+            _ -> ViewsRig.listStore(host),
             new SplittableRandom(1));
     long bytes = 0;
     for (Place end : stepEnds) {

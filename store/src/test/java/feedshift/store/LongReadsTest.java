@@ -11,7 +11,6 @@ import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Store;
-import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
 import feedshift.simhost.SimWorld;
@@ -169,7 +168,7 @@ class LongReadsTest {
 
   private void apply(boolean isRow) {
     endStep();
-    store = isRow ? ViewsRig.rowStore(host, "rows", Tables.all(), 1000) : new ListStore(host);
+    store = isRow ? ViewsRig.rowStore(host, "rows", Tables.all(), 1000) : ViewsRig.listStore(host);
     List<Logged> east = events.stream().map(event -> new Logged(event, true)).toList();
     rig =
         new ViewsRig(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.core.ClusterConfig;
 import feedshift.core.Layout;
 import feedshift.engine.Store;
-import feedshift.liststore.ListStore;
 import feedshift.runtime.Codec;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.Pacer;
@@ -18,7 +17,7 @@ class MarkTest {
   void newerTablesAreRefused() {
     Layout layout =
         new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
-    Store store = new ListStore(new SimWorld(1).host(0));
+    Store store = ViewsRig.listStore(new SimWorld(1).host(0));
     store.append(
         store.newRun(0, Pacer.NONE).finish(),
         Codec.of(Mark.class).encode(new Mark(99, new long[2], 0)));

@@ -7,6 +7,7 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.Cut;
 import feedshift.core.FeedKind;
 import feedshift.core.Layout;
+import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.runtime.Host;
@@ -23,7 +24,8 @@ class ReadServiceTest {
       new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, List.of()));
   private final Host host = world.host(0);
   private final Loop loop = host.newLoop("store");
-  private final Copies copies = new Copies(loop, layout, () -> new ListStorage(host));
+  private final Copies copies =
+      new Copies(loop, layout, () -> new ListStorage(host, new ListBudget(64 << 20), 1));
   private final ReadService reads =
       new ReadService(new StoreNode(host, loop, layout, Role.LIST), copies);
 

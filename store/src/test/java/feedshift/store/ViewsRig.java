@@ -8,6 +8,7 @@ import feedshift.core.EventView;
 import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
+import feedshift.core.ListBudget;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
 import feedshift.core.RestaurantTag;
@@ -18,6 +19,8 @@ import feedshift.engine.Run;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.liststore.ListStore;
+import feedshift.liststore.Pages;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Host;
@@ -255,5 +258,9 @@ final class ViewsRig {
 
   List<FeedKey> feed(FeedKind kind, long subject, int limit) {
     return feed(kind, subject, limit, List.of(), new long[0]);
+  }
+
+  static Store listStore(Host host) {
+    return new ListStore(new Pages(host, new ListBudget(256 << 20), 1));
   }
 }

@@ -66,6 +66,7 @@ public final class BackgroundPace {
   private double ackDebt;
 
   private boolean isInForce;
+  private boolean isHurried;
   private boolean hasReports;
   private int unreadPeriods;
 
@@ -124,6 +125,11 @@ public final class BackgroundPace {
     }
   }
 
+  /** Slow acknowledgements are better than refused writes. */
+  void setHurried(boolean isHurried) {
+    this.isHurried = isHurried;
+  }
+
   /** Starts gently at once. Until the period's end, new work would fill the machine. */
   public void notice(Work work) {
     if (!isInForce) {
@@ -132,7 +138,7 @@ public final class BackgroundPace {
   }
 
   private boolean applies(Work work) {
-    return work == Work.THROTTLED && quietPeriods < QUIET_PERIODS;
+    return work == Work.THROTTLED && quietPeriods < QUIET_PERIODS && !isHurried;
   }
 
   private void restart(Work work) {

@@ -113,6 +113,7 @@ public final class FlowControl {
   private long remoteLag;
   private long remoteLagAt;
   private long remoteHeardAt;
+  private boolean hasHeardRemote;
   private long bulkHeldAt;
   private double bulkRamp = FIRST_BULK_SHARE;
   private boolean hasStrained;
@@ -219,12 +220,14 @@ public final class FlowControl {
         lag > WRITE_STOP_LAG
             ? 0
             : lag > BATCH_STOP_LAG ? SMALL_WRITE_NANOS : FlowApi.LARGEST_LIVE_NANOS;
-    return new WriteGate(largest, listMemory.noRoom(now), listMemory.isOverfull());
+    return new WriteGate(
+        largest, listMemory.noRoom(now), listMemory.isOverfull(), !listMemory.isKnown());
   }
 
   /** Whether the other side's events are arriving about as they are saved. */
   public boolean isInTouch() {
-    return !hasRemote || (isRecent(remoteHeardAt) && mirrorWait <= BATCH_STOP_LAG);
+    return !hasRemote
+        || (hasHeardRemote && isRecent(remoteHeardAt) && mirrorWait <= BATCH_STOP_LAG);
   }
 
   /**
@@ -245,6 +248,7 @@ public final class FlowControl {
     } else if (lag > MOST_BASE_LAG) {
       yieldsTo = "store lag";
     }
+    background.setHurried(listMemory.isRunningOut());
     background.endPeriod(work, rowStoreServes, yieldsTo);
   }
 
@@ -255,6 +259,7 @@ public final class FlowControl {
 
   /** The other side has answered a call, so the link is up. */
   public void heardRemote() {
+    hasHeardRemote = true;
     remoteHeardAt = now;
   }
 

@@ -1,22 +1,25 @@
 package feedshift.control.flow;
 
-import static feedshift.core.ListHeap.FULL;
-import static feedshift.core.ListHeap.OVERFULL;
-
+import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.Dc;
-import feedshift.core.ListHeap;
+import feedshift.core.ListBudget;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Has writes refused before a list node runs out of memory. Mirrored events cannot be refused, so
- * each data center stops for the other's sake too. While they are parted, each takes only half of
- * the room that was left.
+ * Has writes refused once live data fills a list node, by what the nodes report. Mirrored events
+ * cannot be refused, so each data center stops for the other's sake too.
  */
 public final class ListMemory {
   /** The fullness at which to warn. */
-  static final double NEARLY_FULL = 0.6;
+  private static final double NEARLY_FULL = 0.85;
 
   private static final int PERIODS_AHEAD = 4;
+
+  /** A move hurries once the room would last less than two minutes, until it would last four. */
+  private static final int HURRY_PERIODS = 480;
+
+  private static final int TREND_PERIODS = 60;
 
   /** The other side's word stands through a short partition, whose backlog it will have to take. */
   private static final long HEEDED_MILLIS = 60_000;
@@ -24,16 +27,59 @@ public final class ListMemory {
   /**
    * One list node.
    *
-   * @param fullness of the copies that serve, as {@link ListHeap} gives it
-   * @param expected the same once the other side's events have come, if it has saved as much
-   * @param lacksRoom whether one of those copies could not be built
+   * @param bytes the live data of the copies that serve
+   * @param expectedBytes the same once they are rebuilt, and the other side's events have come
+   * @param keptBytes the live data of the others, which the node gives up when it is full
+   * @param lacksRoom whether a copy that serves could not be built
    */
-  public record Node(String name, double fullness, double expected, boolean lacksRoom) {}
+  public record Node(
+      String name,
+      ListBudget budget,
+      long bytes,
+      long expectedBytes,
+      long keptBytes,
+      boolean lacksRoom) {
+    /** A node with one copy. */
+    public static Node of(String name, ListBudget budget, CopyReport copy, boolean serves) {
+      boolean lacksRoom = copy.appliedCut() < 0 && !copy.shortage().isEmpty();
+      long expected = Math.max(copy.bytes(), copy.expectedBytes());
+      return serves
+          ? new Node(name, budget, copy.bytes(), expected, 0, lacksRoom)
+          : new Node(name, budget, 0, 0, copy.bytes(), false);
+    }
+
+    public Node plus(Node other) {
+      return new Node(
+          name,
+          budget,
+          bytes + other.bytes,
+          expectedBytes + other.expectedBytes,
+          keptBytes + other.keptBytes,
+          lacksRoom || other.lacksRoom);
+    }
+
+    double keptFullness() {
+      return keptBytes == 0 ? 0 : (double) (bytes + keptBytes) / budget.roomBytes();
+    }
+
+    double fullness() {
+      return (double) expectedBytes / budget.roomBytes();
+    }
+
+    /** The part of its room that is left for deletes. */
+    double leftForDeletes() {
+      return (double) (budget.roomForDeletesBytes() - bytes) / budget.roomBytes();
+    }
+  }
 
   private final Dc dc;
+  private boolean isKnown;
   private double fullness;
-  private double expected;
+  private double keptFullness;
+  private double leftForDeletes = 1;
   private double growthPerPeriod;
+  private double trendPerPeriod;
+  private boolean isRunningOut;
   private boolean isOverfull;
   private String noRoomHere = "";
   private String noRoomAbroad = "";
@@ -43,22 +89,36 @@ public final class ListMemory {
     this.dc = dc;
   }
 
-  /** Call once in each {@link BackgroundPace#PERIOD}. */
-  public void update(List<Node> nodes) {
-    double before = expected;
-    expected = nodes.stream().mapToDouble(Node::expected).max().orElse(0);
-    // A fall, or the first report, says nothing about how fast it fills.
-    double growth = before == 0 ? 0 : Math.max(0, expected - before);
-    growthPerPeriod += (growth - growthPerPeriod) / 2;
-    fullness = nodes.stream().mapToDouble(Node::fullness).max().orElse(0);
+  /**
+   * Call once in each {@link BackgroundPace#PERIOD}.
+   *
+   * @param areAll false while a new leader still waits for some node's first report
+   */
+  public void update(List<Node> nodes, boolean areAll) {
+    double before = fullness;
+    fullness = most(nodes, Node::fullness);
+    keptFullness = most(nodes, Node::keptFullness);
+    // The first reports say nothing about how fast it fills.
+    double growth = isKnown && before > 0 ? fullness - before : 0;
+    growthPerPeriod += (Math.max(0, growth) - growthPerPeriod) / 2;
+    trendPerPeriod = Math.max(0, trendPerPeriod + (growth - trendPerPeriod) / TREND_PERIODS);
+    isKnown = areAll;
+    leftForDeletes = 1 - most(nodes, node -> 1 - node.leftForDeletes());
     // Deletes are the way back for a copy that no longer fits.
-    isOverfull = nodes.stream().anyMatch(node -> node.fullness >= OVERFULL && !node.lacksRoom);
+    isOverfull = nodes.stream().anyMatch(node -> node.leftForDeletes() <= 0 && !node.lacksRoom);
     noRoomHere =
         nodes.stream()
-            .filter(node -> node.expected >= FULL || node.lacksRoom)
+            .filter(node -> node.fullness() >= 1 || node.lacksRoom)
             .findFirst()
             .map(this::whyFull)
             .orElse("");
+    isRunningOut =
+        !noRoomHere.isEmpty()
+            || fullness + trendPerPeriod * HURRY_PERIODS * (isRunningOut ? 2 : 1) >= 1;
+  }
+
+  private static double most(List<Node> nodes, ToDoubleFunction<Node> value) {
+    return nodes.stream().mapToDouble(value).max().orElse(0);
   }
 
   private String whyFull(Node node) {
@@ -66,26 +126,39 @@ public final class ListMemory {
         .formatted(
             node.name,
             dc,
-            node.fullness < FULL && !node.lacksRoom
+            node.bytes < node.budget.roomBytes() && !node.lacksRoom
                 ? ", which keeps room for what the other data center has saved meanwhile"
                 : "",
             isOverfull ? "no event is taken" : "only deletes and unfollows are taken");
+  }
+
+  /** Whether an empty {@link #noRoomHere} means that there is room. */
+  public boolean isKnown() {
+    return isKnown || !noRoomHere.isEmpty();
   }
 
   boolean isOverfull() {
     return isOverfull;
   }
 
-  /** The share of its heap that the fullest node's data takes. */
+  /** The share of its room that the fullest node's serving copies take, or keep free. */
   public double fullness() {
     return fullness;
   }
 
+  /** The same for all copies, among the nodes that keep one of a moved shard. */
+  public double keptFullness() {
+    return keptFullness;
+  }
+
+  /** Whether a move must hurry to end before writes are refused. */
+  boolean isRunningOut() {
+    return isRunningOut;
+  }
+
   /** Whether it will reach its next limit before writes that are let through now have arrived. */
   boolean isAboutToFill() {
-    return (expected < FULL ? expected - FULL : fullness - OVERFULL)
-            + PERIODS_AHEAD * growthPerPeriod
-        >= 0;
+    return PERIODS_AHEAD * growthPerPeriod >= (fullness < 1 ? 1 - fullness : leftForDeletes);
   }
 
   /** Why this data center has no room, or empty. */
@@ -95,9 +168,14 @@ public final class ListMemory {
 
   /** What an operator should be told, or empty. */
   public String warning() {
-    return noRoomHere.isEmpty() && fullness >= NEARLY_FULL
-        ? "the list store is nearly full, and will soon refuse writes: move to the row store"
-        : noRoomHere;
+    if (!noRoomHere.isEmpty()) {
+      return noRoomHere;
+    } else if (fullness >= NEARLY_FULL) {
+      return "the list store is nearly full, and will soon refuse writes: move to the row store";
+    }
+    return keptFullness >= NEARLY_FULL
+        ? "the list store is nearly full, and will soon give up copies that a rollback needs"
+        : "";
   }
 
   /** Takes the other side's {@link #noRoomHere}. */

@@ -74,7 +74,8 @@ class HistoryTest {
               FlowApi.WriteGate.OPEN,
               new Outcomes(0, reads, 0, 0),
               List.of(),
-              0),
+              0,
+              null),
           now);
     }
   }

@@ -1,0 +1,260 @@
+package feedshift.liststore;
+
+import feedshift.engine.Table;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.lang.invoke.VarHandle;
+
+/**
+ * One shard's blocks: their layout, and their life from being taken to being freed.
+ *
+ * <p>A key's block names the block that was its newest <em>before</em> it, for readers of older
+ * versions, and the one <em>below</em> it, with the rest of its row. Long content lies in a chain
+ * of <em>pieces</em>. Once readers can reach a block its content never changes, and its pointers
+ * only to equal copies. A block that is replaced is <em>retired</em> until no reader can reach it.
+ */
+final class Blocks {
+  /** What a block is. All of them name their key, so the compactor can find what points at them. */
+  static final int SHORT = 0;
+
+  static final int LONG = 1;
+  static final int PIECE = 2;
+  static final int BUCKET = 3;
+
+  /** Twenty versions a second fill these bits in 1,700 years. */
+  static final int VERSION_BITS = 40;
+
+  /** The fields. Those that change under readers are aligned. */
+  private static final int LENGTH = 2;
+
+  private static final int QUEUED_NEXT = 4;
+  private static final int ROW = 8;
+  private static final int BEFORE = 16;
+  private static final int VERSION_AND_KIND = 20;
+  private static final int COLUMN = 26;
+  private static final int VOIDS = 26;
+  static final int BELOW = 28;
+  static final int ROW_HEAD_BYTES = 32;
+  private static final int CELL_HEAD_BYTES = 34;
+
+  /** A long block or a piece has the next piece, and then two lengths or its content. */
+  static final int MORE = 36;
+
+  static final int PIECE_HEAD_BYTES = 40;
+  private static final int LONG_LENGTH = 40;
+  private static final int CELLS_LENGTH = 44;
+  private static final int LONG_BYTES = 48;
+
+  private static final int TYPE_BITS = 2;
+  private static final int MOST_VOIDS = 0xffff;
+
+  final Pages pages;
+  final Allocator allocator;
+
+  /** The most content of a short block, and that of every piece but a chain's last. */
+  final int pieceBytes;
+
+  /** For each moment that retired blocks, the moment and then the last of them. */
+  private final LongArrayFIFOQueue moments = new LongArrayFIFOQueue();
+
+  private int firstRetired;
+  private int lastRetired;
+  private long retiredBytes;
+  private int newlyRetired;
+
+  Blocks(Pages pages) {
+    this.pages = pages;
+    allocator = new Allocator(pages);
+    pieceBytes = allocator.mostBlockBytes() - PIECE_HEAD_BYTES;
+  }
+
+  static int headBytes(Table table) {
+    return table.readByRow() ? ROW_HEAD_BYTES : CELL_HEAD_BYTES;
+  }
+
+  /** A block with no version and no pointers. Throws {@link Pages.Full}. */
+  int take(int type, Table table, long row, long column, int bytes) {
+    int block = allocator.take(bytes);
+    pages.setShort(block, LENGTH, bytes - headBytes(table));
+    pages.setLong(block, ROW, row);
+    pages.setLong(block, VERSION_AND_KIND, (long) (table.id() << TYPE_BITS | type) << VERSION_BITS);
+    if (table.readByRow() || type == BUCKET) {
+      pages.setInt(block, BELOW, 0);
+    } else {
+      pages.setLong(block, COLUMN, column);
+    }
+    return block;
+  }
+
+  /** A block for pieces of so many bytes, of which the first {@code cellsLength} are cells. */
+  int takeLong(Table table, long row, long column, int firstPiece, int length, int cellsLength) {
+    int block = take(LONG, table, row, column, LONG_BYTES);
+    pages.setInt(block, MORE, firstPiece);
+    pages.setInt(block, LONG_LENGTH, length);
+    pages.setInt(block, CELLS_LENGTH, cellsLength);
+    return block;
+  }
+
+  /** An equal block elsewhere. */
+  int copy(int block) {
+    int bytes = Math.min(allocator.bytes(block), allocator.mostBlockBytes());
+    int copy = allocator.take(bytes);
+    pages.copy(block, copy, Allocator.TAG_BYTES, bytes - Allocator.TAG_BYTES);
+    return copy;
+  }
+
+  /** Gives a block that no reader can reach yet its place among the versions. */
+  void stamp(int block, int before, long version) {
+    pages.setInt(block, BEFORE, before);
+    pages.setLong(block, VERSION_AND_KIND, pages.getLong(block, VERSION_AND_KIND) | version);
+  }
+
+  /** The same among its row's links. Returns how many of the void entries it can count. */
+  int stack(int block, int below, int voids) {
+    pages.setInt(block, BELOW, below);
+    pages.setShort(block, VOIDS, Math.min(voids, MOST_VOIDS));
+    return voids(block);
+  }
+
+  /** Reads {@link #BELOW} or {@link #MORE}. */
+  int pointer(int block, int field) {
+    int target = pages.getInt(block, field);
+    VarHandle.acquireFence();
+    return target;
+  }
+
+  void point(int block, int field, int target) {
+    VarHandle.releaseFence();
+    pages.setInt(block, field, target);
+  }
+
+  private int kind(int block) {
+    return (int) (pages.getLong(block, VERSION_AND_KIND) >>> VERSION_BITS) & 0xff;
+  }
+
+  int type(int block) {
+    return kind(block) & ((1 << TYPE_BITS) - 1);
+  }
+
+  int tableId(int block) {
+    return kind(block) >>> TYPE_BITS;
+  }
+
+  long row(int block) {
+    return pages.getLong(block, ROW);
+  }
+
+  long column(Table table, int block) {
+    return table.readByRow() ? 0 : pages.getLong(block, COLUMN);
+  }
+
+  int before(int block) {
+    return pages.getInt(block, BEFORE);
+  }
+
+  long version(int block) {
+    return pages.getLong(block, VERSION_AND_KIND) & ((1L << VERSION_BITS) - 1);
+  }
+
+  int below(Table table, int block) {
+    return table.readByRow() ? pointer(block, BELOW) : 0;
+  }
+
+  /** The next piece, or 0. */
+  int more(int block) {
+    return type(block) == SHORT || type(block) == BUCKET ? 0 : pointer(block, MORE);
+  }
+
+  /** How many removals and markers a row has been given since it was last one link. */
+  int voids(int block) {
+    return pages.getShort(block, VOIDS);
+  }
+
+  int length(int block) {
+    return type(block) == LONG ? pages.getInt(block, LONG_LENGTH) : pages.getShort(block, LENGTH);
+  }
+
+  int cellsLength(int block) {
+    return type(block) == LONG ? pages.getInt(block, CELLS_LENGTH) : length(block);
+  }
+
+  /** Goes back from a key's newest block to the one that a version had, or 0. */
+  int asOf(int newest, long version) {
+    int block = newest;
+    while (block != 0 && version(block) > version) {
+      block = before(block);
+    }
+    return block;
+  }
+
+  /** The next in a {@link Batch}, or among the retired blocks. */
+  int queuedNext(int block) {
+    return pages.getInt(block, QUEUED_NEXT);
+  }
+
+  /** Puts a block behind the last of such a queue, which is 0 if that is empty. */
+  void enqueue(int last, int block) {
+    pages.setInt(block, QUEUED_NEXT, 0);
+    if (last != 0) {
+      pages.setInt(last, QUEUED_NEXT, block);
+    }
+  }
+
+  /** Frees a block that no reader ever reached, with the pieces after it. */
+  void free(int first) {
+    for (int block = first; block != 0; ) {
+      int more = more(block);
+      allocator.free(block);
+      block = more;
+    }
+  }
+
+  void retireWithPieces(int first) {
+    for (int block = first; block != 0; block = more(block)) {
+      retire(block);
+    }
+  }
+
+  void retire(int block) {
+    enqueue(lastRetired, block);
+    firstRetired = lastRetired == 0 ? block : firstRetired;
+    lastRetired = block;
+    retiredBytes += allocator.bytes(block);
+    newlyRetired++;
+  }
+
+  /** Says from which moment on the blocks just retired are not needed, and returns their number. */
+  int endMoment(long moment) {
+    int count = newlyRetired;
+    if (count > 0) {
+      moments.enqueue(moment);
+      moments.enqueue(lastRetired);
+    }
+    newlyRetired = 0;
+    return count;
+  }
+
+  /** Frees up to so many of the blocks that readers from a moment on do not need. */
+  void freeRetired(long moment, int most) {
+    for (int left = most; left > 0 && !moments.isEmpty() && moments.firstLong() <= moment; ) {
+      long retiredAt = moments.dequeueLong();
+      int last = (int) moments.firstLong();
+      int block = 0;
+      for (; left > 0 && block != last; left--) {
+        block = firstRetired;
+        firstRetired = queuedNext(block);
+        retiredBytes -= allocator.bytes(block);
+        allocator.free(block);
+      }
+      if (block == last) {
+        moments.dequeueLong();
+      } else {
+        moments.enqueueFirst(retiredAt);
+      }
+    }
+    lastRetired = firstRetired == 0 ? 0 : lastRetired;
+  }
+
+  long retiredBytes() {
+    return retiredBytes;
+  }
+}

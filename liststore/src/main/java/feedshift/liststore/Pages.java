@@ -1,0 +1,248 @@
+package feedshift.liststore;
+
+import feedshift.core.ListBudget;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Host;
+import feedshift.runtime.Reservation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * All the memory of a node's list stores: a fixed number of equal pages, outside the heap. Nothing
+ * needs more than one page in a row, so any free page serves any taker.
+ *
+ * <p>Addresses count units, and none is 0. Safe on any thread.
+ */
+public final class Pages {
+  /** What a page is for. As pages run out, the last of these gives way first. */
+  enum Use {
+    /** An append cannot be undone, so it may take the last page. */
+    APPEND(0),
+    /** Compaction in an idle store, if it could not go on otherwise. */
+    RESCUE(1),
+    BUILD(2),
+    /** Compaction, and short joins. */
+    COMPACTION(3),
+    LONG_JOIN(4);
+
+    /** How many eighths of the reserve it must leave free. */
+    private final int leaves;
+
+    Use(int leaves) {
+      this.leaves = leaves;
+    }
+  }
+
+  /** There is no page for a taker. */
+  public static final class Full extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Full() {
+      super("the list store has no free page", null, false, false);
+    }
+  }
+
+  private static final int LEAST_UNIT_BITS = 3;
+  private static final int LEAST_PAGE_BYTES = 4 << 10;
+  private static final int MOST_PAGE_BYTES = 64 << 10;
+  private static final int MOST_EXTENT_BYTES = 32 << 20;
+
+  /** So the page that each shard has only begun wastes little. */
+  private static final int LEAST_PAGES_PER_SHARD = 64;
+
+  final int unitBits;
+  final int pageUnitBits;
+
+  /** For each page, how many of its units are taken, and its place in its owner's list. */
+  final int[] takenUnits;
+
+  final int[] places;
+
+  /** Keeps anyone from choosing ids that crowd one part of an index. */
+  final long seed;
+
+  private final Host host;
+  private final long reserveBytes;
+  private final int extentUnitBits;
+  private final int extentMask;
+  private final MemorySegment[] extents;
+  private final Runnable[] firstTouches;
+  private final IntArrayList returned = new IntArrayList();
+  private final AtomicLong garbageBytes = new AtomicLong();
+  private int mapped;
+  private int firstUnused = 1;
+  private volatile int free;
+
+  /** Memory for up to so many shards. It takes none until they need it. */
+  public Pages(Host host, ListBudget budget, int shards) {
+    this(
+        host,
+        budget,
+        Math.clamp(
+            Math.min(budget.budgetBytes() / LEAST_PAGES_PER_SHARD / shards, host.heapBytes() / 256),
+            LEAST_PAGE_BYTES,
+            MOST_PAGE_BYTES),
+        Math.min(Math.min(budget.reserveBytes(), host.heapBytes() / 4), MOST_EXTENT_BYTES));
+  }
+
+  Pages(Host host, ListBudget budget, int pageBytes, long extentBytes) {
+    long budgetBytes = budget.budgetBytes();
+    reserveBytes = budget.reserveBytes();
+    this.host = host;
+    unitBits = Math.max(LEAST_UNIT_BITS, log2(budgetBytes) + 1 - Integer.SIZE);
+    pageUnitBits = log2(pageBytes) - unitBits;
+    extentUnitBits = log2(Math.max(pageBytes, extentBytes)) - unitBits;
+    extentMask = (1 << extentUnitBits) - 1;
+    int count = Math.toIntExact(budgetBytes >> log2(pageBytes));
+    takenUnits = new int[count];
+    places = new int[count];
+    extents = new MemorySegment[extentOf(count - 1) + 1];
+    firstTouches = new Runnable[extents.length];
+    free = count - firstUnused;
+    seed = Bytes.mix(host.nanoTime());
+  }
+
+  private static int log2(long number) {
+    return Long.SIZE - 1 - Long.numberOfLeadingZeros(number);
+  }
+
+  public long budgetBytes() {
+    return (long) takenUnits.length * pageBytes();
+  }
+
+  /** The pages that stores hold, with their garbage and gaps. */
+  public long usedBytes() {
+    return (takenUnits.length - 1L - free) * pageBytes();
+  }
+
+  /** Whether enough pages wait for readers of old versions to be worth waiting for. */
+  public boolean hasGarbage() {
+    return garbageBytes.get() > reserveBytes / 16;
+  }
+
+  /** Whether garbage is about to hold up appends. */
+  public boolean isPressed() {
+    return hasGarbage() && spareBytes(Use.LONG_JOIN) <= 0;
+  }
+
+  Use useForCompaction(boolean isIdle) {
+    return isIdle && !hasGarbage() && spareBytes(Use.COMPACTION) <= 0 ? Use.RESCUE : Use.COMPACTION;
+  }
+
+  void addGarbage(long bytes) {
+    garbageBytes.addAndGet(bytes);
+  }
+
+  /** Whether the stores should compact all that they can. */
+  boolean isShort() {
+    return spareBytes(Use.APPEND) < reserveBytes * 3 / 4;
+  }
+
+  int pageBytes() {
+    return 1 << (pageUnitBits + unitBits);
+  }
+
+  long spareBytes(Use use) {
+    return (long) free * pageBytes() - use.leaves * reserveBytes / 8;
+  }
+
+  /** Returns the page's number, or throws {@link Full}. */
+  int take(Use use) {
+    int page = takeNumber(use);
+    // Does nothing if the background has begun it.
+    firstTouches[extentOf(page)].run();
+    return page;
+  }
+
+  private synchronized int takeNumber(Use use) {
+    if (spareBytes(use) <= 0) {
+      throw new Full();
+    }
+    free = free - 1;
+    if (!returned.isEmpty()) {
+      return returned.popInt();
+    }
+    while (mapped < Math.min(extents.length, extentOf(firstUnused) + 2)) {
+      map(mapped++);
+    }
+    return firstUnused++;
+  }
+
+  synchronized void giveBack(int page) {
+    returned.add(page);
+    free = free + 1;
+  }
+
+  private int extentOf(int page) {
+    return page >>> (extentUnitBits - pageUnitBits);
+  }
+
+  /** The first touch of memory is slow, so the background does it an extent ahead of the takers. */
+  private void map(int extent) {
+    long whole = 1L << (extentUnitBits + unitBits);
+    long bytes = Math.min(whole, budgetBytes() - extent * whole);
+    Reservation memory = host.reserve(bytes);
+    extents[extent] = memory.bytes();
+    firstTouches[extent] = new FutureTask<>(() -> memory.resize(bytes), true);
+    host.background().execute(firstTouches[extent]);
+  }
+
+  private MemorySegment extent(int address) {
+    return extents[address >>> extentUnitBits];
+  }
+
+  private long offset(int address, int at) {
+    return ((long) (address & extentMask) << unitBits) + at;
+  }
+
+  int getShort(int address, int at) {
+    return extent(address).get(ValueLayout.JAVA_CHAR_UNALIGNED, offset(address, at));
+  }
+
+  int getInt(int address, int at) {
+    return extent(address).get(ValueLayout.JAVA_INT_UNALIGNED, offset(address, at));
+  }
+
+  long getLong(int address, int at) {
+    return extent(address).get(ValueLayout.JAVA_LONG_UNALIGNED, offset(address, at));
+  }
+
+  void setShort(int address, int at, int value) {
+    extent(address).set(ValueLayout.JAVA_CHAR_UNALIGNED, offset(address, at), (char) value);
+  }
+
+  void setInt(int address, int at, int value) {
+    extent(address).set(ValueLayout.JAVA_INT_UNALIGNED, offset(address, at), value);
+  }
+
+  void setLong(int address, int at, long value) {
+    extent(address).set(ValueLayout.JAVA_LONG_UNALIGNED, offset(address, at), value);
+  }
+
+  /** Reads a byte that may lie past the block's end, to bring it into the processor's cache. */
+  int touch(int address, int at) {
+    MemorySegment extent = extent(address);
+    return extent.get(ValueLayout.JAVA_BYTE, Math.min(offset(address, at), extent.byteSize() - 1));
+  }
+
+  void read(int address, int at, byte[] into, int start, int length) {
+    MemorySegment.copy(
+        extent(address), ValueLayout.JAVA_BYTE, offset(address, at), into, start, length);
+  }
+
+  void write(int address, int at, byte[] from, int start, int length) {
+    MemorySegment.copy(
+        from, start, extent(address), ValueLayout.JAVA_BYTE, offset(address, at), length);
+  }
+
+  void copy(int from, int to, int at, int length) {
+    MemorySegment.copy(extent(from), offset(from, at), extent(to), offset(to, at), length);
+  }
+
+  void clear(int address, int at, int length) {
+    extent(address).asSlice(offset(address, at), length).fill((byte) 0);
+  }
+}

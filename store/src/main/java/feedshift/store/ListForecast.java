@@ -1,0 +1,94 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import feedshift.core.Role;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.SmallFile;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What each list copy will take once it is rebuilt, and once the other data center's events have
+ * come. While the two are parted, the other is taken to have saved as much as this one. The sizes
+ * are kept on disk, so that neither this node's restart nor a new leader of control forgets them.
+ */
+final class ListForecast {
+  private static final Logger LOG = LoggerFactory.getLogger(ListForecast.class);
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
+
+  /**
+   * The bytes of each shard that the list store serves, and 0 for the others.
+   *
+   * @param whole its size when it was last built
+   * @param shared its size when it last had all of the other side's events
+   */
+  record Sizes(long[] whole, long[] shared) {}
+
+  private final StoreNode node;
+  private final SmallFile<Sizes> file;
+  private final long[] whole;
+  private final long[] shared;
+  private Sizes saved;
+
+  ListForecast(StoreNode node) {
+    this.node = node;
+    file = new SmallFile<>(node.host().disk(), "list-sizes", 1, Codec.of(Sizes.class));
+    saved = new Sizes(new long[0], new long[0]);
+    try {
+      saved = node.role() == Role.LIST ? Objects.requireNonNullElse(file.read(), saved) : saved;
+    } catch (DamagedData e) {
+      LOG.warn("The list copies' sizes are learned anew, because {}", e.getMessage());
+    }
+    whole = Arrays.copyOf(saved.whole, node.layout().shards());
+    shared = Arrays.copyOf(saved.shared, node.layout().shards());
+  }
+
+  /** {@code isInTouch} is whether the other side's events are arriving as they are saved. */
+  void update(List<Copy> copies, Cut newest, boolean isInTouch) {
+    for (int shard = 0; shard < whole.length; shard++) {
+      if (Role.servingIn(newest.epochs()[shard]) != Role.LIST) {
+        whole[shard] = 0;
+        shared[shard] = 0;
+      }
+    }
+    for (Copy copy : copies) {
+      if (copy.appliedCut() >= 0 && Role.servingIn(newest.epochs()[copy.shard]) == Role.LIST) {
+        whole[copy.shard] = Math.max(1, copy.bytes());
+        if (isInTouch || shared[copy.shard] == 0) {
+          shared[copy.shard] = whole[copy.shard];
+        }
+      }
+    }
+  }
+
+  long expectedBytes(Copy copy) {
+    return whole[copy.shard] + Math.max(0, whole[copy.shard] - shared[copy.shard]);
+  }
+
+  /** Call once, on the loop. A save that fails is made good by the next. */
+  void keepSaving() {
+    Runnable again = () -> node.loop().schedule(SAVE_EVERY, this::keepSaving);
+    Sizes sizes = new Sizes(whole.clone(), shared.clone());
+    if (Arrays.equals(whole, saved.whole) && Arrays.equals(shared, saved.shared)) {
+      again.run();
+      return;
+    }
+    node.loop()
+        .offload(
+            node.host().background(),
+            () -> {
+              file.replaceDurably(sizes);
+              return sizes;
+            },
+            _ -> {
+              saved = sizes;
+              again.run();
+            },
+            _ -> again.run());
+  }
+}

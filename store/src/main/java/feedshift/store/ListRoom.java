@@ -1,0 +1,209 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import feedshift.core.ListBudget;
+import feedshift.core.Role;
+import feedshift.liststore.ListStore;
+import feedshift.runtime.Host;
+import feedshift.runtime.Pacer;
+import feedshift.views.feeds.FanOutLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what gives way when a list node's pages run out. While garbage holds them, the step only
+ * waits, and the lag slows the writers. When live data does, the copies that serve nothing are
+ * emptied first, and last of all the copy that does not fit.
+ *
+ * <p>Only a copy that serves its shard may write references to save room, since its reads would
+ * fail otherwise. It says so.
+ */
+final class ListRoom implements Room {
+  private static final Logger LOG = LoggerFactory.getLogger(ListRoom.class);
+
+  /** A live copy first gives the compactor a few seconds. */
+  private static final int MOST_LIVE_FAILURES = 3;
+
+  private static final int MOST_HALVINGS = 9;
+  private static final long GARBAGE_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Reads of an old cut fail by then anyway, so its versions need no longer be kept. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long IDLE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long REST_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final StoreNode node;
+  private final Host host;
+  private final Copies copies;
+  private final CutHistory cuts;
+  private final String name;
+  private final ListBudget budget;
+  private long steppedAt;
+  private long settledAt;
+  private List<Copy> settling = List.of();
+
+  ListRoom(StoreNode node, Copies copies, CutHistory cuts) {
+    this.node = node;
+    this.copies = copies;
+    this.cuts = cuts;
+    host = node.host();
+    name = node.layout().nameOf(host.node());
+    budget = ListStorage.budget(host, node.layout());
+    steppedAt = host.nanoTime();
+    settledAt = steppedAt;
+  }
+
+  private static ListStore lists(Copy copy) {
+    return (ListStore) copy.store;
+  }
+
+  @Override
+  public FanOutLimits limit(Copy copy, FanOutLimits limits) {
+    if (!serves(copy)) {
+      return limits;
+    }
+    List<Copy> serving = copies.all().stream().filter(this::serves).toList();
+    long left =
+        budget.roomBytes()
+            + budget.reserveBytes() / 2
+            - serving.stream().mapToLong(Copy::bytes).sum();
+    long growing =
+        serving.stream()
+            .filter(other -> other.isLive == copy.isLive)
+            .filter(other -> node.layout().sharding().holdsFeeds(other.shard))
+            .count();
+    return limits.within(
+        (left / Math.max(1, growing)) >> Math.min(copy.failures, MOST_HALVINGS),
+        () -> {
+          if (copy.slowedBy.isEmpty()) {
+            copy.slowedBy =
+                "memory is short on %s: its copy has references in place of entries, so pages are slower"
+                    .formatted(name);
+            LOG.warn("shard {}: {}", copy.shard, copy.slowedBy);
+          }
+        });
+  }
+
+  /** A copy that serves nothing may not take the reserve, and is built only with room to spare. */
+  @Override
+  public Pacer guard(Copy copy) {
+    if (serves(copy)) {
+      return Pacer.NONE;
+    }
+    long most = budget.roomBytes() - (copy.appliedCut() < 0 ? budget.reserveBytes() / 4 : 0);
+    return () -> {
+      if (liveBytes() > most) {
+        throw new Lacking(whyShort());
+      }
+    };
+  }
+
+  /** Safe on any thread. */
+  private long liveBytes() {
+    return IntStream.range(0, node.layout().shards())
+        .mapToObj(copies::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Copy::bytes)
+        .sum();
+  }
+
+  private String whyShort() {
+    return "memory is short on %s: its list copies need more than %d MiB; raise its heap_mb, or use the row store"
+        .formatted(name, budget.roomBytes() >> 20);
+  }
+
+  @Override
+  public void lacked(Copy copy, RuntimeException lack) {
+    List<Copy> idle =
+        copies.all().stream().filter(other -> !serves(other) && other.bytes() > 0).toList();
+    long now = host.nanoTime();
+    copy.stalledAt = copy.isStalled ? copy.stalledAt : now;
+    if (lack instanceof Lacking || lists(copy).isBroken()) {
+      giveUp(copy);
+    } else if (lists(copy).pages().hasGarbage()
+        && copy.isLive
+        && now - copy.stalledAt < 2 * PATIENCE_NANOS) {
+      if (now - copy.stalledAt > PATIENCE_NANOS) {
+        copies.all().forEach(Copy::shedVersions);
+      }
+      copy.isStalled = true;
+      copy.retryAt = now + GARBAGE_WAIT_NANOS;
+    } else if (!serves(copy)) {
+      giveUp(copy);
+    } else if (!idle.isEmpty()) {
+      idle.forEach(this::giveUp);
+    } else if (copy.isLive && copy.failures < MOST_LIVE_FAILURES) {
+      copy.isStalled = true;
+      copy.holdBack(copy.failures + 1, whyShort(), now);
+    } else {
+      giveUp(copy);
+    }
+  }
+
+  private void giveUp(Copy copy) {
+    int failures = copy.appliedCut() < 0 ? copy.failures + 1 : 1;
+    copies.empty(copy).holdBack(failures, whyShort(), host.nanoTime());
+  }
+
+  /** Versions ahead of a stalled copy could not be freed until it had caught up with them. */
+  @Override
+  public boolean holdsBack(Copy copy) {
+    return settling.contains(copy)
+        || copy.isHeldBack(host.nanoTime())
+        || copies.all().stream()
+            .anyMatch(other ->
+                other.isStalled && serves(other) && other.appliedCut() < copy.appliedCut());
+  }
+
+  /** Steps free what they have replaced as they go on. This does it when they stop or stall. */
+  @Override
+  public void settle(Runnable onDone) {
+    long now = host.nanoTime();
+    if (copies.all().stream().anyMatch(copy -> copy.isLive && copy.step != null)) {
+      steppedAt = now;
+    }
+    boolean isIdle =
+        now - steppedAt >= IDLE_NANOS || copies.all().stream().anyMatch(copy -> copy.isStalled);
+    if (!settling.isEmpty() || !isIdle || now - settledAt < REST_NANOS) {
+      return;
+    }
+    List<Copy> unsettled =
+        copies.all().stream()
+            .filter(copy -> copy.step == null && !lists(copy).isSettled())
+            .toList();
+    if (unsettled.isEmpty()) {
+      return;
+    }
+    settling = unsettled;
+    unsettled.forEach(copy -> copy.letGo(cuts.oldestReadable()));
+    node.loop()
+        .offload(
+            host.workers(),
+            () -> {
+              unsettled.forEach(copy -> lists(copy).settle(copy.oldestStoreVersion()));
+              return true;
+            },
+            _ -> {
+              settling = List.of();
+              settledAt = host.nanoTime();
+              onDone.run();
+            },
+            host::crash);
+  }
+
+  /** Whether this store serves the copy's shard in a cut that may be read, now or soon. */
+  private boolean serves(Copy copy) {
+    List<Version> window = copy.window();
+    return serves(copy, Objects.requireNonNull(cuts.newest()))
+        || (!window.isEmpty() && serves(copy, window.getFirst().cut()));
+  }
+
+  private static boolean serves(Copy copy, Cut cut) {
+    return Role.servingIn(cut.epochs()[copy.shard]) == Role.LIST;
+  }
+}

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.runtime.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -13,6 +14,9 @@ import tools.jackson.core.io.NumberOutput;
  */
 final class JsonOut {
   private static final int KEPT_BYTES = 256 * 1024;
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long LAST_DIGIT = 1L << (Long.SIZE - Byte.SIZE);
 
   /** How many bytes an escape adds to each byte of a text. */
   private static final byte[] ESCAPE_BYTES = new byte[256];
@@ -130,13 +134,32 @@ final class JsonOut {
       return put('"').endValue();
     }
     int runStart = 0;
-    for (int i = 0; i < utf8.length; i++) {
-      if (ESCAPE_BYTES[utf8[i] & 0xff] != 0) {
-        put(utf8, runStart, i - runStart).escape((char) utf8[i]);
-        runStart = i + 1;
-      }
+    for (int i = nextEscape(utf8, 0); i < utf8.length; i = nextEscape(utf8, runStart)) {
+      put(utf8, runStart, i - runStart).escape((char) utf8[i]);
+      runStart = i + 1;
     }
     return put(utf8, runStart, utf8.length - runStart).put('"').endValue();
+  }
+
+  /** The first byte from here on that needs an escape, or the text's length. */
+  private static int nextEscape(byte[] utf8, int from) {
+    int at = from;
+    while (at + Long.BYTES <= utf8.length && isPlain(Bytes.getLong(utf8, at))) {
+      at += Long.BYTES;
+    }
+    while (at < utf8.length && ESCAPE_BYTES[utf8[at] & 0xff] == 0) {
+      at++;
+    }
+    return at;
+  }
+
+  /** Whether none of eight bytes needs an escape. Each subtraction borrows at a byte that does. */
+  private static boolean isPlain(long word) {
+    long borrows =
+        (word - ' ' * EACH_BYTE)
+            | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+            | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
+    return (borrows & ~word & (EACH_BYTE << 7)) == 0;
   }
 
   private void escape(char c) {
@@ -171,9 +194,42 @@ final class JsonOut {
   }
 
   private JsonOut digits(long value) {
-    ensure(24);
-    size = NumberOutput.outputLong(value, bytes, size);
+    ensure(32);
+    if (value < 0) {
+      size = NumberOutput.outputLong(value, bytes, size);
+    } else if (value < EIGHT_DIGITS) {
+      putLeadingDigits(value);
+    } else {
+      long high = value / EIGHT_DIGITS;
+      if (high < EIGHT_DIGITS) {
+        putLeadingDigits(high);
+      } else {
+        putLeadingDigits(high / EIGHT_DIGITS);
+        putDigits(spread(high % EIGHT_DIGITS), 0);
+      }
+      putDigits(spread(value % EIGHT_DIGITS), 0);
+    }
     return this;
+  }
+
+  /** It has no branch on the number's length, which a page's 400 counters would each mislead. */
+  private void putLeadingDigits(long value) {
+    long digits = spread(value);
+    putDigits(digits, Long.numberOfTrailingZeros(digits | LAST_DIGIT) / Byte.SIZE);
+  }
+
+  private void putDigits(long digits, int skipped) {
+    Bytes.setLong(bytes, size, (digits + '0' * EACH_BYTE) >>> (Byte.SIZE * skipped));
+    size += Long.BYTES - skipped;
+  }
+
+  /** A number's eight digits, one in each byte and the first in the lowest, by halving thrice. */
+  private static long spread(long value) {
+    long fours = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007f_0000_007fL;
+    long twos = hundreds | ((fours - 100 * hundreds) << 16);
+    long tens = ((twos * 103) >>> 10) & 0x000f_000f_000f_000fL;
+    return tens | ((twos - 10 * tens) << 8);
   }
 
   private JsonOut put(char ascii) {

@@ -40,6 +40,8 @@ final class JavaOptions implements Runnable {
                 "-Xmx" + heapMb + "m",
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+ExitOnOutOfMemoryError",
+                // It records a stack trace for one buffer in 128.
+                "-Dio.netty.leakDetection.level=disabled",
                 // The counters' mapped file can stall a safepoint behind a busy disk.
                 "-XX:+PerfDisableSharedMem"));
     boolean isSmall = heapMb + cacheMb < PAUSE_FREE_MB;

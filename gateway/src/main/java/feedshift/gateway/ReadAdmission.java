@@ -4,6 +4,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,9 +92,12 @@ final class ReadAdmission {
   private int used;
   private long queuedBytes;
 
+  /** The slots of pages that another loop has yet to write. */
+  private final AtomicInteger unwritten = new AtomicInteger();
+
   private long queueingSinceNanos;
   private long shedNanos;
-  private boolean isTicking;
+  private volatile boolean isTicking;
   private boolean isAdmitting;
 
   ReadAdmission(Host host, Loop loop) {
@@ -115,16 +119,19 @@ final class ReadAdmission {
 
   /** Takes a slot without asking, for a read that has just left its own. */
   void occupySlot() {
-    used++;
+    unwritten.incrementAndGet();
   }
 
+  /** Safe on any thread. It wakes this loop only if reads may be queued. */
   void freeSlot() {
-    used--;
-    admitQueued();
+    unwritten.decrementAndGet();
+    if (isTicking) {
+      loop.execute(this::admitQueued);
+    }
   }
 
   private boolean hasRoom(boolean forEager) {
-    return used < (forEager ? EAGER_SHARE * limit : limit);
+    return used + unwritten.get() < (forEager ? EAGER_SHARE * limit : limit);
   }
 
   private int queued() {
@@ -142,7 +149,7 @@ final class ReadAdmission {
     ticket.onAdmitted = null;
     ticket.sinceNanos = host.nanoTime();
     used += ticket.slots;
-    ticket.usedWhenAdmitted = used;
+    ticket.usedWhenAdmitted = used + unwritten.get();
     task.run();
   }
 
@@ -156,6 +163,8 @@ final class ReadAdmission {
     if (!isTicking) {
       isTicking = true;
       loop.schedule(TICK, this::tick);
+      // A slot may have been freed by a thread that saw no queue yet.
+      loop.execute(this::admitQueued);
     }
   }
 

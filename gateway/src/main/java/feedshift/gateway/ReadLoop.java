@@ -50,7 +50,7 @@ public final class ReadLoop {
         .execute(() -> {
           exchange.send(own);
           if (keepsSlot) {
-            handover.execute(reads.admission::freeSlot);
+            reads.admission.freeSlot();
           }
         });
   }

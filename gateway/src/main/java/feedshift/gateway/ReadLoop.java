@@ -12,13 +12,11 @@ import java.util.function.Consumer;
 public final class ReadLoop {
   private final Loop loop;
   private final ReadContext reads;
-  private final Handover handover;
 
   /** May be called on any thread. The loop may be a gateway's own. */
   public ReadLoop(GatewayNode node, Loop loop) {
     this.loop = loop;
     reads = new ReadContext(node, loop);
-    handover = new Handover(loop);
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
   }
 
@@ -29,7 +27,7 @@ public final class ReadLoop {
       return;
     }
     exchange.divert(response -> sendBack(exchange, response));
-    handover.execute(() -> {
+    loop.execute(() -> {
       try {
         work.accept(reads);
       } catch (Problem problem) {

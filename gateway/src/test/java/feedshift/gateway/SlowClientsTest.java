@@ -83,6 +83,8 @@ class SlowClientsTest {
       while (!gateway.exchange(LARGE_PAGE).endsWith("\"next\":null}")) {
         Thread.sleep(100);
       }
+      // Each loop looks for slow clients at its own times, and another may have made the room.
+      Thread.sleep(1000);
       assertThat(stalled.getFirst().getInputStream().readAllBytes())
           .asString(UTF_8)
           .doesNotContain("\"next\"");

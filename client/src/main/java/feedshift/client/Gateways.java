@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,21 +20,33 @@ final class Gateways {
   private final List<URI> fallbacks;
   private final AtomicInteger turn = new AtomicInteger();
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Map<URI, Integer> openRequests = new ConcurrentHashMap<>();
 
   Gateways(List<URI> nearest, List<URI> fallbacks) {
     this.nearest = nearest;
     this.fallbacks = fallbacks;
   }
 
-  /** The nearest in turn, then the fallbacks, and last those that failed a moment ago. */
+  /**
+   * The nearest, then the fallbacks, and last those that failed a moment ago. Within each, the one
+   * with the fewest open requests is first, and equals take turns.
+   */
   List<URI> inOrder() {
     int distance = turn.getAndDecrement();
     Map<Boolean, List<URI>> byShunned =
-        Stream.concat(rotated(nearest, distance), rotated(fallbacks, distance))
+        Stream.concat(ranked(nearest, distance), ranked(fallbacks, distance))
             .collect(Collectors.partitioningBy(this::isShunned));
     return Stream.of(false, true)
         .flatMap(shunned -> byShunned.getOrDefault(shunned, List.of()).stream())
         .toList();
+  }
+
+  void requestBegan(URI gateway) {
+    openRequests.merge(gateway, 1, Integer::sum);
+  }
+
+  void requestEnded(URI gateway) {
+    openRequests.merge(gateway, -1, Integer::sum);
   }
 
   void failed(URI gateway) {
@@ -49,9 +62,11 @@ final class Gateways {
     return failedAt != null && System.nanoTime() - failedAt < SHUNNED_FOR.toNanos();
   }
 
-  private static Stream<URI> rotated(List<URI> gateways, int distance) {
+  private Stream<URI> ranked(List<URI> gateways, int distance) {
     List<URI> copy = new ArrayList<>(gateways);
     Collections.rotate(copy, distance);
-    return copy.stream();
+    // A sort needs counts that stand still.
+    Map<URI, Integer> open = Map.copyOf(openRequests);
+    return copy.stream().sorted(Comparator.comparingInt(gateway -> open.getOrDefault(gateway, 0)));
   }
 }

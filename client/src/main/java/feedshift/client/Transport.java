@@ -76,7 +76,7 @@ final class Transport {
       List<URI> round = gateways.inOrder();
       for (URI gateway : round) {
         try {
-          Answer answer = attempt(request.uri(gateway.resolve(path)).build());
+          Answer answer = attempt(gateway, request.uri(gateway.resolve(path)).build());
           if (answer.status() != 429 && answer.status() < 500) {
             gateways.answered(gateway);
             return answer;
@@ -116,13 +116,15 @@ final class Transport {
   }
 
   /** The request's own timeout would cover only the headers, and not a body that stalls. */
-  private Answer attempt(HttpRequest request)
+  private Answer attempt(URI gateway, HttpRequest request)
       throws ExecutionException, InterruptedException, TimeoutException {
+    gateways.requestBegan(gateway);
     var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
       HttpResponse<byte[]> response = pending.get(attemptTimeout.toNanos(), TimeUnit.NANOSECONDS);
       return new Answer(response.statusCode(), response.headers(), response.body());
     } finally {
+      gateways.requestEnded(gateway);
       pending.cancel(true);
     }
   }

@@ -72,6 +72,29 @@ class RetryTest {
   }
 
   @Test
+  void prefersTheGatewayWithTheFewestOpenRequests() throws Exception {
+    try (var stalled = new ScriptedGateway(ScriptedGateway.STALL);
+        var free = new ScriptedGateway()) {
+      Feedshift client =
+          Feedshift.builder(List.of(stalled.url(), free.url()), "token")
+              .attemptTimeout(Duration.ofMinutes(1))
+              .retryFor(Duration.ZERO)
+              .build();
+      CompletableFuture<Void> waiting =
+          CompletableFuture.runAsync(() -> client.session().save(EVENT));
+      while (stalled.seen.isEmpty()) {
+        Thread.sleep(5);
+      }
+      for (int i = 0; i < 6; i++) {
+        client.session().save(EVENT);
+      }
+      assertThat(stalled.seen).hasSize(1);
+      assertThat(free.seen).hasSize(6);
+      assertThat(waiting).isNotDone();
+    }
+  }
+
+  @Test
   void givesUpOnAStalledAnswerAndSaysWhy() throws IOException {
     try (var gateway = new ScriptedGateway(ScriptedGateway.STALL)) {
       Feedshift client =

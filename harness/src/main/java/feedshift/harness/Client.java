@@ -7,7 +7,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Spreads one event loop's requests over a data center's gateways, as a load balancer would. */
+/**
+ * Gives each of one event loop's requests to the gateway with the fewest open, as the Java client
+ * does.
+ */
 final class Client {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int MAX_CONNECTIONS = 256;
@@ -32,7 +35,14 @@ final class Client {
         break;
       }
     }
-    pools.get(turn).send(request, callback);
+    GatewayPool best = pools.get(turn);
+    for (int step = 1; step < pools.size(); step++) {
+      GatewayPool other = pools.get((turn + step) % pools.size());
+      if (other.openRequests() < best.openRequests() && other.seemsUp()) {
+        best = other;
+      }
+    }
+    best.send(request, callback);
   }
 
   /** Opens about so many connections, and at least two to each gateway. Only on the loop. */

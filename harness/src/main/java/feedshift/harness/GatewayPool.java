@@ -83,6 +83,10 @@ final class GatewayPool {
     return !down;
   }
 
+  int openRequests() {
+    return connections - idle.size() + queue.size();
+  }
+
   private void shun() {
     down = true;
     shunnedUntil = System.nanoTime() + SHUN_NANOS;

@@ -1,6 +1,8 @@
 package feedshift.host;
 
 import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Method;
 import io.netty.channel.Channel;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Listens for peers, and spreads their connections over the network threads. */
 final class Server implements AutoCloseable {
   private static final int MAX_THREADS = 4;
+  private static final int MAX_STORE_THREADS = 16;
+  private static final int STORE_THREADS_PER_GATEWAY = 3;
 
   /** Connections whose callers have yet to prove themselves. */
   private static final int MOST_GREETING = 2048;
@@ -38,7 +42,7 @@ final class Server implements AutoCloseable {
     ClusterConfig.Node self = transport.layout().node(transport.self());
     latency = new StoreLatency(transport.layout().config(), self, transport.threads());
     threads =
-        IntStream.range(0, Math.min(cores, MAX_THREADS))
+        IntStream.range(0, threadCount(transport.layout(), self, cores))
             .mapToObj(i -> transport.threads().eventLoop("network" + i))
             .toList();
     InetSocketAddress address = RealHost.listenAddress(self.host(), self.port());
@@ -54,6 +58,17 @@ final class Server implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /**
+   * A store answers reads on these threads, and most come by one connection from each gateway. With
+   * more threads than those, few of them queue behind each other.
+   */
+  private static int threadCount(Layout layout, ClusterConfig.Node self, int cores) {
+    int usual = Math.min(cores, MAX_THREADS);
+    boolean isStore = self.roles().contains(Role.LIST) || self.roles().contains(Role.ROW);
+    long wanted = (long) STORE_THREADS_PER_GATEWAY * layout.nodes(self.dc(), Role.GATEWAY).length;
+    return isStore && cores > 1 ? Math.clamp(wanted, usual, MAX_STORE_THREADS) : usual;
   }
 
   <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {

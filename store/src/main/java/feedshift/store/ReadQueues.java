@@ -5,6 +5,9 @@ import feedshift.engine.ColdRead;
 import feedshift.runtime.Host;
 import feedshift.runtime.Refused;
 import feedshift.views.feeds.ReadBudget;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,11 +30,28 @@ final class ReadQueues {
   private final Host host;
   private final Queue coldReads;
   private final Queue longReads;
+  private final DistributionDataPoint readsFromMemory;
 
   ReadQueues(Host host) {
     this.host = host;
-    coldReads = new Queue(MOST_COLD_READS, MOST_COLD_READS, "too many reads wait for the disk");
-    longReads = new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS);
+    Histogram times =
+        Histogram.builder()
+            .name("feedshift_store_read_seconds")
+            .help("How long reads took on this node: from memory, from the disk, or as long ones")
+            .labelNames("way")
+            .classicOnly()
+            .classicExponentialUpperBounds(0.0005, 2, 9)
+            .withoutExemplars()
+            .register(host.metrics());
+    readsFromMemory = times.labelValues("memory");
+    coldReads =
+        new Queue(
+            MOST_COLD_READS,
+            MOST_COLD_READS,
+            "too many reads wait for the disk",
+            times.labelValues("disk"));
+    longReads =
+        new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
   }
 
   /**
@@ -39,8 +59,10 @@ final class ReadQueues {
    * to be cold or long, another thread starts it again and completes the answer either way.
    */
   <R> void answer(Function<ReadBudget, R> read, CompletableFuture<R> answer) {
+    long began = host.nanoTime();
     try {
       withinBudget(budget -> ColdRead.fromMemory(() -> read.apply(budget)), read, answer);
+      readsFromMemory.observe(Unit.nanosToSeconds(host.nanoTime() - began));
     } catch (ColdRead _) {
       coldReads.add(() -> withinBudget(read, read, answer), answer);
     }
@@ -61,10 +83,12 @@ final class ReadQueues {
     private final int mostRunning;
     private final int most;
     private final Refused refusal;
+    private final DistributionDataPoint times;
     private final ArrayDeque<Task> waiting = new ArrayDeque<>();
     private int running;
 
-    Queue(int mostRunning, int most, String whyRefused) {
+    Queue(int mostRunning, int most, String whyRefused, DistributionDataPoint times) {
+      this.times = times;
       this.mostRunning = mostRunning;
       this.most = most;
       refusal = new Refused(Refused.Reason.OVERLOADED, whyRefused);
@@ -92,6 +116,7 @@ final class ReadQueues {
           throw refusal;
         }
         task.read.run();
+        times.observe(Unit.nanosToSeconds(host.nanoTime() - task.since));
       } catch (RuntimeException e) {
         task.answer.completeExceptionally(e);
       }

@@ -98,13 +98,14 @@ final class LocalPlan {
         1024 * memoryGb / config.nodes().stream().mapToInt(LocalPlan::weight).sum();
     ClusterConfig byWeight = changed(config, n -> withMemory(n, (int) (mbPerWeight * weight(n))));
     ClusterConfig capped = changed(byWeight, LocalPlan::capped);
-    long stores = config.nodes().stream().filter(LocalPlan::isStore).count();
-    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / stores);
-    return changed(capped, n -> isStore(n) ? n.withHeapMb(n.heapMb() + spareMb) : n);
+    long shares = config.nodes().stream().mapToInt(LocalPlan::sharesOfSpare).sum();
+    int spareMb = (int) ((totalMb(byWeight) - totalMb(capped)) / shares);
+    return changed(capped, n -> n.withHeapMb(n.heapMb() + sharesOfSpare(n) * spareMb));
   }
 
-  private static boolean isStore(Node node) {
-    return node.roles().contains(Role.ROW) || node.roles().contains(Role.LIST);
+  /** A list node touches only what its data takes, so it can be given more. */
+  private static int sharesOfSpare(Node node) {
+    return node.roles().contains(Role.LIST) ? 2 : node.roles().contains(Role.ROW) ? 1 : 0;
   }
 
   private static Node capped(Node node) {

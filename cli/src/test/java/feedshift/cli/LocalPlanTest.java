@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LocalPlanTest {
   @Test
   void heapsAndCachesAddUpToTheMemoryThatWasGiven() {
-    for (double gb : new double[] {4.5, 16, 78}) {
+    for (double gb : new double[] {4.5, 16, 88}) {
       int totalMb =
           LocalPlan.create(null, null, gb).nodes().stream()
               .mapToInt(node -> node.heapMb() + Objects.requireNonNullElse(node.cacheMb(), 0))
@@ -22,12 +22,12 @@ class LocalPlanTest {
 
   @Test
   void spareMemoryGoesToTheStoresHeapsAndComesBack() {
-    ClusterConfig large = LocalPlan.create(null, null, 78.0);
+    ClusterConfig large = LocalPlan.create(null, null, 88.0);
     assertThat(rowNode(large).heapMb()).isGreaterThan(5 * 1024);
     assertThat(large.nodes())
         .filteredOn(node -> node.roles().contains(Role.LIST))
         .isNotEmpty()
-        .allMatch(node -> node.heapMb() > 10 * 1024);
+        .allMatch(node -> node.heapMb() > 15 * 1024);
     assertThat(rowNode(LocalPlan.resized(large, 4.5)))
         .isEqualTo(rowNode(LocalPlan.create(null, null, 4.5)));
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
         "Loads a history, moves it under live traffic, checks the answers, and prints the figures as JSON.")
 public final class BenchCommand implements Callable<Integer> {
   /** All of a local cluster's heaps: enough for its list nodes and a backfill's spool. */
-  private static final int HEAP_GB_AT_FULL_SCALE = 1560;
+  private static final int HEAP_GB_AT_FULL_SCALE = 1760;
 
   private static final int LEAST_DEFAULT_HEAP_GB = 4;
 

@@ -51,10 +51,10 @@ public final class CounterAdvance implements AutoCloseable {
       CounterSums subjects = sums[subject.ordinal()];
       CounterChanges.read(subject, slice.read(Slice.Section.counting(subject)), subjects);
       bytes += subjects.bytes();
-      largest = subjects.bytes() > largest.bytes() ? subjects : largest;
+      largest = subjects.spillableBytes() > largest.spillableBytes() ? subjects : largest;
     }
     if (space.isExceededBy(bytes)) {
-      largest.drain();
+      largest.spill();
     }
   }
 

@@ -1,18 +1,22 @@
 package feedshift.views.counters;
 
 import feedshift.core.Counters;
+import feedshift.runtime.Pacer;
 import feedshift.views.changes.CounterChanges;
+import feedshift.views.sort.KeyBag;
+import feedshift.views.sort.KeySorter;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Workspace;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Sums the changes to one kind of subject's counters, so that each subject costs one cell. */
 final class CounterSums implements CounterChanges.Sink, AutoCloseable {
   private static final int POST = 1;
-  private static final int SLOT = 2;
-  private static final int COUNT = 3;
+  private static final int SLOT_BITS = 8;
+
+  /** A change of more than this stays one record. */
+  private static final int MOST_REPEATS = 3;
 
   /** Receives one subject's sums. The array is good until it returns. */
   @FunctionalInterface
@@ -20,57 +24,103 @@ final class CounterSums implements CounterChanges.Sink, AutoCloseable {
     void visit(long key, long post, long[] counts);
   }
 
+  private final boolean hasPosts;
+  private final Pacer pacer;
+  private final KeySorter keySorter = new KeySorter();
+
+  /** A key, a post if the subject is one, and a count over its slot. */
   private final RecordSorter sums;
 
-  /** Changes come slot by slot, and one slot's sums take few enough pages to be found quickly. */
-  private final @Nullable Tally[] slots;
+  /** The same for the few larger changes, which would put the runs of the others out of order. */
+  private final RecordSorter large;
+
+  private final int countField;
+
+  /** For each slot, a key for each time that it was raised. */
+  private final KeyBag[] slots;
+
+  private boolean hasSpilled;
 
   CounterSums(Counters.Subject subject, Workspace space) {
-    sums = new RecordSorter(4, 2, space);
-    slots = new Tally[subject.slots()];
+    hasPosts = subject == Counters.Subject.POST;
+    pacer = space.pacer();
+    countField = hasPosts ? POST + 1 : 1;
+    sums = new RecordSorter(countField + 1, countField, space);
+    large = new RecordSorter(countField + 1, countField, space.part(2));
+    slots = new KeyBag[subject.slots()];
+    Arrays.setAll(slots, _ -> new KeyBag(hasPosts));
   }
 
   @Override
   public void raise(long key, long post, int slot, long times) {
-    Tally tally = slots[slot];
-    if (tally == null) {
-      tally = new Tally();
-      slots[slot] = tally;
+    if (times > MOST_REPEATS) {
+      large.add(key, post).set(countField, times << SLOT_BITS | slot);
+      return;
     }
-    tally.raise(key, post, times);
+    KeyBag keys = slots[slot];
+    keys.add(key, post);
+    for (long more = times - 1; more > 0; more--) {
+      keys.add(key, post);
+    }
   }
 
   /** The memory that the sums in the making take. */
   long bytes() {
     long bytes = 0;
-    for (Tally tally : slots) {
-      bytes += tally == null ? 0 : tally.bytes();
+    for (KeyBag keys : slots) {
+      bytes += keys.bytes();
     }
     return bytes;
   }
 
-  /** Hands the sums so far to the sorter, and frees their memory. */
-  void drain() {
-    for (int slot = 0; slot < slots.length; slot++) {
-      Tally tally = slots[slot];
-      slots[slot] = null;
-      if (tally != null) {
-        int number = slot;
-        tally.forEach(
-            (key, post, count) -> sums.add(key, post).set(SLOT, number).set(COUNT, count));
+  /** What {@link #spill} would free. */
+  long spillableBytes() {
+    return slots[largest()].bytes();
+  }
+
+  /** Writes the sums of the slot that takes the most memory to a scratch file. */
+  void spill() {
+    hasSpilled = true;
+    drain(largest());
+  }
+
+  private int largest() {
+    int largest = 0;
+    for (int slot = 1; slot < slots.length; slot++) {
+      largest = slots[slot].bytes() > slots[largest].bytes() ? slot : largest;
+    }
+    return largest;
+  }
+
+  private void drain(int slot) {
+    KeyBag keys = slots[slot];
+    if (keys.size() > 0) {
+      slots[slot] = new KeyBag(hasPosts);
+      keys.sort(keySorter, pacer);
+      keys.drain((key, post, times) ->
+          sums.add(key, post).set(countField, (long) times << SLOT_BITS | slot));
+      if (hasSpilled) {
+        // One slot's sums are in order, so a run of their own needs no sort.
+        sums.endRun();
       }
     }
   }
 
   /** Visits the subjects in order, once. */
   void forEach(Visitor visitor) {
-    drain();
+    for (int slot = 0; slot < slots.length; slot++) {
+      drain(slot);
+    }
+    for (RecordCursor sorted = large.sorted(); sorted.hasRecord(); sorted.advance()) {
+      sums.add(sorted.get(0), sorted.get(1)).set(countField, sorted.get(countField));
+    }
     long[] counts = new long[slots.length];
     for (RecordCursor sorted = sums.sorted(); sorted.hasRecord(); Arrays.fill(counts, 0)) {
       long key = sorted.get(0);
-      long post = sorted.get(POST);
-      for (; sorted.isAt(key) && sorted.get(POST) == post; sorted.advance()) {
-        counts[(int) sorted.get(SLOT)] += sorted.get(COUNT);
+      long post = hasPosts ? sorted.get(POST) : 0;
+      for (; sorted.isAt(key) && (!hasPosts || sorted.get(POST) == post); sorted.advance()) {
+        long countAndSlot = sorted.get(countField);
+        counts[(int) countAndSlot & ((1 << SLOT_BITS) - 1)] += countAndSlot >>> SLOT_BITS;
       }
       visitor.visit(key, post, counts);
     }
@@ -80,5 +130,6 @@ final class CounterSums implements CounterChanges.Sink, AutoCloseable {
   @Override
   public void close() {
     sums.close();
+    large.close();
   }
 }

@@ -91,7 +91,7 @@ final class RowDraft implements AutoCloseable {
 
   /** Sorts by time, and says whether that has left all entries in feed order. */
   private boolean sortKeys() {
-    keySorter.sort(keys, count);
+    keySorter.sort(keys, count, Pacer.NONE);
     for (int i = 1; i < count; i++) {
       if ((keys[i - 1] ^ keys[i]) >>> NUMBER_BITS == 0) {
         int before = ((int) keys[i - 1] & NUMBER_MASK) * FIELDS;

@@ -51,7 +51,7 @@ public final class RecordSorter implements AutoCloseable {
   /** Adds a record with its first two fields. {@link #set} gives it the others. */
   public RecordSorter add(long first, long second) {
     if (records.size() == mostRecords) {
-      writeRun();
+      endRun();
     }
     records.add(first, second);
     return this;
@@ -70,7 +70,7 @@ public final class RecordSorter implements AutoCloseable {
       return new RecordCursor(
           List.of(new RecordRun(records.fields(), records.size() * width)), width, keys);
     }
-    writeRun();
+    endRun();
     records = new Records(width, 0);
     List<RecordRun> runs = new ArrayList<>();
     byte[] buffer = new byte[blockRecords * width * Long.BYTES];
@@ -81,7 +81,8 @@ public final class RecordSorter implements AutoCloseable {
     return new RecordCursor(runs, width, keys);
   }
 
-  private void writeRun() {
+  /** Writes what it holds to the scratch file as one run. The workspace must have scratch files. */
+  public void endRun() {
     if (file == null) {
       file = Objects.requireNonNull(space.scratch()).newFile();
     }

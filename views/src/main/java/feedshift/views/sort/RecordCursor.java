@@ -1,5 +1,6 @@
 package feedshift.views.sort;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -7,33 +8,47 @@ import java.util.List;
  * It starts at the first record, if there is one.
  */
 public final class RecordCursor {
+  private static final int SECOND = 1;
+  private static final int RUN = 2;
+  private static final int NODE = 3;
+
   private final int width;
   private final int keys;
-  private final RecordRun[] runs;
+
+  /** The runs that have records left. */
+  private RecordRun[] runs;
 
   /**
-   * Each run's first two keys, side by side. An ended run has -1, which is highest without a sign.
+   * For each inner node, the first two keys and the number of the run that lost there. Node 1 is
+   * the root. With the keys at hand, no level's reads wait for the level below.
    */
-  private final long[] heads;
-
-  /** For each inner node of the tree, the run that lost there. Node 1 is the root. */
-  private final int[] losers;
+  private final long[] losers;
 
   private int winner;
   private RecordRun current;
+
+  /** The current record's first key, or -1 at the end. */
+  private long firstKey;
 
   /** Takes at least one run. */
   RecordCursor(List<RecordRun> runs, int width, int keys) {
     this.width = width;
     this.keys = keys;
     this.runs = runs.toArray(new RecordRun[0]);
-    heads = new long[2 * runs.size()];
-    losers = new int[runs.size()];
-    for (int run = 0; run < runs.size(); run++) {
-      readHead(run, 0);
+    losers = new long[NODE * runs.size()];
+    current = runs.getFirst();
+    restart();
+  }
+
+  /** Leaves out the runs that have ended, so that no key need stand for an end. */
+  private void restart() {
+    runs = Arrays.stream(runs).filter(run -> run.advance(0)).toArray(RecordRun[]::new);
+    firstKey = -1;
+    if (runs.length > 0) {
+      winner = play(1);
+      current = runs[winner];
+      firstKey = get(0);
     }
-    winner = play(1);
-    current = this.runs[winner];
   }
 
   /**
@@ -45,18 +60,21 @@ public final class RecordCursor {
     }
     int left = play(2 * node);
     int right = play(2 * node + 1);
-    boolean leftWins = precedes(left, right);
-    losers[node] = leftWins ? right : left;
+    boolean leftWins = precedes(runs[left], runs[right]);
+    int loser = leftWins ? right : left;
+    losers[NODE * node] = runs[loser].fields[runs[loser].at];
+    losers[NODE * node + SECOND] = secondKey(runs[loser]);
+    losers[NODE * node + RUN] = loser;
     return leftWins ? left : right;
   }
 
   public boolean hasRecord() {
-    return heads[2 * winner] >= 0;
+    return firstKey >= 0;
   }
 
   /** Whether there is a record, and its first field is this key. */
   public boolean isAt(long key) {
-    return heads[2 * winner] == key;
+    return firstKey == key;
   }
 
   public long get(int field) {
@@ -64,45 +82,42 @@ public final class RecordCursor {
   }
 
   public void advance() {
-    int best = winner;
-    long first = heads[2 * best];
-    long second = heads[2 * best + 1];
-    readHead(best, width);
-    if (keys <= 2 && heads[2 * best] == first && heads[2 * best + 1] == second) {
+    if (!current.advance(width)) {
+      restart();
       return;
     }
-    for (int node = (best + runs.length) >>> 1; node > 0; node >>>= 1) {
-      int other = losers[node];
+    long first = get(0);
+    long second = secondKey(current);
+    long best = winner;
+    long[] tree = losers;
+    for (int node = (winner + runs.length) >>> 1; node > 0; node >>>= 1) {
+      int at = NODE * node;
       // The winner cannot be guessed, so the two are swapped by a mask and not by a branch.
-      int swap = (best ^ other) & (precedes(other, best) ? -1 : 0);
-      losers[node] = other ^ swap;
-      best ^= swap;
+      long swap = (tree[at] - first + ((tree[at + SECOND] - second) >> 63)) >> 63;
+      if (keys > 2 && ((tree[at] ^ first) | (tree[at + SECOND] ^ second)) == 0) {
+        swap = precedes(runs[(int) tree[at + RUN]], runs[(int) best]) ? -1 : 0;
+      }
+      first = exchange(tree, at, first, swap);
+      second = exchange(tree, at + SECOND, second, swap);
+      best = exchange(tree, at + RUN, best, swap);
     }
-    winner = best;
-    current = runs[best];
+    winner = (int) best;
+    current = runs[winner];
+    firstKey = first;
   }
 
-  private void readHead(int number, int step) {
-    RecordRun run = runs[number];
-    boolean hasRecord = run.advance(step);
-    heads[2 * number] = hasRecord ? run.fields[run.at] : -1;
-    heads[2 * number + 1] = hasRecord && keys > 1 ? run.fields[run.at + 1] : 0;
+  private static long exchange(long[] tree, int at, long value, long mask) {
+    long differing = (tree[at] ^ value) & mask;
+    tree[at] ^= differing;
+    return value ^ differing;
   }
 
-  @SuppressWarnings("ShortCircuitBoolean") // neither side costs as much as a branch
-  private boolean precedes(int one, int other) {
-    long first = heads[2 * one] ^ Long.MIN_VALUE;
-    long otherFirst = heads[2 * other] ^ Long.MIN_VALUE;
-    long second = heads[2 * one + 1];
-    long otherSecond = heads[2 * other + 1];
-    if (keys > 2 && first == otherFirst && second == otherSecond && heads[2 * one] >= 0) {
-      return precedesInLaterKeys(runs[one], runs[other]);
-    }
-    return first < otherFirst | (first == otherFirst & second < otherSecond);
+  private long secondKey(RecordRun run) {
+    return keys > 1 ? run.fields[run.at + 1] : 0;
   }
 
-  private boolean precedesInLaterKeys(RecordRun one, RecordRun other) {
-    int field = 2;
+  private boolean precedes(RecordRun one, RecordRun other) {
+    int field = 0;
     while (field + 1 < keys && one.fields[one.at + field] == other.fields[other.at + field]) {
       field++;
     }

@@ -154,7 +154,9 @@ class DerivationTest {
     Disk scratch = host.disk().folder("scratch");
     Pacer failing =
         () -> {
-          if (rows.list().size() > 3) {
+          // By then the feeds' first parts are in the store, and the rest in scratch files.
+          if (rows.list().stream().anyMatch(name -> name.endsWith(".rows"))) {
+            assertThat(scratch.list()).isNotEmpty();
             throw new CancellationException();
           }
         };

@@ -42,6 +42,9 @@ public record ShardAdvance(
     long bytes();
 
     void forEach(Consumer<Slice> visitor);
+
+    /** Frees the slices, so that their scratch space and the shard's files do not add up. */
+    void close();
   }
 
   /** The page cache is taken to hold this many times a workspace. */
@@ -50,52 +53,34 @@ public record ShardAdvance(
   /** Builds the runs, which the caller appends. If it fails, it leaves none behind. */
   public Result build(Slices slices) {
     List<Run> runs = new ArrayList<>();
-    long feedBytes = sharding.holdsFeeds(shard) ? FeedAdvance.expectedBytes(posts, sharding) : 0;
+    boolean hasFeeds = sharding.holdsFeeds(shard);
+    long feedBytes = hasFeeds ? FeedAdvance.expectedBytes(posts, sharding) : 0;
     long expectedBytes = 2 * slices.bytes() + feedBytes;
-    try (RunBuilder run = store.newRun(expectedBytes, space.pacer())) {
-      ChangedFeeds changed = writeFeedsAndBodies(slices, run, runs);
-      // In a pass of their own the counters have all the memory, and are mostly summed in it.
-      try (CounterAdvance counters = new CounterAdvance(sharding, space)) {
-        slices.forEach(slice -> {
-          counters.add(slice);
-          space.pacer().step();
-        });
-        counters.write(run);
-      }
+    try (RunBuilder run = store.newRun(expectedBytes, space.pacer());
+        FeedAdvance feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2));
+        PostBodies bodies = new PostBodies(space.part(4));
+        CounterAdvance counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1))) {
+      slices.forEach(slice -> {
+        feeds.add(slice);
+        bodies.add(slice);
+        counters.add(slice);
+        space.pacer().step();
+      });
+      slices.close();
+      long mostPostBytes =
+          space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
+      ChangedFeeds changed =
+          hasFeeds
+              ? feeds.write(store, run, bodies.bytes(), mostPostBytes, runs::add)
+              : ChangedFeeds.NONE;
+      bodies.write(run.table(PostBodies.TABLE));
+      counters.write(run);
       // The runs add up alike in any order. The largest goes lowest, where merges seldom reach.
       runs.addFirst(run.finish());
       return new Result(runs, changed);
     } catch (RuntimeException e) {
       runs.forEach(store::discard);
       throw e;
-    }
-  }
-
-  private ChangedFeeds writeFeedsAndBodies(Slices slices, RunBuilder run, List<Run> moreRuns) {
-    PostBodies bodies = new PostBodies();
-    long[] writtenBodyBytes = {0};
-    try (FeedAdvance feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2))) {
-      slices.forEach(slice -> {
-        feeds.add(slice);
-        bodies.add(slice);
-        if (space.part(2).isExceededBy(bodies.bytes())) {
-          writtenBodyBytes[0] += bodies.bytes();
-          try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
-            bodies.write(part.table(PostBodies.TABLE), space.pacer());
-            moreRuns.add(part.finish());
-          }
-        }
-        space.pacer().step();
-      });
-      long mostPostBytes =
-          space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
-      ChangedFeeds changed =
-          sharding.holdsFeeds(shard)
-              ? feeds.write(
-                  store, run, writtenBodyBytes[0] + bodies.bytes(), mostPostBytes, moreRuns::add)
-              : ChangedFeeds.NONE;
-      bodies.write(run.table(PostBodies.TABLE), space.pacer());
-      return changed;
     }
   }
 }

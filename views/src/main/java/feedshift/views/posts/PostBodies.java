@@ -6,15 +6,17 @@ import feedshift.engine.CellSink;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Pacer;
 import feedshift.views.changes.Slice;
 import feedshift.views.sort.Records;
+import feedshift.views.sort.ScratchCells;
+import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a shard's post, edit and delete events, and writes one cell for each post. */
-public final class PostBodies {
+public final class PostBodies implements AutoCloseable {
   /** A {@link PostState} at (author, id). */
   public static final Table TABLE =
       new Table(6, "posts", false, (Table.CellMerger) PostState::merge);
@@ -24,12 +26,19 @@ public final class PostBodies {
   /** An event's record, with room to grow and to be sorted. */
   private static final int RECORD_BYTES = 60;
 
+  private final Workspace space;
   private final List<byte[]> sections = new ArrayList<>();
 
   /** An author, a post's id, and the number of the event's section with its place in that. */
   private final Records events = new Records(3, 0);
 
+  private @Nullable ScratchCells spilled;
+  private long spilledBytes;
   private long bytes;
+
+  public PostBodies(Workspace space) {
+    this.space = space;
+  }
 
   public void add(Slice slice) {
     ByteReader in = slice.read(Slice.Section.POST_STATES);
@@ -45,16 +54,37 @@ public final class PostBodies {
     }
     sections.add(section);
     bytes += section.length;
+    if (space.isExceededBy(bytes)) {
+      spill();
+    }
   }
 
-  /** The memory that the collected events take. */
+  /** Roughly what the collected events take. */
   public long bytes() {
-    return bytes;
+    return spilledBytes + bytes;
   }
 
-  /** Writes what has been collected, and starts anew. */
-  public void write(CellSink out, Pacer pacer) {
-    events.sort(2, pacer);
+  /** Writes all that has been collected, once. */
+  public void write(CellSink out) {
+    if (spilled == null) {
+      drain(out);
+    } else {
+      spill().sumTo(TABLE, out);
+    }
+  }
+
+  private ScratchCells spill() {
+    ScratchCells runs = spilled == null ? new ScratchCells(space) : spilled;
+    spilled = runs;
+    spilledBytes += bytes;
+    drain(runs);
+    runs.endRun();
+    return runs;
+  }
+
+  /** Writes what is in memory, and starts anew. */
+  private void drain(CellSink out) {
+    events.sort(2, space.pacer());
     ByteWriter state = new ByteWriter();
     ByteReader in = new ByteReader();
     for (int i = 0; i < events.size(); i++) {
@@ -79,5 +109,12 @@ public final class PostBodies {
     events.truncate(0);
     sections.clear();
     bytes = 0;
+  }
+
+  @Override
+  public void close() {
+    if (spilled != null) {
+      spilled.close();
+    }
   }
 }

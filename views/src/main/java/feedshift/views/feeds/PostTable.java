@@ -26,6 +26,7 @@ public final class PostTable implements AutoCloseable {
   /** Linux reads no more than its read-ahead for one request, and this is the usual setting. */
   private static final int LOAD_BYTES = 128 << 10;
 
+  private static final int LINE_BYTES = 64;
   private static final int TIME_BITS = 48;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
   private static final int TAG_MASK = (1 << RestaurantTag.BITS) - 1;
@@ -73,11 +74,17 @@ public final class PostTable implements AutoCloseable {
     return into;
   }
 
-  /** Reads a little of a head and its first headers; see {@link feedshift.engine.Touches}. */
+  /**
+   * Reads a little of each line that a head and its first few headers take; see {@link
+   * feedshift.engine.Touches}. It does not wait for the head to say how many there are.
+   */
   long touch(long head) {
     long at = head * SLOT_BYTES;
-    long ahead = Math.min(at + 4 * SLOT_BYTES, slots.byteSize() - SLOT_BYTES);
-    return slots.get(LONG, at) + slots.get(LONG, ahead);
+    long last = slots.byteSize() - Long.BYTES;
+    return slots.get(LONG, at)
+        + slots.get(LONG, Math.min(at + LINE_BYTES, last))
+        + slots.get(LONG, Math.min(at + 2 * LINE_BYTES, last))
+        + slots.get(LONG, Math.min(at + 3 * LINE_BYTES, last));
   }
 
   /**

@@ -24,5 +24,6 @@ final class FeedMerger implements Table.RowMerger {
     Markers all = tools.sum.markers();
     Markers kept = isWhole && !all.isEmpty() ? all.withoutResets() : all;
     tools.sum.drainTo(tools.writer.start(row, kept, out));
+    tools.writer.finish();
   }
 }

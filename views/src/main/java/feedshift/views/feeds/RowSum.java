@@ -74,12 +74,20 @@ public final class RowSum {
     return current;
   }
 
-  /** Writes all the entries that are left. */
-  public void drainTo(RowWriter out) {
+  /** Passes on all the entries that are left. */
+  public void drainTo(EntrySink out) {
     while (next()) {
       out.add(current);
+      if (open == 1 && markers.isEmpty()) {
+        // Most of a row is its oldest run's, and nothing is left that could cancel or void it.
+        Part last = parts[--open];
+        out.add(last.chunk);
+        out.addRest(last.chunk);
+        while (last.cells.next()) {
+          out.addRest(last.chunk.open(last.cells.value()));
+        }
+      }
     }
-    out.finish();
   }
 
   /** Moves to the next entry or removal that no other run cancels. False at the end. */

@@ -6,7 +6,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 
 /** Writes feed rows as {@link Markers} and {@link Chunk}s. One writer serves many rows. */
-public final class RowWriter {
+public final class RowWriter implements EntrySink {
   private static final int SLOT_BITS = 10;
 
   /** With the widest step, and an author of its own. */
@@ -41,8 +41,16 @@ public final class RowWriter {
     return this;
   }
 
+  @Override
   public void add(Chunk entry) {
     add(entry.time, entry.id, entry.author, entry.tag, entry.isRemoval);
+  }
+
+  @Override
+  public void addRest(Chunk entries) {
+    while (entries.next()) {
+      add(entries);
+    }
   }
 
   /** Adds the row's next entry, which comes later in the feed than the last. */

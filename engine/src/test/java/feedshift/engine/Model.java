@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of every kind as sorted maps: what a store or a run must read as. */
@@ -170,6 +171,23 @@ final class Model {
     for (int i = 0; i < values.size(); i++) {
       assertThat(text(lookups.get(i))).isEqualTo(values.get(i));
     }
+    for (Table table : TABLES) {
+      if (table.readByRow()) {
+        checkRowsInOrder(snapshot, table, random);
+      }
+    }
+  }
+
+  /** Reads some of the rows and some that are absent as a scan does, and then an earlier one. */
+  private void checkRowsInOrder(Snapshot snapshot, Table table, RandomGenerator random) {
+    snapshot.expectAll(table, Pacer.NONE);
+    LongStream.concat(
+            cells(table).keySet().stream().mapToLong(Key::row).distinct(),
+            LongStream.generate(() -> randomKey(random, 40)).limit(5))
+        .filter(_ -> random.nextBoolean())
+        .sorted()
+        .forEach(row -> checkRow(snapshot, table, row));
+    checkRow(snapshot, table, randomKey(random, 40));
   }
 
   private void checkRow(Snapshot snapshot, Table table, long row) {

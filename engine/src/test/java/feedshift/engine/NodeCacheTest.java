@@ -116,6 +116,24 @@ class NodeCacheTest {
   }
 
   @Test
+  void aSnapshotKnowsOnceAMergeHasTakenItsFilesPlace() {
+    RowStore store = open("a", 3_400_000);
+    store.cache(HOT);
+    for (int file = 0; file < 8; file++) {
+      write(store, POSTS * file / 8, POSTS * (file + 1) / 8);
+    }
+    try (Snapshot before = store.read(store.version())) {
+      assertThat(before.isOutdated()).isFalse();
+      world.runFor(Duration.ofSeconds(1));
+
+      assertThat(before.isOutdated()).isTrue();
+    }
+    try (Snapshot after = store.read(store.version())) {
+      assertThat(after.isOutdated()).isFalse();
+    }
+  }
+
+  @Test
   void theNewestCellsStayCachedThroughAMergeOfManySmallFiles() {
     RowStore store = open("a", 2_500_000);
     store.cache(HOT);

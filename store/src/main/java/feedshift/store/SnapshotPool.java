@@ -26,6 +26,10 @@ final class SnapshotPool {
     synchronized (this) {
       snapshot = idle.pollLast();
     }
+    if (snapshot != null && snapshot.isOutdated()) {
+      snapshot.close();
+      return borrow();
+    }
     return snapshot != null ? snapshot : store.read(version);
   }
 

@@ -2,28 +2,34 @@ package feedshift.engine;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Objects;
 
 /**
  * Collects places in the node's cache for {@link Touches}. The processor looks only a few hundred
  * instructions ahead, so the loop that touches them does nothing else.
  */
 final class Lines {
-  private final MemorySegment[] segments = new MemorySegment[Touches.BATCH];
-  private final long[] places = new long[Touches.BATCH];
+  /** Reading through it takes no check of bounds or of an owner, and so a quarter of the code. */
+  @SuppressWarnings("restricted")
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private final long[] addresses = new long[2 * Touches.BATCH];
   private int size;
 
+  /** The segment must stay mapped until the next {@link #touch}. One on the heap is left out. */
   void add(MemorySegment segment, long place) {
-    segments[size] = segment;
-    places[size++] = place;
-    if (size == Touches.BATCH) {
-      touch();
+    if (segment.isNative()) {
+      addresses[size++] = segment.address() + Objects.checkIndex(place, segment.byteSize());
+      if (size == addresses.length) {
+        touch();
+      }
     }
   }
 
   void touch() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += segments[i].get(ValueLayout.JAVA_BYTE, places[i]);
+      sum += ALL.get(ValueLayout.JAVA_BYTE, addresses[i]);
     }
     Touches.keep(sum);
     size = 0;

@@ -35,14 +35,15 @@ final class ShardPlanner {
   private ShardPlanner() {}
 
   /**
-   * Splits the shards wherever a copy spans several nodes. Content gets about a quarter of them, so
-   * that they are a little smaller than the others, and nodes with as many shards have about as
-   * many bytes. The row nodes, which content keeps busiest, must be able to share them evenly.
+   * Splits the shards wherever a copy spans several nodes. Content is two thirds of what a move
+   * fetches, so a team of row nodes must be able to share it evenly. Its shards should also be
+   * about as large as the others, so that nodes with as many shards have about as many bytes.
    */
   static int contentShards(List<Machine> machines, @Nullable Integer shards, int rowCopies) {
     int listWidth = width(machines, Role.LIST, 1);
     int rowWidth = width(machines, Role.ROW, rowCopies);
-    if (Math.max(listWidth, rowWidth) > TEAM
+    if (rowWidth > TEAM
+        || listWidth >= 2 * TEAM
         || machines.stream().anyMatch(machine -> machine.holds() != null)) {
       return TEAM;
     }
@@ -50,11 +51,12 @@ final class ShardPlanner {
     if (Math.max(listWidth, rowWidth) == 1 || all == 1) {
       return 0;
     }
-    return evenest(
-        Math.clamp((long) Math.ceil(all * FullScale.CONTENT_SHARE), 1, TEAM),
-        Math.clamp(all / 3, 1, TEAM),
-        1,
-        contentWidth(rowWidth));
+    return IntStream.rangeClosed(Math.clamp(all / 7, 1, TEAM), Math.clamp(all / 3, 1, TEAM))
+        .boxed()
+        .min(
+            Comparator.<Integer>comparingDouble(n -> Math.max(EVEN_ENOUGH, skew(n, rowWidth)))
+                .thenComparingDouble(n -> Math.abs(Math.log(all * FullScale.CONTENT_SHARE / n))))
+        .orElseThrow();
   }
 
   /**
@@ -78,8 +80,8 @@ final class ShardPlanner {
           long teams = Math.round(share * nodes.size() / contentShards);
           withContent = Math.min(teams, Layout.MOST_COPIES) * contentShards;
         } else if (nodes.size() < (copies + 1) * TEAM) {
-          int width = contentWidth(Math.ceilDiv(nodes.size(), copies));
-          withContent = (long) copies * Math.min(width, contentShards);
+          int width = Math.ceilDiv(nodes.size(), copies);
+          withContent = (long) copies * contentWidth(store, width, contentShards);
         }
         for (int i = 0; i < nodes.size(); i++) {
           if (i >= withContent || hasOwnTeams) {
@@ -93,11 +95,13 @@ final class ShardPlanner {
   }
 
   /**
-   * How many nodes of a team take content. Fewer would spare a page calls, but content is about
-   * half of a store's work, and every page waits for the busiest of them.
+   * How many nodes of a team take content. A move waits for the row node that fetches most, so all
+   * of those do. About half of the list nodes suffice to keep each well short of busy, and spare a
+   * page calls.
    */
-  private static int contentWidth(int width) {
-    return Math.ceilDiv(width, 2);
+  private static int contentWidth(Role store, int width, int contentShards) {
+    int each = store == Role.ROW ? 1 : Math.max(1, contentShards / Math.ceilDiv(width, 2));
+    return Math.min(width, Math.ceilDiv(contentShards, each));
   }
 
   /** All shards. Content's come on top where it has nodes of its own. */

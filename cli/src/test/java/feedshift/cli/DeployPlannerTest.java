@@ -117,10 +117,10 @@ class DeployPlannerTest {
                 6L,
                 "[control] 1",
                 3L));
-    assertThat(config.sharding()).isEqualTo(new Sharding(24, 6));
+    assertThat(config.sharding()).isEqualTo(new Sharding(24, 4));
     Layout layout = new Layout(config);
     assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isEqualTo(4);
-    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isEqualTo(4);
     for (Role store : List.of(Role.LIST, Role.ROW)) {
       assertThat(FullScale.entriesThatFit(layout, Machine.parse("hosts", hosts), store))
           .isGreaterThan(2.2e9);
@@ -134,9 +134,8 @@ class DeployPlannerTest {
     int lists = layout.nodes(Dc.EAST, Role.LIST).length;
     int rows = layout.nodes(Dc.EAST, Role.ROW).length;
     assertThat(layout.sharding().isSplit()).isEqualTo(lists > 1 || rows > 3);
-    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s)))
-        .isLessThanOrEqualTo(Math.ceilDiv(lists, 2));
-    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isLessThanOrEqualTo(2);
+    assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isBetween(lists / 2L, 6L);
+    assertThat(gatherWidth(layout, s -> layout.rowNodes(Dc.EAST, s))).isEqualTo(rows / 3);
     Layout unsplit = new Layout(Plans.plan(Plans.hosts(perDc, 4), 0));
     List<Machine> machines = Machine.parse("hosts", Plans.hosts(perDc, 4));
     for (Role store : List.of(Role.LIST, Role.ROW)) {
@@ -158,6 +157,10 @@ class DeployPlannerTest {
     }
     Layout layout = new Layout(Plans.plan(hosts));
     assertThat(gatherWidth(layout, s -> layout.listNodes(Dc.EAST, s))).isGreaterThanOrEqualTo(3);
+
+    assertThat(layout.sharding().contentShards())
+        .as("one for each row node of a team")
+        .isEqualTo(5);
 
     // As bench node has measured them, after 210 s of traffic.
     double measuredEntries = 2e9 + 210 * 680e3;

@@ -181,6 +181,7 @@ final class Leader {
 
   void follow(int node, StoreReport report, CompletableFuture<StoreOrders> answer) {
     controller.heard(node, report, now());
+    flow.background().add(report.pace());
     requireHeld();
     followers.add(node, report, answer, now());
     if (!raiseDue && held().number() < ledger.newest().number()) {
@@ -274,7 +275,7 @@ final class Leader {
         LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
         visible,
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
-        flow.background().pace(),
+        flow.background().limit(),
         flow.background().isInForce(),
         flow.isInTouch());
   }

@@ -100,7 +100,7 @@ final class FakeStore {
                 new byte[] {(byte) sources, (byte) sources},
                 shard == lackingShard ? "memory is short" : "",
                 expectedBytes)));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0);
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null);
   }
 
   void obey(StoreOrders orders, long now) {

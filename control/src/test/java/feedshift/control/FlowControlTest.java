@@ -126,7 +126,6 @@ class FlowControlTest {
     for (int period = 0; period < 4; period++) {
       flow.endPeriod(BackgroundPace.Work.THROTTLED, false);
     }
-    assertThat(flow.background().heldBy()).isEqualTo("bulk writes");
     assertThat(flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
 
     flow.step(100, 120, 1000, 0);

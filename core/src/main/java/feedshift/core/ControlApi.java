@@ -71,6 +71,7 @@ public final class ControlApi {
    * @param knownPlan the version of the plan that it follows, or -1
    * @param heapBytes the most heap that it may use; for a list node, all of its {@link ListBudget}
    * @param lineage the history that its copies are of; see {@link DcState#requireLineage}
+   * @param pace what has lately held its background work back the most
    */
   public record StoreReport(
       long knownCut,
@@ -78,7 +79,8 @@ public final class ControlApi {
       List<CopyReport> copies,
       long freeDiskBytes,
       long heapBytes,
-      long lineage) {}
+      long lineage,
+      FlowApi.@Nullable Pace pace) {}
 
   /**
    * One copy of a shard.
@@ -115,8 +117,9 @@ public final class ControlApi {
    * @param cuts consecutive cuts that end with the newest: those after {@code knownCut}, or, if
    *     that is unknown or long ago, those from the visible cut on
    * @param plan left out if it is {@code knownPlan}
-   * @param pace the share of its time, above 0 and up to 1, that a background thread may work
-   * @param isThrottled whether the node should go slower still if its machine is busy
+   * @param pace the operator's limit on the pace of background work, above 0 and up to 1
+   * @param isThrottled whether that work must leave room for requests, on every machine that it
+   *     uses
    * @param isInTouch whether the other data center's events are known to arrive as they are saved
    */
   public record StoreOrders(
@@ -153,8 +156,8 @@ public final class ControlApi {
       Method.of(43, "status", GatewayReport.class, Status.class);
 
   /**
-   * Latencies since the last report, which steer the throttle. Element i counts the requests that
-   * took from {@link #bucketMicros}(i) up to that of i + 1.
+   * Latencies since the last report. Element i counts the requests that took from {@link
+   * #bucketMicros}(i) up to that of i + 1.
    *
    * @param listCalls how long reads waited for each call to the list store, with failed calls in
    *     the last element. A whole page would not tell the stores apart, since it gathers from both

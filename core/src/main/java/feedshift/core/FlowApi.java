@@ -84,6 +84,17 @@ public final class FlowApi {
     }
   }
 
+  /**
+   * How fast one node lets background work go.
+   *
+   * @param share of full speed, above 0 and up to 1
+   * @param resource what its machine is short of, if the share is under 1
+   */
+  public record Pace(double share, int node, String resource) {
+    public static final String PROCESSORS = "processors";
+    public static final Pace FULL = new Pace(1, 0, "");
+  }
+
   /** The units in a range of a partition's mirrored stream. */
   public record MirroredRange(long from, long to, long[] units) {}
 }

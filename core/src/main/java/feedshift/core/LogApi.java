@@ -2,6 +2,7 @@ package feedshift.core;
 
 import feedshift.runtime.Method;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls that log nodes answer. An event's offset is the number of events before it in its stream,
@@ -178,11 +179,26 @@ public final class LogApi {
    *
    * @param replay true for a backfill or rebuild, which yields to live work
    * @param lineage for a relay, whose cache may have outlived a refill: the caller's history
+   * @param limit for a replay, the most that the log's pace for it may be; 0 if it is not paced
    */
   public record ChangesQuery(
-      int partition, Place from, Place to, int[] shards, boolean replay, long lineage) {
+      int partition,
+      Place from,
+      Place to,
+      int[] shards,
+      boolean replay,
+      long lineage,
+      double limit) {
     public ChangesQuery(int partition, Place from, Place to, int[] shards, boolean replay) {
-      this(partition, from, to, shards, replay, 0);
+      this(partition, from, to, shards, replay, 0, 0);
+    }
+
+    public ChangesQuery withLineage(long callers) {
+      return new ChangesQuery(partition, from, to, shards, replay, callers, limit);
+    }
+
+    public ChangesQuery forShards(int[] others) {
+      return new ChangesQuery(partition, from, to, others, replay, lineage, limit);
     }
   }
 
@@ -195,9 +211,32 @@ public final class LogApi {
    * @param nextStops for a replay, where the next few chunks end, so that they can be fetched at
    *     once
    * @param replica which of the partition's replicas derived them, from 0
+   * @param pace for a paced replay, what that replica's machine allowed
    */
   public record Changes(
-      Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {}
+      Place reached,
+      byte[] headers,
+      List<byte[]> shards,
+      List<Place> nextStops,
+      int replica,
+      FlowApi.@Nullable Pace pace) {
+    public Changes(
+        Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {
+      this(reached, headers, shards, nextStops, replica, null);
+    }
+
+    public Changes at(FlowApi.Pace allowed) {
+      return new Changes(reached, headers, shards, nextStops, replica, allowed);
+    }
+
+    public long bytes() {
+      long bytes = headers.length;
+      for (byte[] slice : shards) {
+        bytes += slice.length;
+      }
+      return bytes;
+    }
+  }
 
   /** The newest posts of some of a partition's authors, for the feeds of their new followers. */
   public static final Method<NewestPostsQuery, NewestPosts> NEWEST_POSTS =

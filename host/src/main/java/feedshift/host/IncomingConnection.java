@@ -29,10 +29,13 @@ final class IncomingConnection extends Connection {
   private static final long LONGEST_QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * Bounds what one nearby caller has in flight. Otherwise a replay's megabyte answers fill the
-   * machine's outgoing queue, and every small answer waits behind them.
+   * Bounds what one nearby caller has in flight. Otherwise large answers fill the machine's
+   * outgoing queue, and every small answer waits behind them.
    */
   private static final int NEARBY_SEND_BUFFER_BYTES = 64 << 10;
+
+  /** What a caller gets once it is sent an answer of half this size, as in a replay. */
+  private static final int REPLAY_SEND_BUFFER_BYTES = 512 << 10;
 
   /** A caller may have this much waiting for it, however much waits for others. */
   private static final int SURE_BACKLOG_BYTES = 512 << 10;
@@ -47,6 +50,7 @@ final class IncomingConnection extends Connection {
   private final AtomicLong detachedBytes = new AtomicLong();
 
   private long reportedBacklog;
+  private boolean hasSmallSendBuffer;
 
   IncomingConnection(Transport transport, Channel channel, Server server) {
     super(transport, channel);
@@ -110,6 +114,7 @@ final class IncomingConnection extends Connection {
     if (layout.knows(proven.from())
         && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, NEARBY_SEND_BUFFER_BYTES);
+      hasSmallSendBuffer = true;
     }
     Runnable welcome =
         () -> {
@@ -206,6 +211,13 @@ final class IncomingConnection extends Connection {
     Runnable sending =
         () -> {
           detachedBytes.addAndGet(-body.size());
+          if (hasSmallSendBuffer
+              && !method.storeRead()
+              && body.size() > REPLAY_SEND_BUFFER_BYTES / 2
+              && channel.isActive()) {
+            hasSmallSendBuffer = false;
+            channel.config().setOption(ChannelOption.SO_SNDBUF, REPLAY_SEND_BUFFER_BYTES);
+          }
           send(body);
         };
     onThread(delayed ? () -> delay(sending) : sending);

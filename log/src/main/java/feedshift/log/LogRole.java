@@ -39,14 +39,15 @@ public final class LogRole {
     Archive archive = store == null ? null : openArchive(host, layout, store);
     ArchiveProbe.start(host, archive);
     Loop upkeep = host.newLoop("log-upkeep");
-    RangeService.Caches caches =
-        new RangeService.Caches(
+    RangeService.Shared shared =
+        new RangeService.Shared(
             new ChangeCache(Math.min(host.heapBytes() / 32, 16 << 20)),
-            new ChangeCache(host.heapBytes() / 8));
+            new ChangeCache(host.heapBytes() / 8),
+            new ReplayPace(host));
     for (int partition : Partition.heldBy(host, layout)) {
       Replica replica =
           new Replica(
-              new Partition(host, layout, partition, home, metrics, upkeep, archive), caches);
+              new Partition(host, layout, partition, home, metrics, upkeep, archive), shared);
       replica.join(groups, layout.logReplicas(home, partition));
       role.replicas.put(partition, replica);
     }

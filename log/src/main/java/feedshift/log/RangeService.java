@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -32,11 +33,11 @@ import java.util.function.Supplier;
 final class RangeService {
   static final long CHUNK_BYTES = 4 << 20;
   private static final Duration COMMIT_PATIENCE = Duration.ofMillis(250);
-  private static final int NEXT_STOPS = 2;
+  private static final int NEXT_STOPS = 12;
   private static final int MAX_OPEN_REQUESTS = 1024;
 
-  /** The caches that a node's replicas share. */
-  record Caches(ChangeCache live, ChangeCache replay) {}
+  /** What a node's replicas share. */
+  record Shared(ChangeCache live, ChangeCache replay, ReplayPace pace) {}
 
   @FunctionalInterface
   private interface CountingVisitor {
@@ -50,7 +51,7 @@ final class RangeService {
   private final DirectoryKeeper directory;
   private final Waiters waiters;
   private final Witnesses witnesses;
-  private final Caches caches;
+  private final Shared shared;
   private final long chunkBytes;
   private final int replica;
   private final Semaphore urgentRequests = new Semaphore(MAX_OPEN_REQUESTS);
@@ -64,7 +65,7 @@ final class RangeService {
       DirectoryKeeper directory,
       Waiters waiters,
       Witnesses witnesses,
-      Caches caches) {
+      Shared shared) {
     this.partition = partition;
     this.recent = recent;
     this.reader = reader;
@@ -72,7 +73,7 @@ final class RangeService {
     this.directory = directory;
     this.waiters = waiters;
     this.witnesses = witnesses;
-    this.caches = caches;
+    this.shared = shared;
     replica =
         Arrays.stream(partition.layout().logReplicas(partition.home(), partition.number()))
             .boxed()
@@ -209,7 +210,7 @@ final class RangeService {
                 partition.readOn(
                     partition.host().workers(),
                     threads ->
-                        caches
+                        shared
                             .live()
                             .get(
                                 new ChangeCache.Range(partition.number(), from, query.to()),
@@ -220,6 +221,23 @@ final class RangeService {
   }
 
   private CompletableFuture<Changes> replay(ChangesQuery query) {
+    if (query.limit() == 0) {
+      return replay(query, () -> {});
+    }
+    ReplayPace pace = shared.pace();
+    return pace.await(query.limit(), chunkBytes)
+        .thenCompose(allowed -> {
+          AtomicLong unscanned = new AtomicLong(chunkBytes);
+          return replay(query, () -> unscanned.set(0))
+              .thenApply(changes -> {
+                pace.correct(changes.bytes() - unscanned.get());
+                return changes.at(allowed);
+              });
+        });
+  }
+
+  /** {@code onScan} runs unless the chunk is in the cache. */
+  private CompletableFuture<Changes> replay(ChangesQuery query, Runnable onScan) {
     Place from = query.from();
     return limited(
         backgroundRequests,
@@ -231,13 +249,16 @@ final class RangeService {
                         .readOn(
                             partition.host().background(),
                             threads ->
-                                caches
+                                shared
                                     .replay()
                                     .get(
                                         new ChangeCache.Range(
                                             partition.number(), from, stops.getFirst()),
                                         threads,
-                                        () -> derive(from, stops.getFirst())))
+                                        () -> {
+                                          onScan.run();
+                                          return derive(from, stops.getFirst());
+                                        }))
                         .thenApply(
                             derived -> answer(query, derived, stops.subList(1, stops.size())))));
   }

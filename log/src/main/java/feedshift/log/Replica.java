@@ -65,7 +65,7 @@ final class Replica implements ReplicatedLog.Listener {
 
   private long handedOverAt;
 
-  Replica(Partition partition, RangeService.Caches caches) {
+  Replica(Partition partition, RangeService.Shared shared) {
     this.partition = partition;
     Host host = partition.host();
     loop = host.newLoop("log-" + partition.number());
@@ -87,7 +87,7 @@ final class Replica implements ReplicatedLog.Listener {
     directory = new DirectoryKeeper(partition, folder, recent, reader);
     ranges =
         new RangeService(
-            partition, recent, reader, indexKeeper, directory, waiters, witnesses, caches);
+            partition, recent, reader, indexKeeper, directory, waiters, witnesses, shared);
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);

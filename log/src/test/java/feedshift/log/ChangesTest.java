@@ -115,7 +115,7 @@ class ChangesTest {
         3590,
         cluster.counter(EAST_LOG[1], "derived_events"),
         "the second replay shares the first one's scan");
-    assertEquals(stops.subList(1, 3), ask(fromDisk, Places.START, end, true).nextStops());
+    assertEquals(stops.subList(1, 4), ask(fromDisk, Places.START, end, true).nextStops());
     assertEquals(List.of(end), ask(fromDisk, stops.get(1), end, true).nextStops());
     assertEquals(stops, stops(fromDisk, events, 77, end));
     assertEquals(end, stops(WEST_LOG[0], events, 0, end).getLast());

@@ -211,6 +211,13 @@ final class LogClient implements ChangeSource {
         timeout,
         call.onAnswer,
         refusal -> {
+          if (refusal.reason() == Refused.Reason.OVERLOADED
+              && call.query instanceof LogApi.ChangesQuery query
+              && query.limit() > 0) {
+            // The replica is keeping its pace, which the leader should not make up for.
+            loop.schedule(RETRY_DELAY, () -> ask(call, failures, timeouts));
+            return;
+          }
           int timedOut = refusal.reason() == Refused.Reason.TIMEOUT ? 1 : 0;
           if (refusal.reason().leavesDoubt()) {
             silent[partition] = choice;

@@ -15,6 +15,9 @@ final class Peers {
   /** Larger clusters form several circles, so that no relay feeds more nodes than this. */
   private static final int MOST_IN_A_CIRCLE = 24;
 
+  /** For each log node, which sends so many in about four seconds. See journal/relays.md. */
+  private static final long MOST_EVENTS_SCANNED_TWICE = 5_000_000;
+
   /** Up to this many store nodes all fetch a new cut at once. */
   private static final int MOST_AT_ONCE = 32;
 
@@ -39,24 +42,26 @@ final class Peers {
   }
 
   /**
-   * Which of a partition's two followers it replays from: 0 or 1. Teams take turns, so that a
-   * shard's row copies are separate builds, whose agreement means something without a list copy.
+   * Which of a partition's two followers it asks for replays: 0 or 1. Teams take turns, so that row
+   * copies that share no relays are separate builds, whose agreement means something without a list
+   * copy.
    */
   int side() {
     return team() % 2;
   }
 
-  /** The row nodes that relay for one another: those of one side, with or without feeds. */
-  int[] circle() {
+  /**
+   * The row nodes that relay for one another in a replay of so many events: those with feeds, or
+   * those without. The sides keep apart only while a second scan of the log costs a few seconds.
+   */
+  int[] circle(long events) {
     int[] pool = pool();
-    int teams = teams();
-    int side = side();
+    boolean isOfOneSide = events <= MOST_EVENTS_SCANNED_TWICE * layout.nodes(dc, Role.LOG).length;
     int[] alike =
         IntStream.range(0, pool.length)
-            .filter(rank ->
-                rank % teams % 2 == side
-                    && layout.node(pool[rank]).takes(Kind.FEEDS) == self.takes(Kind.FEEDS))
+            .filter(rank -> !isOfOneSide || rank % teams() % 2 == side())
             .map(rank -> pool[rank])
+            .filter(node -> layout.node(node).takes(Kind.FEEDS) == self.takes(Kind.FEEDS))
             .toArray();
     int place = Arrays.binarySearch(alike, number);
     if (place < 0) {
@@ -70,7 +75,7 @@ final class Peers {
 
   /** The shards that some node of its circle could be given, in order. */
   int[] shards() {
-    int[] circle = circle();
+    int[] circle = circle(Long.MAX_VALUE);
     return IntStream.range(0, layout.shards())
         .filter(shard ->
             IntStream.of(circle)

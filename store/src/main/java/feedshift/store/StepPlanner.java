@@ -40,7 +40,7 @@ final class StepPlanner {
     this.log = log;
     this.throttle = throttle;
     host = node.host();
-    relays = new Relays(host, node.loop(), node.layout(), log, throttle, copies::lineage);
+    relays = new Relays(host, node.loop(), node.layout(), log, copies::lineage);
   }
 
   /** A step for copies that stand at the same positions. */
@@ -54,11 +54,6 @@ final class StepPlanner {
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     return new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
-  }
-
-  /** The node's replay is over, and its copies' cache needs the memory. */
-  void shrinkRelay() {
-    relays.shrink();
   }
 
   private Step.Manner manner(List<Copy> group, Cut target, Cut newest) {
@@ -76,7 +71,9 @@ final class StepPlanner {
       // Reads fail until this is done, so it yields to nothing.
       return manner(true, log, host.workers(), builders, null);
     }
-    ChangeSource source = isMoving(group, target) ? relays : log;
+    // Nodes end their builds at different times, so later rounds share the log's cache instead.
+    ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
+    relays.prepareFor(target.events());
     // The other copies carry a returning one's reads, so slowing it for their sake would not end.
     boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
     Throttle pace = throttleFor(first.replayRounds + (isReturning ? 1 : 0));
@@ -103,7 +100,7 @@ final class StepPlanner {
         CacheBudget.sorting(host, isReplay) / Math.min(builders, host.cores()));
   }
 
-  /** Later rounds chase live traffic, and might never catch it at the throttle's floor. */
+  /** Later rounds chase live traffic, and might never catch it at a low pace. */
   private @Nullable Throttle throttleFor(int roundsDone) {
     return roundsDone == 0 ? throttle : roundsDone == 1 ? throttle.atLeast(1) : null;
   }

@@ -215,7 +215,8 @@ public final class StoreRole {
             reports,
             freeDiskBytes,
             memoryBytes,
-            watch.lineage()),
+            watch.lineage(),
+            throttle.lowest()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           // A node that trails has no time to wait for its turn.

@@ -1,71 +1,93 @@
 package feedshift.store;
 
+import feedshift.core.FlowApi.Pace;
+import feedshift.core.Headroom;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Holds background work to the share of time that control allows and the machine has room for. */
+/** Holds background work to the operator's limit, and to what the machine has room for. */
 final class Throttle {
   private static final long LEAST_REST_NANOS = 500_000;
 
   /** Time spent waiting for a core or a disk is no reason to rest longer. */
   private static final long MOST_COUNTED_NANOS = 10_000_000;
 
+  /** For how long a pace that held some work is reported. */
+  private static final long REPORTED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** What all the views of one throttle share. */
-  private static final class Orders {
-    volatile double pace = 1;
-    volatile boolean mindsMachine;
+  private static final class Shared {
+    final Headroom headroom;
+    volatile double limit = 1;
+    volatile boolean mindsMachines;
     volatile boolean isHarmless;
+    Pace lowest = Pace.FULL;
+    long lowestAt;
+
+    Shared(Host host) {
+      headroom = new Headroom(host::nanoTime, host::cpuTimes);
+    }
   }
 
   private final Host host;
-  private final Orders orders;
-  private final double leastPace;
+  private final Shared shared;
+  private final double leastLimit;
 
   Throttle(Host host) {
-    this(host, new Orders(), 0);
+    this(host, new Shared(host), 0);
   }
 
-  private Throttle(Host host, Orders orders, double leastPace) {
+  private Throttle(Host host, Shared shared, double leastLimit) {
     this.host = host;
-    this.orders = orders;
-    this.leastPace = leastPace;
+    this.shared = shared;
+    this.leastLimit = leastLimit;
+  }
+
+  /** A view in which the operator's limit has a floor. A busy machine still slows the work. */
+  Throttle atLeast(double limit) {
+    return new Throttle(host, shared, limit);
+  }
+
+  void setPace(double limit, boolean mindsMachines) {
+    shared.limit = limit;
+    shared.mindsMachines = mindsMachines;
+  }
+
+  /** What a replay's queries give as their {@link feedshift.core.LogApi.ChangesQuery#limit}. */
+  double limitForLog() {
+    return shared.mindsMachines || limit() < 1 ? limit() : 0;
   }
 
   /**
-   * A view in which control's pace has a floor. A shared machine can still slow the work further.
-   */
-  Throttle atLeast(double pace) {
-    return new Throttle(host, orders, pace);
-  }
-
-  void setPace(double pace, boolean mindsMachine) {
-    orders.pace = pace;
-    orders.mindsMachine = mindsMachine;
-  }
-
-  /** The part of its time that background work may take now, above 0 and up to 1. */
-  double share() {
-    double pace = Math.max(orders.pace, leastPace);
-    return Math.min(pace, orders.mindsMachine ? host.roomForBackground() : 1);
-  }
-
-  /** How long to rest after working this long. */
-  long restAfter(long workNanos) {
-    return (long) (workNanos * (1 / share() - 1));
-  }
-
-  /**
-   * Says whether the node has a machine to itself and serves no reads. Its own computing and
-   * writing then harm nobody, and only what it asks of the log is paced.
+   * Says whether the node has a machine to itself and answers no reads. Its own computing and
+   * writing then harm nobody.
    */
   void setHarmless(boolean isHarmless) {
-    orders.isHarmless = isHarmless;
+    shared.isHarmless = isHarmless;
   }
 
   boolean isHarmless() {
-    return orders.isHarmless;
+    return shared.isHarmless;
+  }
+
+  /** Notes the pace of this machine or of a log node's, for {@link #lowest}. */
+  void note(Pace pace) {
+    synchronized (shared) {
+      if (pace.share() <= lowest().share()) {
+        shared.lowest = pace;
+        shared.lowestAt = host.nanoTime();
+      }
+    }
+  }
+
+  /** What has lately held this node's work back the most. */
+  Pace lowest() {
+    synchronized (shared) {
+      return host.nanoTime() - shared.lowestAt < REPORTED_NANOS ? shared.lowest : Pace.FULL;
+    }
   }
 
   /** A pacer for one task on one thread, which uses only this node's processors and disk. */
@@ -79,7 +101,7 @@ final class Throttle {
         canceller.step();
         long worked = host.nanoTime() - resumed;
         if (worked >= LEAST_REST_NANOS) {
-          long rest = orders.isHarmless ? 0 : restAfter(Math.min(worked, MOST_COUNTED_NANOS));
+          long rest = (long) (Math.min(worked, MOST_COUNTED_NANOS) * (1 / share() - 1));
           if (rest > 0) {
             host.rest(rest);
           }
@@ -95,5 +117,19 @@ final class Throttle {
         throw new CancellationException();
       }
     };
+  }
+
+  private double limit() {
+    return Math.max(shared.limit, leastLimit);
+  }
+
+  /** The part of its time that background work may take now, above 0 and up to 1. */
+  private double share() {
+    if (!shared.mindsMachines || shared.isHarmless) {
+      return limit();
+    }
+    double room = shared.headroom.pace();
+    note(new Pace(room, host.node(), Pace.PROCESSORS));
+    return Math.min(limit(), room);
   }
 }

@@ -15,16 +15,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
+/** Nine row nodes replay one partition. Each holds a third of the shards. A chunk is one event. */
 class RelaysTest {
   private static final int LOG_NODES = 3;
-  private static final int ROW_NODES = 6;
-  private static final long CHUNKS = 40;
+  private static final int ROW_NODES = 9;
+  private static final int SHARDS = 3;
+  private static final int ODD = 4;
+  private static final long CHUNKS = 1000;
+  private static final int SLICE_BYTES = 100;
+  private static final long ONE_COPY = CHUNKS * SHARDS * SLICE_BYTES;
+
+  /** With a node gone, a ninth of the chunks leave the log for each team. */
+  private static final long WITHOUT_ONE_RELAY = ONE_COPY * 13 / 10;
 
   private final SimWorld world = new SimWorld(1);
   private final Layout layout =
@@ -35,58 +42,189 @@ class RelaysTest {
               "admin",
               "secret",
               1,
-              ROW_NODES,
+              SHARDS,
               3,
               20,
               0,
               0,
               IntStream.range(0, LOG_NODES + ROW_NODES).mapToObj(RelaysTest::node).toList()));
 
-  /** For each replica, the start of each chunk that it was asked for. A chunk is one event long. */
-  private final List<List<Long>> derived =
-      Stream.<List<Long>>generate(ArrayList::new).limit(LOG_NODES).toList();
+  private final Replay[] replays = new Replay[ROW_NODES];
+  private final long[] sentBy = new long[LOG_NODES];
+  private Duration logDelay = Duration.ofMillis(100);
+  private int deriving;
+  private int mostAtOnce;
 
-  private final int[] deriving = new int[LOG_NODES];
-  private final int[] mostAtOnce = new int[LOG_NODES];
-
-  @ParameterizedTest
-  @CsvSource({"1, 3", "0.5, 1"})
-  void eachFollowerDerivesEachChunkOnceAndSeveralAtATimeUnlessThrottled(double pace, int atOnce) {
+  RelaysTest() {
+    world.setMachine(2, 12 * 30 * SHARDS * SLICE_BYTES); // a relay has room for 30 chunks
     for (int node = 0; node < LOG_NODES; node++) {
       int replica = node;
-      world.host(node).serve(LogApi.CHANGES, (_, query) -> deriveSlowly(replica, query));
+      world.host(node).serve(LogApi.CHANGES, (_, query) -> derive(replica, query));
     }
-    List<List<Long>> received = new ArrayList<>();
-    for (int shard = 0; shard < ROW_NODES; shard++) {
-      received.add(startReplay(shard, pace));
+    for (int node = 0; node < ROW_NODES; node++) {
+      boot(node);
     }
-    world.runUntil(
-        () -> received.stream().allMatch(chunks -> chunks.size() == CHUNKS), Duration.ofMinutes(1));
-
-    List<Long> all = LongStream.range(0, CHUNKS).boxed().toList();
-    assertThat(received).containsOnly(all);
-    assertThat(derived.get(1)).containsExactlyInAnyOrderElementsOf(all);
-    assertThat(derived.get(2)).containsExactlyInAnyOrderElementsOf(all);
-    assertThat(mostAtOnce).containsExactly(0, atOnce, atOnce);
   }
 
-  private CompletableFuture<LogApi.Changes> deriveSlowly(int replica, LogApi.ChangesQuery query) {
+  @Test
+  void eachChunkLeavesTheLogOnceAndManyAreOnTheirWay() {
+    startAll();
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(12));
+    assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
+    assertThat(sentBy[0]).as("by the leader").isZero();
+    assertThat(mostAtOnce).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void inAShortReplayTheSecondTeamReadsAnotherReplicaThanTheRest() {
+    all().forEach(replay -> replay.relays.prepareFor(CHUNKS));
+    startAll();
+    await(all());
+    assertSent(ONE_COPY * 201 / 100);
+    for (int node = 0; node < ROW_NODES; node++) {
+      assertThat(replays[node].sources).containsOnly(node % 3 == 1 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void theOthersWaitForANodeThatIsSomewhatSlow() {
+    replays[ODD].keepTime = Duration.ofMillis(30);
+    startAll();
+    await(all());
+    assertSent(ONE_COPY * 101 / 100);
+  }
+
+  @Test
+  void aVerySlowNodeIsLeftBehind() {
+    replays[ODD].keepTime = Duration.ofSeconds(1);
+    startAll();
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(30));
+    assertSent(WITHOUT_ONE_RELAY);
+    replays[ODD].keepTime = Duration.ZERO;
+    await(all());
+    assertSent(WITHOUT_ONE_RELAY + ONE_COPY / 2);
+  }
+
+  @Test
+  void aNodeThatDiesAndComesBackHoldsNobodyUp() {
+    startAll();
+    world.runFor(Duration.ofSeconds(2));
+    world.kill(LOG_NODES + ODD);
+    world.runFor(Duration.ofSeconds(3));
+    boot(ODD);
+    replays[ODD].start(CHUNKS);
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(12));
+    await(all());
+    assertSent(WITHOUT_ONE_RELAY + ONE_COPY / 2);
+  }
+
+  @Test
+  void aFrozenNodeIsWaitedForOnce() {
+    startAll();
+    world.runFor(Duration.ofSeconds(2));
+    world.pause(LOG_NODES + ODD);
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(16));
+    assertSent(WITHOUT_ONE_RELAY);
+    world.resume(LOG_NODES + ODD);
+    await(all());
+  }
+
+  @Test
+  void aNodeThatDoesNotReplayIsNotWaitedFor() {
+    allButOdd().forEach(replay -> replay.start(CHUNKS));
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(12));
+    assertSent(WITHOUT_ONE_RELAY);
+  }
+
+  @Test
+  void aNodeThatStartsASecondLateFallsIn() {
+    allButOdd().forEach(replay -> replay.start(CHUNKS));
+    world.runFor(Duration.ofSeconds(1));
+    replays[ODD].start(CHUNKS);
+    await(all());
+    assertSent(ONE_COPY * 105 / 100);
+  }
+
+  @Test
+  void aPauseOfTheMoveLeavesThemInStep() {
+    startAll();
+    world.runFor(Duration.ofSeconds(2));
+    for (Replay replay : replays) {
+      replay.isPaused = true;
+      world.runFor(Duration.ofMillis(30));
+    }
+    world.runFor(Duration.ofSeconds(30));
+    for (Replay replay : replays) {
+      replay.resume();
+      world.runFor(Duration.ofMillis(30));
+    }
+    await(all());
+    assertSent(ONE_COPY * 11 / 10);
+  }
+
+  @Test
+  void aLogThatIsSlowerThanARelaysPatienceIsNotAskedTwice() {
+    logDelay = RelayedChunks.PATIENCE.plusSeconds(1);
+    startAll();
+    await(all());
+    assertSent(ONE_COPY * 101 / 100);
+  }
+
+  @Test
+  void nodesMayAimAtDifferentCuts() {
+    IntStream.range(0, ROW_NODES).forEach(node -> replays[node].start(CHUNKS - 3L * node));
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(12));
+    assertSent(ONE_COPY * 105 / 100);
+  }
+
+  private void startAll() {
+    all().forEach(replay -> replay.start(CHUNKS));
+  }
+
+  private List<Replay> all() {
+    return List.of(replays);
+  }
+
+  private List<Replay> allButOdd() {
+    return all().stream().filter(replay -> !replay.equals(replays[ODD])).toList();
+  }
+
+  private Duration await(List<Replay> some) {
+    long began = world.nanoTime();
+    world.runUntil(() -> some.stream().allMatch(replay -> replay.isDone), Duration.ofMinutes(10));
+    for (Replay replay : some) {
+      assertThat(replay.received).isEqualTo(LongStream.range(0, replay.end).boxed().toList());
+    }
+    return Duration.ofNanos(world.nanoTime() - began);
+  }
+
+  private void assertSent(long most) {
+    assertThat(Arrays.stream(sentBy).sum()).isLessThanOrEqualTo(most);
+  }
+
+  private void boot(int node) {
+    world.boot(LOG_NODES + node, host -> replays[node] = new Replay(host, node % SHARDS));
+    world.runFor(Duration.ofMillis(1));
+  }
+
+  private CompletableFuture<LogApi.Changes> derive(int replica, LogApi.ChangesQuery query) {
     long from = query.from().east();
-    derived.get(replica).add(from);
-    mostAtOnce[replica] = Math.max(mostAtOnce[replica], ++deriving[replica]);
+    sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
+    mostAtOnce = Math.max(mostAtOnce, ++deriving);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
     world.after(
-        Duration.ofMillis(100),
+        logDelay,
         () -> {
-          deriving[replica]--;
+          deriving--;
           answer.complete(
               new LogApi.Changes(
                   place(from + 1),
                   new byte[0],
                   Arrays.stream(query.shards())
-                      .mapToObj(shard -> new byte[] {(byte) shard, (byte) from})
+                      .mapToObj(shard ->
+                          Arrays.copyOf(new byte[] {(byte) shard, (byte) from}, SLICE_BYTES))
                       .toList(),
-                  LongStream.rangeClosed(from + 2, Math.min(CHUNKS, from + 3))
+                  LongStream.rangeClosed(from + 2, Math.min(query.to().east(), from + 13))
                       .mapToObj(RelaysTest::place)
                       .toList(),
                   replica));
@@ -94,34 +232,67 @@ class RelaysTest {
     return answer;
   }
 
-  /** Returns the list to which the node adds each chunk that it gets. */
-  private List<Long> startReplay(int shard, double pace) {
-    Host host = world.host(LOG_NODES + shard);
-    Loop loop = host.newLoop("store");
-    Throttle throttle = new Throttle(host);
-    throttle.setPace(pace, false);
-    Relays relays =
-        new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), throttle, () -> 2);
-    List<Long> received = new ArrayList<>();
-    world.after(
-        Duration.ofSeconds(1), () -> loop.execute(() -> fetch(relays, shard, place(0), received)));
-    return received;
-  }
+  private final class Replay implements PartitionFetch.Owner {
+    final Loop loop;
+    final Relays relays;
+    final int shard;
+    final List<Long> received = new ArrayList<>();
+    final List<Integer> sources = new ArrayList<>();
+    final List<Runnable> held = new ArrayList<>();
+    Duration keepTime = Duration.ZERO;
+    long end;
+    boolean isPaused;
+    boolean isDone;
 
-  private static void fetch(Relays relays, int shard, LogApi.Place from, List<Long> received) {
-    relays.fetch(
-        new LogApi.ChangesQuery(0, from, place(CHUNKS), new int[] {shard}, true),
-        () -> true,
-        changes -> {
-          assertThat(changes.shards().getFirst()[0]).isEqualTo((byte) shard);
-          // The second team's chunks never come from the replica of the other two.
-          assertThat(changes.replica()).isEqualTo(shard % 3 == 1 ? 1 : 2);
-          received.add((long) changes.shards().getFirst()[1]);
-          if (changes.reached().east() < CHUNKS) {
-            fetch(relays, shard, changes.reached(), received);
-          }
-        },
-        () -> {});
+    Replay(Host host, int shard) {
+      this.shard = shard;
+      loop = host.newLoop("store");
+      relays = new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), () -> 2);
+    }
+
+    void start(long chunks) {
+      end = chunks;
+      loop.execute(new PartitionFetch(this, 0, place(0), place(end), 12, Long.MAX_VALUE)::start);
+    }
+
+    void resume() {
+      isPaused = false;
+      held.forEach(loop::execute);
+    }
+
+    @Override
+    public void ask(
+        int partition, LogApi.Place from, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp) {
+      relays.fetch(
+          new LogApi.ChangesQuery(0, from, place(end), new int[] {shard}, true),
+          () -> true,
+          onChanges,
+          onGivenUp);
+    }
+
+    @Override
+    public void keep(int partition, LogApi.Changes changes, Runnable then) {
+      long chunk = changes.reached().east() - 1;
+      assertThat(changes.shards().getFirst()).startsWith((byte) shard, (byte) chunk);
+      received.add(chunk);
+      sources.add(changes.replica());
+      loop.schedule(keepTime, then);
+    }
+
+    @Override
+    public boolean hasEnough() {
+      return false;
+    }
+
+    @Override
+    public boolean holds(Runnable retry) {
+      return isPaused && held.add(retry);
+    }
+
+    @Override
+    public void fetched() {
+      isDone = true;
+    }
   }
 
   private static LogApi.Place place(long east) {

@@ -19,15 +19,14 @@ import java.util.TreeMap;
  *
  * <table>
  *   <caption>The lag in milliseconds at which traffic begins to slow, and at which it stops</caption>
- *   <tr><td>backfill and repair<td>as soon as anything below is held back
  *   <tr><td>bulk writes<td>120 to 320, in either data center, the mirror's backlog included
  *   <tr><td>the mirror's backlog<td>120 to 350
  *   <tr><td>live batches<td>800
  *   <tr><td>small live writes<td>1,500
  * </table>
  *
- * <p>The second and third count only lag beyond what a slow machine has anyway. Times are in
- * milliseconds unless their names say otherwise.
+ * <p>The first two count only lag beyond what a slow machine has anyway. Times are in milliseconds
+ * unless their names say otherwise.
  */
 public final class FlowControl {
   /** The added lag at which the stores are just kept busy. */
@@ -93,7 +92,7 @@ public final class FlowControl {
   private final boolean hasRemote;
   private final WorkCosts costs = new WorkCosts();
   private final MirroredWork mirrored;
-  private final BackgroundPace background = new BackgroundPace();
+  private final BackgroundPace background;
   private final ListMemory listMemory;
 
   /** When each gateway with bulk writes last reported. */
@@ -128,6 +127,7 @@ public final class FlowControl {
   public FlowControl(Layout layout, Dc dc, long now) {
     this.now = now;
     slack = layout.slackMillis();
+    background = new BackgroundPace(layout);
     hasRemote = layout.nodes(dc.other(), Role.CONTROL).length > 0;
     mirrored = new MirroredWork(layout.partitions());
     listMemory = new ListMemory(dc);
@@ -240,16 +240,8 @@ public final class FlowControl {
 
   /** Ends a period of {@link BackgroundPace#PERIOD}. */
   public void endPeriod(BackgroundPace.Work work, boolean rowStoreServes) {
-    String yieldsTo = "";
-    if (mirrorWait > BATCH_STOP_LAG) {
-      yieldsTo = "the mirror's backlog";
-    } else if (isBulkHeld() && addedLag > TARGET_LAG / 2) {
-      yieldsTo = "bulk writes";
-    } else if (lag > MOST_BASE_LAG) {
-      yieldsTo = "store lag";
-    }
     background.setHurried(listMemory.isRunningOut());
-    background.endPeriod(work, rowStoreServes, yieldsTo);
+    background.endPeriod(work);
   }
 
   /** About how long the other side's cuts take to become readable here, or 0 if not for long. */

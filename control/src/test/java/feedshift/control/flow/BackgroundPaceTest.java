@@ -3,150 +3,87 @@ package feedshift.control.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.flow.BackgroundPace.Work;
+import feedshift.core.ClusterConfig;
 import feedshift.core.ControlApi.GatewayReport;
-import java.util.SplittableRandom;
-import java.util.function.DoubleSupplier;
+import feedshift.core.Dc;
+import feedshift.core.FlowApi.Pace;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BackgroundPaceTest {
-  private final BackgroundPace throttle = new BackgroundPace();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final BackgroundPace throttle =
+      new BackgroundPace(
+          new Layout(
+              new ClusterConfig(
+                  1,
+                  "app",
+                  "admin",
+                  "secret",
+                  1,
+                  1,
+                  3,
+                  20,
+                  0,
+                  0,
+                  IntStream.range(0, 3).mapToObj(BackgroundPaceTest::node).toList())));
 
-  /** The sum of the last run's paces. */
-  private double paces;
-
-  /** Runs periods with log-normal acks, and returns the lowest pace. */
-  private double run(int periods, Work work, int requests, DoubleSupplier medianMicros) {
-    double lowest = 1;
-    paces = 0;
+  private void run(int periods, Work work, int requests, Pace... reports) {
     for (int period = 0; period < periods; period++) {
-      int[] acks = new int[GatewayReport.BUCKETS];
-      double median = medianMicros.getAsDouble();
-      for (int i = 0; i < requests; i++) {
-        acks[GatewayReport.bucketOf((long) (median * Math.exp(0.4 * random.nextGaussian())))]++;
-      }
-      throttle.add(new GatewayReport(new int[0], acks, new int[0], new int[0]));
-      throttle.endPeriod(work, false, "");
-      paces += throttle.pace();
-      lowest = Math.min(lowest, throttle.pace());
+      throttle.add(new GatewayReport(new int[0], new int[] {requests}, new int[0], new int[0]));
+      List.of(reports).forEach(throttle::add);
+      throttle.endPeriod(work);
     }
-    return lowest;
-  }
-
-  @Test
-  void chanceAndHiccupsThatTheMoveDoesNotCauseCostLittle() {
-    DoubleSupplier hiccups = () -> random.nextInt(20) == 0 ? 50_000 : 4000;
-    run(400, Work.NONE, 10, hiccups);
-    run(1000, Work.THROTTLED, 10, hiccups);
-    assertThat(paces / 1000).isGreaterThan(0.75);
-  }
-
-  @Test
-  void hiccupsThatBeginWithTheMoveButOutlastItsSlowingAreAcceptedInTheEnd() {
-    run(100, Work.NONE, 10, () -> 4000);
-    run(1000, Work.THROTTLED, 10, () -> random.nextInt(20) == 0 ? 50_000 : 4000);
-    assertThat(paces / 1000).isGreaterThan(0.5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {200, 2000})
-  void aFewSlowAcknowledgementsUnderLightTrafficAreSoonForgiven(int periodsBefore) {
-    run(periodsBefore, Work.NONE, 1, () -> 4000);
-    run(20, Work.THROTTLED, 1, () -> 4000);
-    assertThat(run(8, Work.THROTTLED, 1, () -> 200_000)).isLessThan(0.5);
-
-    run(60, Work.THROTTLED, 1, () -> 4000);
-    assertThat(throttle.pace()).isGreaterThan(0.5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {10, 100, 1600})
-  void aHarmlessMoveRunsNearFullPace(int requests) {
-    run(400, Work.NONE, requests, () -> 4000);
-    run(400, Work.THROTTLED, requests, () -> 4000);
-    assertThat(paces / 400).isGreaterThan(0.85);
-  }
-
-  /** Above a low pace, the move's syncs stall the log's disk for one period in six. */
-  @ParameterizedTest
-  @ValueSource(ints = {25, 1600})
-  void aBusyDiskStallsFewAcknowledgementsInTheWholeMove(int requests) {
-    run(400, Work.NONE, requests, () -> 4000);
-    int[] stalls = {0};
-    run(
-        2000,
-        Work.THROTTLED,
-        requests,
-        () -> {
-          boolean isStalled = throttle.pace() > 0.15 && random.nextInt(6) == 0;
-          stalls[0] += isStalled ? 1 : 0;
-          return isStalled ? 11_000 : 4000;
-        });
-    assertThat(stalls[0] / 2000.0).isLessThan(0.03);
-    assertThat(paces / 2000).as("half of what the disk allows").isGreaterThan(0.15 / 2);
-  }
-
-  /** A period has too few acknowledgements to show that one in twenty is slow. */
-  @Test
-  void lightTrafficIsProtectedToo() {
-    run(400, Work.NONE, 20, () -> 4000);
-    run(1000, Work.THROTTLED, 20, () -> throttle.pace() > 0.2 ? 6500 : 4000);
-    assertThat(paces / 1000).isBetween(0.1, 0.3);
-  }
-
-  @Test
-  void startsGentlyUnderTrafficAndSoonReachesFullPace() {
-    run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(24, Work.THROTTLED, 500, () -> 4000)).isEqualTo(BackgroundPace.START);
-    assertThat(throttle.pace()).isEqualTo(1);
   }
 
   @Test
   void newWorkIsPacedBeforeThePeriodEnds() {
-    run(100, Work.NONE, 500, () -> 4000);
+    run(100, Work.NONE, 500);
     throttle.notice(Work.NONE);
-    assertThat(throttle.pace()).isEqualTo(1);
+    assertThat(throttle.isInForce()).isFalse();
     throttle.notice(Work.THROTTLED);
-    assertThat(throttle.pace()).isEqualTo(BackgroundPace.START);
     assertThat(throttle.isInForce()).isTrue();
-    run(24, Work.THROTTLED, 500, () -> 4000);
-    throttle.notice(Work.THROTTLED);
+  }
+
+  @Test
+  void namesTheNodeAndTheResourceThatHoldTheMove() {
+    run(4, Work.THROTTLED, 500, new Pace(0.4, 2, Pace.PROCESSORS), new Pace(0.6, 1, "disk"));
+    assertThat(throttle.pace()).isEqualTo(0.4);
+    assertThat(throttle.heldBy()).isEqualTo("the processors of n2");
+    run(5, Work.THROTTLED, 500, new Pace(0.6, 1, "disk"));
+    assertThat(throttle.heldBy()).isEqualTo("the disk of n1");
+    run(5, Work.THROTTLED, 500, Pace.FULL);
     assertThat(throttle.pace()).isEqualTo(1);
+    assertThat(throttle.heldBy()).isEmpty();
   }
 
   @Test
-  void oneSlowSecondBeforeTheMoveDoesNotExcuseASlowMove() {
-    run(100, Work.NONE, 1600, () -> 4000);
-    run(4, Work.NONE, 1600, () -> 200_000);
-    run(20, Work.NONE, 1600, () -> 4000);
-    assertThat(run(12, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(BackgroundPace.FLOOR);
+  void runsFlatOutWithoutTrafficOrWhenToldOrHurried() {
+    run(10, Work.FLAT_OUT, 500);
+    assertThat(throttle.isInForce()).isFalse();
+    run(5, Work.THROTTLED, 500);
+    assertThat(throttle.isInForce()).isTrue();
+    throttle.setHurried(true);
+    assertThat(throttle.isInForce()).isFalse();
+    throttle.setHurried(false);
+    run(8, Work.THROTTLED, 0);
+    assertThat(throttle.isInForce()).isFalse();
   }
 
-  @Test
-  void findsThePaceThatLatencyAllows() {
-    run(100, Work.NONE, 1600, () -> 4000);
-    DoubleSupplier contended = () -> 4000 * (1 + 3 * Math.max(0, throttle.pace() - 0.4));
-    run(40, Work.THROTTLED, 1600, contended);
-    assertThat(run(200, Work.THROTTLED, 1600, contended)).isGreaterThan(0.25);
-    assertThat(throttle.pace()).isLessThan(0.7);
-    assertThat(throttle.heldBy()).isEqualTo("ack latency");
-  }
-
-  @Test
-  void slownessThatTheMoveDoesNotCauseIsAcceptedInTheEnd() {
-    run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(BackgroundPace.FLOOR);
-    assertThat(throttle.pace()).isGreaterThan(0.5);
-  }
-
-  @Test
-  void runsFlatOutWithoutTrafficOrWhenTold() {
-    run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(10, Work.FLAT_OUT, 500, () -> 40_000)).isEqualTo(1);
-    assertThat(run(5, Work.THROTTLED, 500, () -> 40_000)).isLessThan(0.5);
-    run(8, Work.THROTTLED, 0, () -> 0);
-    assertThat(throttle.pace()).isEqualTo(1);
+  private static ClusterConfig.Node node(int number) {
+    return new ClusterConfig.Node(
+        "n" + number,
+        Dc.EAST,
+        List.of(Role.LOG, Role.ROW),
+        "localhost",
+        number,
+        0,
+        null,
+        "n" + number,
+        2,
+        256,
+        0);
   }
 }

@@ -1,0 +1,99 @@
+package feedshift.log;
+
+import feedshift.core.FlowApi.Pace;
+import feedshift.core.Headroom;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Spaces a node's answers to replays evenly, at a rate that leaves its machine {@link Headroom}.
+ * Work is counted in bytes: those that are scanned, and those that are sent. Safe on any thread.
+ */
+final class ReplayPace {
+  /** At full pace, which takes about a third of each core. */
+  private static final double BYTES_PER_CORE_NANO = 0.12;
+
+  /** A caller is told to ask again well before it would take this node for silent. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record Waiting(long since, double limit, long bytes, CompletableFuture<Pace> turn) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Headroom headroom;
+  private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+  private Loop.Timer timer = () -> {};
+
+  /** The work that has begun and that time has yet to pay for. */
+  private double owedBytes;
+
+  private long paidAt;
+
+  ReplayPace(Host host) {
+    this.host = host;
+    loop = host.newLoop("log-replays");
+    headroom = new Headroom(host::nanoTime, host::cpuTimes);
+    paidAt = host.nanoTime();
+  }
+
+  /**
+   * Completes when the work may begin, with the machine's pace, or is refused as overloaded.
+   *
+   * @param limit the caller's own limit on the pace
+   * @param bytes a guess, which {@link #correct} mends
+   */
+  CompletableFuture<Pace> await(double limit, long bytes) {
+    CompletableFuture<Pace> turn = new CompletableFuture<>();
+    loop.execute(() -> {
+      if (queue.isEmpty()) {
+        pay(Math.min(limit, headroom.pace()));
+      }
+      queue.add(new Waiting(host.nanoTime(), limit, bytes, turn));
+      admit();
+    });
+    return turn;
+  }
+
+  void correct(long moreBytes) {
+    loop.execute(() -> {
+      owedBytes += (double) moreBytes;
+      admit();
+    });
+  }
+
+  private void admit() {
+    timer.cancel();
+    while (!queue.isEmpty()) {
+      Waiting first = queue.getFirst();
+      double room = headroom.pace();
+      long wait = pay(Math.min(first.limit(), room));
+      if (wait == 0) {
+        owedBytes += (double) queue.remove().bytes();
+        first.turn().complete(new Pace(room, host.node(), Pace.PROCESSORS));
+      } else if (host.nanoTime() - first.since() > LONGEST_WAIT_NANOS) {
+        queue
+            .remove()
+            .turn()
+            .completeExceptionally(new Refused(Refused.Reason.OVERLOADED, "replays are paced"));
+      } else {
+        timer = loop.schedule(Duration.ofNanos(Math.min(wait, LONGEST_SLEEP_NANOS)), this::admit);
+        return;
+      }
+    }
+  }
+
+  /** Returns how long the rest of the debt takes. */
+  private long pay(double pace) {
+    double rate = pace * host.cores() * BYTES_PER_CORE_NANO;
+    long now = host.nanoTime();
+    owedBytes = Math.max(0, owedBytes - rate * (now - paidAt));
+    paidAt = now;
+    return (long) (owedBytes / rate);
+  }
+}

@@ -1,0 +1,12 @@
+package feedshift.runtime;
+
+/**
+ * Running totals over the machine's cores, in any one unit. Time that its host withheld is not
+ * idle.
+ *
+ * @param background what threads of low priority have used, in any process
+ */
+public record CpuTimes(long total, long idle, long background) {
+  /** Of a machine that does not tell. */
+  public static final CpuTimes UNKNOWN = new CpuTimes(0, 0, 0);
+}

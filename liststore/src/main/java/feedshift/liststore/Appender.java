@@ -50,6 +50,7 @@ final class Appender {
   }
 
   void append(Batch batch, long version) {
+    long drafts = batch.drafts();
     int count;
     do {
       count = 0;
@@ -61,7 +62,7 @@ final class Appender {
       }
       touch(count);
       for (int i = 0; i < count; i++) {
-        add(indexes[i], hashes[i], added[i], version);
+        add(indexes[i], hashes[i], added[i], drafts-- > 0, version);
       }
     } while (count > 0);
   }
@@ -77,11 +78,17 @@ final class Appender {
     Touches.keep(touched);
   }
 
-  private void add(Index index, long hash, int block, long version) {
+  private void add(Index index, long hash, int block, boolean isDraft, long version) {
     Table table = index.table;
     int top = index.newest(hash, blocks.row(block), blocks.column(table, block));
     int newest =
         top == 0 ? block : table.readByRow() ? addLink(index, block, top) : sum(table, block, top);
+    if (newest != block) {
+      blocks.free(block);
+    } else if (isDraft) {
+      newest = blocks.copy(block);
+      blocks.allocator.free(block);
+    }
     blocks.stamp(newest, top, version);
     index.put(hash, newest);
   }
@@ -90,7 +97,6 @@ final class Appender {
     ((Table.CellMerger) table.merger())
         .merge(older.open(table, top).all(), newer.open(table, block).all(), sum.clear());
     writer.start(table, blocks.row(top), blocks.column(table, top));
-    blocks.free(block);
     writer.add(0, 0, sum.array(), 0, sum.size());
     blocks.retireWithPieces(top);
     return writer.finish();
@@ -102,9 +108,6 @@ final class Appender {
     parts.clear().addOlder(index.table, row, block, 0);
     int newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
     int joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
-    if (joined != 0) {
-      blocks.free(block);
-    }
     int newest = joined == 0 ? block : joined;
     int below = joined == 0 ? top : kept;
     voids += blocks.stack(newest, below, below == 0 ? 0 : blocks.voids(top) + newVoids);

@@ -1,7 +1,6 @@
 package feedshift.liststore;
 
 import feedshift.engine.Table;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.lang.invoke.VarHandle;
 
 /**
@@ -10,7 +9,7 @@ import java.lang.invoke.VarHandle;
  * <p>A key's block names the block that was its newest <em>before</em> it, for readers of older
  * versions, and the one <em>below</em> it, with the rest of its row. Long content lies in a chain
  * of <em>pieces</em>. Once readers can reach a block its content never changes, and its pointers
- * only to equal copies. A block that is replaced is <em>retired</em> until no reader can reach it.
+ * only to equal copies. A block that is replaced is {@link Retired} until no reader can reach it.
  */
 final class Blocks {
   /** What a block is. All of them name their key, so the compactor can find what points at them. */
@@ -26,7 +25,7 @@ final class Blocks {
   /** The fields. Those that change under readers are aligned. */
   private static final int LENGTH = 2;
 
-  private static final int QUEUED_NEXT = 4;
+  static final int QUEUED_NEXT = 4;
   private static final int ROW = 8;
   private static final int BEFORE = 16;
   private static final int VERSION_AND_KIND = 20;
@@ -49,21 +48,15 @@ final class Blocks {
 
   final Pages pages;
   final Allocator allocator;
+  final Retired retired;
 
   /** The most content of a short block, and that of every piece but a chain's last. */
   final int pieceBytes;
 
-  /** For each moment that retired blocks, the moment and then the last of them. */
-  private final LongArrayFIFOQueue moments = new LongArrayFIFOQueue();
-
-  private int firstRetired;
-  private int lastRetired;
-  private long retiredBytes;
-  private int newlyRetired;
-
   Blocks(Pages pages) {
     this.pages = pages;
     allocator = new Allocator(pages);
+    retired = new Retired(pages, allocator);
     pieceBytes = allocator.mostBlockBytes() - PIECE_HEAD_BYTES;
   }
 
@@ -186,12 +179,12 @@ final class Blocks {
     return block;
   }
 
-  /** The next in a {@link Batch}, or among the retired blocks. */
+  /** The next in a {@link Batch}. */
   int queuedNext(int block) {
     return pages.getInt(block, QUEUED_NEXT);
   }
 
-  /** Puts a block behind the last of such a queue, which is 0 if that is empty. */
+  /** Puts a block behind the last of a batch, which is 0 if that is empty. */
   void enqueue(int last, int block) {
     pages.setInt(block, QUEUED_NEXT, 0);
     if (last != 0) {
@@ -215,46 +208,6 @@ final class Blocks {
   }
 
   void retire(int block) {
-    enqueue(lastRetired, block);
-    firstRetired = lastRetired == 0 ? block : firstRetired;
-    lastRetired = block;
-    retiredBytes += allocator.bytes(block);
-    newlyRetired++;
-  }
-
-  /** Says from which moment on the blocks just retired are not needed, and returns their number. */
-  int endMoment(long moment) {
-    int count = newlyRetired;
-    if (count > 0) {
-      moments.enqueue(moment);
-      moments.enqueue(lastRetired);
-    }
-    newlyRetired = 0;
-    return count;
-  }
-
-  /** Frees up to so many of the blocks that readers from a moment on do not need. */
-  void freeRetired(long moment, int most) {
-    for (int left = most; left > 0 && !moments.isEmpty() && moments.firstLong() <= moment; ) {
-      long retiredAt = moments.dequeueLong();
-      int last = (int) moments.firstLong();
-      int block = 0;
-      for (; left > 0 && block != last; left--) {
-        block = firstRetired;
-        firstRetired = queuedNext(block);
-        retiredBytes -= allocator.bytes(block);
-        allocator.free(block);
-      }
-      if (block == last) {
-        moments.dequeueLong();
-      } else {
-        moments.enqueueFirst(retiredAt);
-      }
-    }
-    lastRetired = firstRetired == 0 ? 0 : lastRetired;
-  }
-
-  long retiredBytes() {
-    return retiredBytes;
+    retired.add(block);
   }
 }

@@ -1,0 +1,93 @@
+package feedshift.liststore;
+
+import feedshift.engine.Touches;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/**
+ * The blocks that only readers of older versions need, oldest first. The queue lies in the blocks
+ * themselves. It has several lanes, so that freeing waits for many of their cache misses at once.
+ */
+final class Retired {
+  private static final int LANES = 32;
+
+  private final Pages pages;
+  private final Allocator allocator;
+  private final int[] firsts = new int[LANES];
+  private final int[] lasts = new int[LANES];
+
+  /**
+   * For each moment that retired blocks, the moment and then how many had been added by its end.
+   */
+  private final LongArrayFIFOQueue moments = new LongArrayFIFOQueue();
+
+  private long added;
+  private long dated;
+  private long freed;
+  private long bytes;
+
+  Retired(Pages pages, Allocator allocator) {
+    this.pages = pages;
+    this.allocator = allocator;
+  }
+
+  void add(int block) {
+    int lane = (int) (added % LANES);
+    if (added++ - freed < LANES) {
+      firsts[lane] = block;
+    } else {
+      pages.setInt(lasts[lane], Blocks.QUEUED_NEXT, block);
+    }
+    lasts[lane] = block;
+    bytes += allocator.bytes(block);
+  }
+
+  /** Says from which moment on the blocks just added are not needed, and returns their number. */
+  int endMoment(long moment) {
+    int count = (int) (added - dated);
+    if (count > 0) {
+      moments.enqueue(moment);
+      moments.enqueue(added);
+    }
+    dated = added;
+    return count;
+  }
+
+  /** Frees up to so many of the blocks that readers from a moment on do not need. */
+  void free(long moment, int most) {
+    long end = freed + most;
+    while (freed < end && !moments.isEmpty() && moments.firstLong() <= moment) {
+      long retiredAt = moments.dequeueLong();
+      while (freed < Math.min(end, moments.firstLong())) {
+        freeNext((int) Math.min(LANES, Math.min(end, moments.firstLong()) - freed));
+      }
+      if (freed == moments.firstLong()) {
+        moments.dequeueLong();
+      } else {
+        moments.enqueueFirst(retiredAt);
+      }
+    }
+  }
+
+  private void freeNext(int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += pages.touch(firsts[(int) ((freed + i) % LANES)], 0);
+    }
+    for (int i = 0; i < count; i++) {
+      int block = firsts[(int) ((freed + i) % LANES)];
+      touched += pages.touch(block, allocator.bytes(block));
+    }
+    Touches.keep(touched);
+    for (int i = 0; i < count; i++) {
+      int lane = (int) (freed++ % LANES);
+      int block = firsts[lane];
+      firsts[lane] = pages.getInt(block, Blocks.QUEUED_NEXT);
+      bytes -= allocator.bytes(block);
+      allocator.free(block);
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+}

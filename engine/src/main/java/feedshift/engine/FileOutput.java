@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes a run's blocks to a new row file, which is created at the first write. */
 final class FileOutput implements BlockRunBuilder.Output {
   private static final int SLICE_BYTES = 240 << 10;
+  private static final int UNCACHED_SLICE_BYTES = 960 << 10;
 
   /** Another role's sync waits for all that is on its way to the disk. */
   private static final int WRITE_BACK_BYTES = 2 * SLICE_BYTES;
+
+  /** Past this size a file is written, and scanned, without the page cache. */
+  static final long CACHED_BYTES = 16 << 20;
 
   private static final int MOST_SEGMENT_BYTES = 16 << 20;
 
@@ -41,8 +45,8 @@ final class FileOutput implements BlockRunBuilder.Output {
 
   @Override
   public void addBlock(byte[] block, int length) {
-    if (slice.size() >= SLICE_BYTES) {
-      writeSlice();
+    if (slice.size() >= (written < CACHED_BYTES ? SLICE_BYTES : UNCACHED_SLICE_BYTES)) {
+      writePages();
     }
     slice.put(block, 0, length);
   }
@@ -58,7 +62,8 @@ final class FileOutput implements BlockRunBuilder.Output {
   @Override
   public Run finish() {
     RowFile.writeDirectory(segmentsOfTable, directory, slice);
-    DiskFile complete = writeSlice();
+    DiskFile complete = openFile();
+    complete.write(written, slice.array(), 0, slice.size());
     complete.sync();
     folder.sync();
     FileRun run = new FileRun(folder, name, complete);
@@ -72,19 +77,30 @@ final class FileOutput implements BlockRunBuilder.Output {
     return run;
   }
 
-  private DiskFile writeSlice() {
+  private DiskFile openFile() {
     folder.checkOpen();
     if (file == null) {
       file = folder.open(name);
     }
-    file.write(written, slice.array(), 0, slice.size());
-    written += slice.size();
-    slice.clear();
-    if (written - writtenBack >= WRITE_BACK_BYTES) {
-      file.writeBack();
-      writtenBack = written;
-    }
     return file;
+  }
+
+  /** Writes the slice up to its last whole page. */
+  private void writePages() {
+    int rest = slice.size() % DiskFile.PAGE_BYTES;
+    int length = slice.size() - rest;
+    DiskFile out = openFile();
+    if (written >= CACHED_BYTES) {
+      out.writeUncached(written, slice.array(), 0, length);
+    } else {
+      out.write(written, slice.array(), 0, length);
+      if (written + length - writtenBack >= WRITE_BACK_BYTES) {
+        out.writeBack();
+        writtenBack = written + length;
+      }
+    }
+    written += length;
+    slice.clear().put(slice.array(), length, rest);
   }
 
   @Override

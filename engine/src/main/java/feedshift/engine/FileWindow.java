@@ -10,6 +10,9 @@ final class FileWindow {
 
   private static final int SCAN_BYTES = 64 << 10;
 
+  /** Past the page cache nothing reads ahead, so each read is longer. */
+  private static final int UNCACHED_SCAN_BYTES = 512 << 10;
+
   /** How far a scan keeps the disk ahead of itself. */
   private static final int READ_AHEAD_BYTES = 8 * SCAN_BYTES;
 
@@ -36,7 +39,7 @@ final class FileWindow {
   }
 
   /** Gives the place in {@link #bytes} of a verified block, or COLD. */
-  int load(Summary.Block block, boolean mayWait) {
+  int load(Summary.Block block, boolean mayWait, boolean readsWholeTable) {
     long position = block.position;
     // A segment's summary lies between its blocks and those of the next.
     boolean follows =
@@ -47,7 +50,9 @@ final class FileWindow {
     if (position < start || position + block.length > start + copy.size()) {
       start = position;
       copy.truncate(0);
-      if ((isScanning() || !readCached(block)) && !read(block, mayWait)) {
+      if (readsWholeTable && file.isLarge()) {
+        readUncached(block);
+      } else if ((isScanning() || !readCached(block)) && !read(block, mayWait)) {
         return COLD;
       }
     }
@@ -60,18 +65,29 @@ final class FileWindow {
     if (isScanning()) {
       readAhead();
     }
-    int length =
-        (int)
-            Math.max(
-                block.length, Math.min(Math.min(bytesInOrder, SCAN_BYTES), file.bytes() - start));
-    copy.extend(length);
-    // If the read fails, nothing of the buffer may be used again.
-    copy.truncate(0);
+    int length = makeRoom(block, SCAN_BYTES);
     if (!file.read(start, copy.array(), length, mayWait)) {
       return false;
     }
     copy.truncate(length);
     return true;
+  }
+
+  private void readUncached(Summary.Block block) {
+    int length = makeRoom(block, UNCACHED_SCAN_BYTES);
+    file.readInOrder(start, copy.array(), length);
+    copy.truncate(length);
+  }
+
+  /** Returns how much to read. If the read fails, nothing of the buffer may be used again. */
+  private int makeRoom(Summary.Block block, int mostBytes) {
+    int length =
+        (int)
+            Math.max(
+                block.length, Math.min(Math.min(bytesInOrder, mostBytes), file.bytes() - start));
+    copy.extend(length);
+    copy.truncate(0);
+    return length;
   }
 
   private void readAhead() {

@@ -33,6 +33,7 @@ final class ChannelFile implements DiskFile {
   private @Nullable Arena arena;
 
   private @Nullable PageCacheReads asyncReads;
+  private @Nullable DirectIo direct;
 
   ChannelFile(Path path, Consumer<ChannelFile> onClose) {
     this.path = path;
@@ -84,6 +85,35 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void writeUncached(long position, byte[] from, int offset, int length) {
+    if (!direct().write(position, from, offset, length)) {
+      write(position, from, offset, length);
+    }
+  }
+
+  @Override
+  public void readUncached(long position, byte[] into, int offset, int length) {
+    if (!direct().read(position, into, offset, length)) {
+      read(position, into, offset, length);
+    }
+  }
+
+  private synchronized DirectIo direct() {
+    if (direct == null) {
+      direct = new DirectIo(path);
+      if (!channel.isOpen()) {
+        direct.close();
+      }
+    }
+    return direct;
+  }
+
+  @Override
+  public void discard(long position, long length) {
+    Linux.punchHole(path, position, length);
+  }
+
+  @Override
   public void truncate(long size) {
     Io.run(() -> channel.truncate(size));
   }
@@ -123,6 +153,9 @@ final class ChannelFile implements DiskFile {
     mappings.clear();
     if (asyncReads != null) {
       asyncReads.close();
+    }
+    if (direct != null) {
+      direct.close();
     }
     while (arena != null) {
       try {

@@ -108,4 +108,27 @@ class FileDiskTest {
   private String mode(Path path) {
     return PosixFilePermissions.toString(Io.get(() -> Files.getPosixFilePermissions(path)));
   }
+
+  @Test
+  void uncachedWritesAndReadsAgreeWithCachedOnesAndDiscardsFreeTheirSpace(@TempDir Path own) {
+    byte[] bytes = new byte[3 * (1 << 20) + 100];
+    new Random(1).nextBytes(bytes);
+    byte[] read = new byte[bytes.length - 7];
+    try (DiskFile file = new FileDisk(own).open("f")) {
+      file.write(0, bytes, 0, 8192);
+      file.writeUncached(8192, bytes, 8192, bytes.length - 8192);
+
+      file.readUncached(7, read, 0, read.length);
+      assertThat(read).isEqualTo(Arrays.copyOfRange(bytes, 7, bytes.length));
+      file.read(0, read, 0, read.length);
+      assertThat(read).isEqualTo(Arrays.copyOf(bytes, read.length));
+      assertThatThrownBy(() -> file.readUncached(1 << 20, read, 0, read.length))
+          .isInstanceOf(DamagedData.class);
+
+      file.discard(100, 2 << 20);
+      assertThat(Linux.allocatedBytes(own.resolve("f"))).isLessThan(3 << 19);
+      file.readUncached(100 + (2 << 20), read, 0, 50);
+      assertThat(read).startsWith(Arrays.copyOfRange(bytes, 100 + (2 << 20), 150 + (2 << 20)));
+    }
+  }
 }

@@ -4,6 +4,13 @@ import java.lang.foreign.MemorySegment;
 
 /** An open file. Reads are safe on any thread, also beside one writer. */
 public interface DiskFile extends AutoCloseable {
+  /** What {@link #writeUncached} aligns to. */
+  int PAGE_BYTES = 4096;
+
+  static long inWholePages(long bytes) {
+    return Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
+  }
+
   long size();
 
   /** Fills the array's range, or throws {@link DamagedData} if the file ends first. */
@@ -25,6 +32,22 @@ public interface DiskFile extends AutoCloseable {
 
   /** Writes bytes, which a crash may lose or tear until {@link #sync} returns. */
   void write(long position, byte[] from, int offset, int length);
+
+  /**
+   * A write that goes past the page cache, whose fresh pages cost far more than the device does. It
+   * starts at a page's start, and may fill its last page up with zeros.
+   */
+  default void writeUncached(long position, byte[] from, int offset, int length) {
+    write(position, from, offset, length);
+  }
+
+  /** A long read that is made only once, and so leaves the page cache alone. */
+  default void readUncached(long position, byte[] into, int offset, int length) {
+    read(position, into, offset, length);
+  }
+
+  /** Lets the disk have the space of a range that is never read again. */
+  default void discard(long position, long length) {}
 
   void truncate(long size);
 

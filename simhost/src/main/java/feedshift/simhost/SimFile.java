@@ -46,6 +46,12 @@ final class SimFile implements DiskFile {
     }
   }
 
+  /** Loses the range's content, so that a late read shows. */
+  @Override
+  public void discard(long position, long length) {
+    data().write(Math.toIntExact(position), new byte[Math.toIntExact(length)]);
+  }
+
   @Override
   public void truncate(long size) {
     volume.beforeChange();

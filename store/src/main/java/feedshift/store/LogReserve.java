@@ -98,10 +98,30 @@ final class LogReserve {
   private record File(DiskFile inner, Folder folder) implements DiskFile {
     @Override
     public void write(long position, byte[] from, int offset, int length) {
+      requireRoom(length);
+      inner.write(position, from, offset, length);
+    }
+
+    @Override
+    public void writeUncached(long position, byte[] from, int offset, int length) {
+      requireRoom(length);
+      inner.writeUncached(position, from, offset, length);
+    }
+
+    private void requireRoom(int length) {
       if (folder.isGuarded().getAsBoolean() && folder.freeBytes() < length) {
         throw new UncheckedIOException(new IOException("the free space is kept for the log"));
       }
-      inner.write(position, from, offset, length);
+    }
+
+    @Override
+    public void readUncached(long position, byte[] into, int offset, int length) {
+      inner.readUncached(position, into, offset, length);
+    }
+
+    @Override
+    public void discard(long position, long length) {
+      inner.discard(position, length);
     }
 
     @Override

@@ -55,7 +55,7 @@ final class Spool implements AutoCloseable {
     return bytes.get() > mostBytes;
   }
 
-  /** A shard's slices. Closing them frees their space here. */
+  /** A shard's slices, which can be read once. Closing them frees their space here. */
   Shard of(int index) {
     return shards[index];
   }
@@ -95,11 +95,12 @@ final class Spool implements AutoCloseable {
     @Override
     public synchronized void forEach(Consumer<Slice> out) {
       slices.forEach(slice -> out.accept(new Slice(slice)));
-      byte[] buffer = {};
-      for (int block = 0; file != null && block < file.blocks(); block++) {
-        buffer = buffer.length < file.length(block) ? new byte[2 * file.length(block)] : buffer;
-        file.read(block, buffer);
-        split(buffer, file.length(block), out);
+      if (file != null) {
+        byte[] buffer = {};
+        for (var blocks = file.new Reader(0, file.blocks()); blocks.blocksLeft() > 0; ) {
+          buffer = buffer.length < blocks.nextLength() ? new byte[2 * blocks.nextLength()] : buffer;
+          split(buffer, blocks.read(buffer), out);
+        }
       }
       split(pending.array(), pending.size(), out);
     }

@@ -49,7 +49,7 @@ public final class PostTableBuilder implements AutoCloseable {
   /** The table, which the caller closes. A post that came and went within it is left out. */
   public synchronized PostTable finish(Pacer pacer) {
     if (space.part(4).isExceededBy(headers * PostTable.SLOT_BYTES)) {
-      file = Objects.requireNonNull(space.scratch()).newFile();
+      file = Objects.requireNonNull(space.scratch()).newMappedFile();
     }
     ByteWriter table = new ByteWriter();
     ByteWriter posts = new ByteWriter();

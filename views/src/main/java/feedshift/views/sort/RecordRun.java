@@ -10,26 +10,21 @@ final class RecordRun {
   /** Where the current record starts. */
   int at;
 
-  private final @Nullable ScratchFile file;
+  private final ScratchFile.@Nullable Reader blocks;
   private final byte[] buffer;
-  private final int endBlock;
-  private int nextBlock;
   private int end;
 
   RecordRun(long[] fields, int end) {
     this.fields = fields;
     this.end = end;
-    file = null;
+    blocks = null;
     buffer = new byte[0];
-    endBlock = 0;
   }
 
   /** The buffer holds one block, and other runs may share it. */
-  RecordRun(ScratchFile file, int firstBlock, int endBlock, byte[] buffer) {
-    this.file = file;
-    this.endBlock = endBlock;
+  RecordRun(ScratchFile.Reader blocks, byte[] buffer) {
+    this.blocks = blocks;
     this.buffer = buffer;
-    nextBlock = firstBlock;
     fields = new long[buffer.length / Long.BYTES];
   }
 
@@ -40,11 +35,10 @@ final class RecordRun {
   }
 
   private boolean load() {
-    if (file == null || nextBlock == endBlock) {
+    if (blocks == null || blocks.blocksLeft() == 0) {
       return false;
     }
-    int length = file.length(nextBlock);
-    file.read(nextBlock++, buffer);
+    int length = blocks.read(buffer);
     MemorySegment.copy(MemorySegment.ofArray(buffer), 0, MemorySegment.ofArray(fields), 0, length);
     at = 0;
     end = length / Long.BYTES;

@@ -76,7 +76,7 @@ public final class RecordSorter implements AutoCloseable {
     byte[] buffer = new byte[blockRecords * width * Long.BYTES];
     for (int run = 0; run < runEnds.size(); run++) {
       int first = run == 0 ? 0 : runEnds.getInt(run - 1);
-      runs.add(new RecordRun(file, first, runEnds.getInt(run), buffer));
+      runs.add(new RecordRun(file.new Reader(first, runEnds.getInt(run)), buffer));
     }
     return new RecordCursor(runs, width, keys);
   }

@@ -14,7 +14,16 @@ public final class Scratch {
   }
 
   public ScratchFile newFile() {
-    return new ScratchFile(folder, Long.toString(files.getAndIncrement()));
+    return newFile(false);
+  }
+
+  /** A file that is to be {@linkplain ScratchFile#map mapped}. */
+  public ScratchFile newMappedFile() {
+    return newFile(true);
+  }
+
+  private ScratchFile newFile(boolean isMapped) {
+    return new ScratchFile(folder, Long.toString(files.getAndIncrement()), isMapped);
   }
 
   public long freeBytes() {

@@ -68,15 +68,13 @@ public final class ScratchCells implements CellSink, AutoCloseable {
   private final class Stretch implements Run, Cells {
     private final ByteReader rest = new ByteReader();
     private final ByteReader value = new ByteReader();
-    private final int endBlock;
-    private int nextBlock;
+    private final ScratchFile.Reader blocks;
     private long row;
     private long column;
     private int length;
 
     Stretch(int firstBlock, int endBlock) {
-      nextBlock = firstBlock;
-      this.endBlock = endBlock;
+      blocks = file.new Reader(firstBlock, endBlock);
     }
 
     @Override
@@ -86,7 +84,7 @@ public final class ScratchCells implements CellSink, AutoCloseable {
 
     @Override
     public long bytes() {
-      return (endBlock - nextBlock) * blockBytes;
+      return blocks.blocksLeft() * blockBytes;
     }
 
     @Override
@@ -97,13 +95,12 @@ public final class ScratchCells implements CellSink, AutoCloseable {
     @Override
     public boolean next() {
       if (!rest.hasRemaining()) {
-        if (nextBlock == endBlock) {
+        if (blocks.blocksLeft() == 0) {
           return false;
         }
-        int size = file.length(nextBlock);
+        int size = blocks.nextLength();
         byte[] buffer = rest.array().length < size ? new byte[size + size / 8] : rest.array();
-        file.read(nextBlock++, buffer);
-        rest.wrap(buffer, 0, size);
+        rest.wrap(buffer, 0, blocks.read(buffer));
       }
       row = rest.getLong();
       column = rest.getLong();

@@ -13,18 +13,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Numbered blocks in a file that is deleted when it is closed. Their checksums stay in memory. One
- * thread appends, and then any thread reads.
+ * thread appends, and then any thread reads. A large file goes past the page cache.
  */
 public final class ScratchFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ScratchFile.class);
 
+  /** A file's start stays in the page cache, so a small one never reaches the disk. */
+  private static final long CACHED_BYTES = 4 << 20;
+
+  /** Shorter blocks would each wait longer for the disk than they take to copy. */
+  private static final int LEAST_UNCACHED_BYTES = 16 << 10;
+
   private final Disk folder;
   private final String name;
   private final DiskFile file;
-  private final LongArrayList starts = LongArrayList.of(0);
+  private final boolean isMapped;
+  private final LongArrayList starts = new LongArrayList();
+  private final IntArrayList lengths = new IntArrayList();
   private final IntArrayList checksums = new IntArrayList();
+  private long end;
 
-  ScratchFile(Disk folder, String name) {
+  ScratchFile(Disk folder, String name, boolean isMapped) {
+    this.isMapped = isMapped;
     this.folder = folder;
     this.name = name;
     file = folder.open(name);
@@ -35,29 +45,80 @@ public final class ScratchFile implements AutoCloseable {
   }
 
   public void append(byte[] block, int length) {
-    file.write(starts.topLong(), block, 0, length);
-    starts.add(starts.topLong() + length);
+    long start = isUncached(end, length) ? DiskFile.inWholePages(end) : end;
+    if (isUncached(end, length)) {
+      file.writeUncached(start, block, 0, length);
+    } else {
+      file.write(start, block, 0, length);
+    }
+    end = start + length;
+    starts.add(start);
+    lengths.add(length);
     checksums.add(Bytes.checksum(block, 0, length));
   }
 
+  private boolean isUncached(long position, int length) {
+    return !isMapped && position >= CACHED_BYTES && length >= LEAST_UNCACHED_BYTES;
+  }
+
   public int length(int block) {
-    return (int) (starts.getLong(block + 1) - starts.getLong(block));
+    return lengths.getInt(block);
   }
 
   /** Reads a block to the start of the array. */
   public void read(int block, byte[] into) {
-    file.read(starts.getLong(block), into, 0, length(block));
+    if (isUncached(starts.getLong(block), length(block))) {
+      file.readUncached(starts.getLong(block), into, 0, length(block));
+    } else {
+      file.read(starts.getLong(block), into, 0, length(block));
+    }
     if (Bytes.checksum(into, 0, length(block)) != checksums.getInt(block)) {
       throw new DamagedData("scratch file " + name + " fails its checksum");
     }
   }
 
+  /** Reads some blocks in order, once, and frees their disk space as it goes. */
+  public final class Reader {
+    private static final long DISCARD_BYTES = 4 << 20;
+
+    private final int endBlock;
+    private int firstKept;
+    private int next;
+
+    public Reader(int firstBlock, int endBlock) {
+      this.endBlock = endBlock;
+      firstKept = firstBlock;
+      next = firstBlock;
+    }
+
+    public int blocksLeft() {
+      return endBlock - next;
+    }
+
+    public int nextLength() {
+      return length(next);
+    }
+
+    /** Reads the next block to the start of the array, and returns its length. */
+    public int read(byte[] into) {
+      int length = nextLength();
+      ScratchFile.this.read(next, into);
+      long from = starts.getLong(firstKept);
+      long to = starts.getLong(next++) + length;
+      if (to - from >= DISCARD_BYTES) {
+        file.discard(from, to - from);
+        firstKept = next;
+      }
+      return length;
+    }
+  }
+
   /** All the blocks, until the file is closed. The reader must check what it reads. */
   public MemorySegment map() {
-    if (file.size() < starts.topLong()) {
+    if (file.size() < end) {
       throw new DamagedData("scratch file " + name + " is cut short");
     }
-    return file.map(0, starts.topLong());
+    return file.map(0, end);
   }
 
   @Override

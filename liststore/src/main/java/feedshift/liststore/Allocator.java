@@ -2,6 +2,7 @@ package feedshift.liststore;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.stream.Stream;
 
 /**
  * Cuts one shard's blocks from {@link Pages}, by best fit with boundary tags. A freed block joins
@@ -27,6 +28,12 @@ final class Allocator {
   /** A page whose gaps take more than this part can be packed tighter. */
   private static final int SPARSE_PART = 14;
 
+  /** Blocks up to this long are recycled whole, up to this part of the store. */
+  private static final int RECYCLED_UNITS = 40;
+
+  private static final int RECYCLED_PART = 256;
+  private static final int MOST_RECYCLED_UNITS = 1 << 18;
+
   /** Marks a closed page's count of taken units. */
   private static final int CLOSED = Integer.MIN_VALUE;
 
@@ -44,6 +51,9 @@ final class Allocator {
   private final IntArrayList held = new IntArrayList();
   private final int[] firstGaps;
   private final BitSet classesWithGaps = new BitSet();
+  private final IntArrayList[] recycled =
+      Stream.generate(IntArrayList::new).limit(RECYCLED_UNITS + 1).toArray(IntArrayList[]::new);
+  private int recycledUnits;
   private long takenUnits;
   private long openGapUnits;
   private long wastedUnits;
@@ -63,6 +73,10 @@ final class Allocator {
   /** A block of at least so many bytes, its tag included. Throws {@link Pages.Full}. */
   int take(int bytes) {
     int units = Math.max(LEAST_UNITS, Math.ceilDiv(bytes, 1 << pages.unitBits));
+    if (!isSequential && units <= RECYCLED_UNITS && !recycled[units].isEmpty()) {
+      recycledUnits -= units;
+      return recycled[units].popInt();
+    }
     int fitting = classesWithGaps.nextSetBit(isSequential ? mostUnits + 1 : units);
     int block = fitting < 0 ? openPage() : firstGaps[fitting];
     int rest = (fitting < 0 ? pageUnits : removeGap(block)) - units;
@@ -75,6 +89,31 @@ final class Allocator {
     pages.setShort(block, 0, units << FLAG_BITS);
     count(pageOf(block), units);
     return block;
+  }
+
+  /** Frees a block, but keeps a short one as it is for the next append, which wants its like. */
+  void recycle(int block) {
+    int units = units(block);
+    if (units <= RECYCLED_UNITS
+        && recycledUnits < Math.min(MOST_RECYCLED_UNITS, takenUnits / RECYCLED_PART)
+        && isOpen(block)) {
+      recycledUnits += units;
+      recycled[units].add(block);
+    } else {
+      free(block);
+    }
+  }
+
+  void freeRecycled() {
+    for (int units = 0; recycledUnits > 0; units++) {
+      for (; !recycled[units].isEmpty(); recycledUnits -= units) {
+        free(recycled[units].popInt());
+      }
+    }
+  }
+
+  boolean hasRecycled() {
+    return recycledUnits > 0;
   }
 
   void free(int block) {
@@ -110,7 +149,7 @@ final class Allocator {
 
   /** The blocks, and the gaps between them that no compaction would win. */
   long takenBytes() {
-    return (takenUnits + wastedUnits) << pages.unitBits;
+    return (takenUnits - recycledUnits + wastedUnits) << pages.unitBits;
   }
 
   long heldBytes() {
@@ -149,7 +188,7 @@ final class Allocator {
     return pages.takenUnits[page] > 0 && pageUnits - pages.takenUnits[page] > pageUnits / part;
   }
 
-  /** Closes a page or opens it again, and returns its blocks. */
+  /** Closes a page or opens it again, and returns its blocks. None may be recycled. */
   IntArrayList setClosed(int page, boolean isClosed) {
     IntArrayList blocks = new IntArrayList();
     tally(page, -1);

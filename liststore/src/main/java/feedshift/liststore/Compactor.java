@@ -41,6 +41,10 @@ final class Compactor {
   private int sweptTables;
 
   private long sweptHashes;
+
+  /** Whether it goes on even in a busy store. */
+  private boolean isSweepDue;
+
   private int nextPage;
 
   /** One long row leaves a debt. */
@@ -65,8 +69,8 @@ final class Compactor {
   private void mark(Index feeds, long row) {
     if (marked[feeds.table.id()].size() < MOST_MARKED) {
       marked[feeds.table.id()].add(row);
-    } else if (sweptTables == tables.length) {
-      sweptTables = 0;
+    } else {
+      isSweepDue = true;
     }
   }
 
@@ -78,6 +82,7 @@ final class Compactor {
   /** Whether a call would do nothing, even in an idle store. */
   boolean isDone() {
     return sweptTables == tables.length
+        && !isSweepDue
         && !hasVoids(true)
         && !hasGaps(true)
         && Stream.of(marked).allMatch(LongLinkedOpenHashSet::isEmpty);
@@ -112,10 +117,13 @@ final class Compactor {
   }
 
   private void sweep(boolean isEager, long creditLeft) {
-    if (sweptTables == tables.length && hasVoids(isEager)) {
+    isSweepDue |= hasVoids(false);
+    if (sweptTables == tables.length && (isSweepDue || hasVoids(isEager))) {
       sweptTables = 0;
     }
-    while (credit > Math.max(0, creditLeft) && sweptTables < tables.length) {
+    while ((isEager || isSweepDue)
+        && credit > Math.max(0, creditLeft)
+        && sweptTables < tables.length) {
       Index index = tables[sweptTables];
       long bucket = index.isFeed ? index.bucket(sweptHashes) : 0;
       for (int at = 0; at < Index.slots(bucket); at++) {
@@ -124,6 +132,7 @@ final class Compactor {
       sweptHashes = (sweptHashes + Index.span(bucket)) % Index.END;
       sweptTables += sweptHashes == 0 ? 1 : 0;
     }
+    isSweepDue &= sweptTables < tables.length;
   }
 
   private void join(Index feeds, int top) {
@@ -133,6 +142,9 @@ final class Compactor {
   }
 
   private void emptySparsePages(boolean isEager) {
+    if (hasGaps(isEager)) {
+      allocator.freeRecycled();
+    }
     for (int left = allocator.pageCount(); left > 0 && credit > 0 && hasGaps(isEager); left--) {
       nextPage = (nextPage + 1) % allocator.pageCount();
       int page = allocator.page(nextPage);

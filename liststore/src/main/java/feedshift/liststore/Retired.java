@@ -73,17 +73,13 @@ final class Retired {
     for (int i = 0; i < count; i++) {
       touched += pages.touch(firsts[(int) ((freed + i) % LANES)], 0);
     }
-    for (int i = 0; i < count; i++) {
-      int block = firsts[(int) ((freed + i) % LANES)];
-      touched += pages.touch(block, allocator.bytes(block));
-    }
     Touches.keep(touched);
     for (int i = 0; i < count; i++) {
       int lane = (int) (freed++ % LANES);
       int block = firsts[lane];
       firsts[lane] = pages.getInt(block, Blocks.QUEUED_NEXT);
       bytes -= allocator.bytes(block);
-      allocator.free(block);
+      allocator.recycle(block);
     }
   }
 

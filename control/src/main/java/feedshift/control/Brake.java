@@ -4,31 +4,26 @@ import feedshift.control.RowStoreWatch.Verdict;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
 import feedshift.control.flow.BackgroundPace;
-import feedshift.core.ControlApi.GatewayReport;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Guards readers against a cutover that goes badly. It sends the latest shards back while the row
- * store harms pages, and it stops the cutovers until the operator acts: when a verification fails,
- * when the row store stays much slower than the list store, or at the third retreat. A stop is
- * recorded in the shards' goals and the rest in a {@link Probation}, so both outlast the leader.
+ * Guards readers against a cutover that goes badly. It sends the shards back while the row store
+ * harms pages, and it stops the cutovers until the operator acts: when a verification fails, when
+ * the row copies keep failing their {@link Trial}, or at the third retreat. A stop is recorded in
+ * the shards' goals and the rest in a {@link Probation}, so both outlast the leader.
  */
 final class Brake {
   /**
    * What else could explain slow calls in a period.
    *
-   * @param hasFault a store node is silent, or a serving copy trails
    * @param hasOutage a shard's row copies are all gone or on their way back, which is not load
    * @param hasSilence a shard's row nodes are all silent, which may become an outage
    */
-  record Doubts(
-      boolean hasFault, boolean hasOutage, boolean hasSilence, boolean hasBackgroundWork) {}
+  record Doubts(boolean hasOutage, boolean hasSilence) {}
 
-  private static final long SLOW_PERIODS_TO_STOP = periodsIn(15_000);
   private static final long HARMFUL_PERIODS_TO_RETREAT = periodsIn(2500);
   private static final long CALM_PERIODS_TO_FINISH = periodsIn(3000);
   private static final int TRIES = 3;
@@ -36,23 +31,16 @@ final class Brake {
   /** After the last cutover the list store has no traffic, so the comparison soon goes stale. */
   private static final long PROBATION_PERIODS = periodsIn(60_000);
 
-  private final RowStoreWatch watch = new RowStoreWatch();
-  private final Waves waves;
-  private long slowPeriods;
   private long harmfulPeriods;
   private long calmPeriods;
   private long probationLeft;
   private int failedTries;
   private boolean hasRetreated;
 
-  Brake(Waves waves, Probation recorded) {
-    this.waves = waves;
+  Brake(Probation recorded) {
     probationLeft = recorded.isOn() ? PROBATION_PERIODS : 0;
     failedTries = recorded.failedTries();
     hasRetreated = recorded.hasRetreated();
-    if (failedTries > 0) {
-      waves.retreated();
-    }
   }
 
   Probation probation() {
@@ -73,18 +61,7 @@ final class Brake {
     };
   }
 
-  void add(GatewayReport report) {
-    watch.add(report);
-  }
-
-  /** {@code serving} counts the shards that the row store has at the visible cut. */
-  void endPeriod(List<Shard> shards, int serving, Doubts doubts) {
-    Verdict verdict = watch.endPeriod();
-    if (verdict == Verdict.SLOW && doubts.hasFault()) {
-      verdict = Verdict.UNSEEN;
-    }
-    boolean isBad = verdict == Verdict.SLOW || verdict == Verdict.HARMFUL;
-    slowPeriods = isBad && !doubts.hasFault() && !doubts.hasBackgroundWork() ? slowPeriods + 1 : 0;
+  void endPeriod(List<Shard> shards, Verdict verdict, Doubts doubts) {
     calmPeriods =
         switch (verdict) {
           case IDLE -> CALM_PERIODS_TO_FINISH;
@@ -92,7 +69,8 @@ final class Brake {
           default -> calmPeriods + 1;
         };
     probationLeft = Math.max(0, probationLeft - 1);
-    if (doubts.hasOutage() || (serving == shards.size() && probationLeft == 0)) {
+    if (doubts.hasOutage()
+        || (probationLeft == 0 && shards.stream().allMatch(Shard::isOnRowStore))) {
       harmfulPeriods = 0;
     } else if (verdict == Verdict.HARMFUL) {
       harmfulPeriods += doubts.hasSilence() ? 0 : 1;
@@ -101,9 +79,7 @@ final class Brake {
     }
     if (shards.stream().allMatch(shard -> shard.phase() == Phase.IDLE)) {
       failedTries = 0;
-      waves.forgetRetreats();
     }
-    waves.endPeriod(serving, verdict);
   }
 
   /** Whether the latest cutover has been watched for long enough to give up the way back. */
@@ -116,14 +92,14 @@ final class Brake {
    *
    * @param canRetreat whether a shard's list copy could take over now
    */
-  Shard[] apply(Shard[] before, Shard[] after, IntPredicate canRetreat) {
+  Shard[] apply(Shard[] before, Shard[] after, IntPredicate canRetreat, boolean hasFailedTrial) {
     Shard[] braked = after.clone();
     if (any(after, i -> after[i].isOnRowStore() && !before[i].isOnRowStore())) {
       probationLeft = PROBATION_PERIODS;
       calmPeriods = 0;
       hasRetreated = false;
     }
-    boolean isTooSlow = slowPeriods >= SLOW_PERIODS_TO_STOP;
+    boolean isTooSlow = hasFailedTrial;
     if (harmfulPeriods >= HARMFUL_PERIODS_TO_RETREAT) {
       harmfulPeriods = 0;
       if (!hasGoal(after, Goal.ROW_THOUGH_SLOW)) {
@@ -144,22 +120,13 @@ final class Brake {
     return braked;
   }
 
-  /** Sends back the later half. An overload can feed itself, so if it goes on, the rest follow. */
   private void retreat(Shard[] shards, IntPredicate canRetreat) {
-    List<Integer> latestFirst =
-        IntStream.range(0, shards.length)
-            .filter(canRetreat)
-            .boxed()
-            .sorted(Comparator.<Integer>comparingLong(i -> shards[i].epochCut()).reversed())
-            .toList();
-    if (latestFirst.isEmpty()) {
-      return;
+    int[] back = IntStream.range(0, shards.length).filter(canRetreat).toArray();
+    Arrays.stream(back).forEach(i -> shards[i] = shards[i].in(Phase.RETREATING));
+    if (back.length > 0 && !hasRetreated) {
+      failedTries++;
+      hasRetreated = true;
     }
-    int count = hasRetreated ? latestFirst.size() : Math.ceilDiv(latestFirst.size(), 2);
-    latestFirst.subList(0, count).forEach(i -> shards[i] = shards[i].in(Phase.RETREATING));
-    failedTries += hasRetreated ? 0 : 1;
-    hasRetreated = true;
-    waves.retreated();
   }
 
   private static boolean isBoundForRowStore(Shard shard) {

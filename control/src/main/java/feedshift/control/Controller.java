@@ -39,6 +39,8 @@ final class Controller {
   private final VisibleTarget target;
   private final Move move;
   private final Relocation relocation;
+  private final RowStoreWatch watch = new RowStoreWatch();
+  private final Trial trial;
   private final Brake brake;
   private final FlowControl flow;
   private final String[] waitsFor;
@@ -46,7 +48,6 @@ final class Controller {
   private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
   private long lagMillis;
   private long lastCutAt;
-  private long shownCut;
   private boolean hasOutage;
   private @Nullable Plan plan;
 
@@ -60,9 +61,9 @@ final class Controller {
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     target = new VisibleTarget(ledger, fleet, times);
-    Waves waves = new Waves(layout.shards());
-    brake = new Brake(waves, ledger.probation());
-    move = new Move(fleet, times, inspector, brake, waves);
+    trial = new Trial(fleet, layout.shards());
+    brake = new Brake(ledger.probation());
+    move = new Move(fleet, times, inspector, brake, trial);
     relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
@@ -88,7 +89,8 @@ final class Controller {
 
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
-    brake.add(report);
+    watch.add(report);
+    trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
   }
 
@@ -138,20 +140,19 @@ final class Controller {
           IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
       audit.add(AuditEntry.of(wallMillis, command, changed));
     }
-    shownCut = Math.max(shownCut, visibleCut);
     // A node that has not reported yet would pass every check for room.
     if (visibleCut >= 0 && fleet.hasHeardAll()) {
       Shard[] wished = next.clone();
       move.beginRound(ledger, wished, visibleCut, lagMillis);
-      for (int turn = 0; turn < next.length; turn++) {
-        // Content shards take most of the calls, so they get the first and smallest waves.
-        int number = (layout.sharding().feedShards() + turn) % next.length;
+      for (int number = 0; number < next.length; number++) {
         NextStep step = step(number, next[number]);
         next[number] = stamp(next[number], step.next(), version);
         waitsFor[number] = step.waitsFor();
         isBlocked[number] = step.isBlocked();
       }
-      Shard[] braked = brake.apply(wished, next, number -> move.canRetreat(number, next[number]));
+      Shard[] braked =
+          brake.apply(
+              wished, next, number -> move.canRetreat(number, next[number]), trial.hasGivenUp());
       Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
     }
     List<Decision.Change> changes =
@@ -237,17 +238,14 @@ final class Controller {
     hasOutage =
         fleet.hasHeardAll()
             && lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
+    RowStoreWatch.Verdict verdict = watch.endPeriod();
     brake.endPeriod(
-        ledger.shards(),
-        (int)
-            ledger.shards().stream()
-                .filter(shard -> shard.isOnRowStore() && shard.epochCut() <= shownCut)
-                .count(),
-        new Brake.Doubts(
-            IntStream.range(0, waitsFor.length).anyMatch(this::hasFault),
-            hasOutage,
-            lacksRowCopies(fleet::reporting),
-            work != BackgroundPace.Work.NONE));
+        ledger.shards(), verdict, new Brake.Doubts(hasOutage, lacksRowCopies(fleet::reporting)));
+    trial.endPeriod(
+        ledger,
+        number -> isBlocked[number],
+        watch.farAboveListMicros(),
+        verdict == RowStoreWatch.Verdict.IDLE);
   }
 
   /** Whether some shard that the row store serves has no readable copy among those given. */
@@ -256,13 +254,6 @@ final class Controller {
         .filter(number -> ledger.shard(number).isOnRowStore())
         .anyMatch(number ->
             (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsLong(number)) == 0);
-  }
-
-  private boolean hasFault(int number) {
-    Shard shard = ledger.shard(number);
-    long serving = shard.holders() & Shard.storeOf(shard.epoch());
-    return (shard.holders() & fleet.placed(number) & ~fleet.reporting(number)) != 0
-        || (serving & fleet.placed(number) & ~fleet.live(number)) != 0;
   }
 
   private BackgroundPace.Work work() {
@@ -379,7 +370,8 @@ final class Controller {
         detail,
         isBlocked[number],
         shard.check().wanted(),
-        shard.check().passedCut());
+        shard.check().passedCut(),
+        trial.shadowing(number, shard, brake.probation().isOn()));
   }
 
   private double progress(int number, Shard shard) {

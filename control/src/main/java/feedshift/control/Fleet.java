@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -253,6 +254,21 @@ final class Fleet {
   /** The copies whose node has reported since it got a plan. */
   long following(int shard, long plan) {
     return where(shard, copy -> copy.member.knownPlan >= plan);
+  }
+
+  /** The copies that have reported their digest at a cut. */
+  long digested(int shard, long cut) {
+    return where(
+        shard,
+        copy ->
+            copy.report != null
+                && copy.report.digestCut() == cut
+                && copy.report.digest().length > 0);
+  }
+
+  /** The copies on some nodes. */
+  long on(int shard, IntPredicate nodes) {
+    return where(shard, copy -> nodes.test(copy.member.node));
   }
 
   /** The copies whose node has got a plan and reports no copy. */

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * READY, FAILED -> VERIFYING     * verify
  * READY         -> VERIFYING     a row copy that missed the verification, or was rebuilt, is live,
  *                                unless cutover is wished and the verified ones are enough
- * READY         -> MOVED         wished, two verified copies are live, and a wave has room; or
+ * READY         -> MOVED         wished, two verified copies are live and pass their {@link Trial}; or
  *                                wished, one is live, and the list copy is lost. Epoch + 1
  * MOVED         -> FINISHED      wished, the epoch is visible, no mismatch is open, and pages
  *                                have been calm since the last cutover; the list copy is freed
@@ -49,16 +49,16 @@ final class Move {
   private final Verifier verifier;
   private final Preflight preflight;
   private final Brake brake;
-  private final Waves waves;
+  private final Trial trial;
   private long nextCut;
   private long visibleCut;
 
   /** The shards that fit would leave their node full, so a rollback goes whole or waits whole. */
   private boolean rollbackLacksRoom;
 
-  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake, Waves waves) {
+  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake, Trial trial) {
     this.brake = brake;
-    this.waves = waves;
+    this.trial = trial;
     preflight = new Preflight(fleet);
     this.fleet = fleet;
     this.times = times;
@@ -75,7 +75,6 @@ final class Move {
             .filter(number ->
                 wished[number].wish().goal() == Goal.LIST && wished[number].isOnRowStore())
             .anyMatch(number -> (Shard.LIST & fleet.lackingRoom(number)) != 0);
-    waves.beginRound((int) ledger.shards().stream().filter(Shard::isOnRowStore).count());
   }
 
   /** Whether the shard's list copy could take over again at once. */
@@ -148,8 +147,10 @@ final class Move {
         && fleet.hasLostListCopies(number)) {
       return NextStep.to(moved.aimedAt(Goal.ROW));
     }
+    // Verified copies that trail for a moment, as after a retreat, are no reason to verify again.
+    long verified = Shard.ROWS & shard.check().verified() & ~fleet.stuck(number);
     boolean canGoWithout =
-        shard.wish().wantsRow() && Long.bitCount(fit) >= fleet.enough(number, Shard.ROWS);
+        shard.wish().wantsRow() && Long.bitCount(verified) >= fleet.enough(number, Shard.ROWS);
     if (hasUnverifiedCopy(number, shard) && !canGoWithout) {
       return NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
     }
@@ -163,7 +164,10 @@ final class Move {
           "cutover needs two live row copies; waiting for " + fleet.names(number, unfit),
           fleet.areStuck(number, unfit));
     }
-    String hold = waves.admit(shard.wish().goal() != Goal.ROW_THOUGH_SLOW);
+    String hold =
+        shard.wish().goal() == Goal.ROW_THOUGH_SLOW
+            ? ""
+            : trial.objection(number, fit, brake.probation().failedTries());
     return hold.isEmpty() ? NextStep.to(moved) : new NextStep(shard, hold);
   }
 
@@ -212,10 +216,7 @@ final class Move {
     if (!oldEpochIsOver(shard)) {
       return new NextStep(shard, "sent back to the list store, since the row store harmed pages");
     }
-    return NextStep.to(
-        shard.check().wanted()
-            ? shard.in(Phase.VERIFYING).with(shard.check().at(0))
-            : shard.in(Phase.READY));
+    return NextStep.to(shard.in(shard.check().wanted() ? Phase.VERIFYING : Phase.READY));
   }
 
   private NextStep rollBack(int number, Shard shard) {

@@ -153,15 +153,9 @@ final class Participants {
   }
 
   private long digested(int number, Shard shard) {
-    long done = 0;
-    for (int copy : Shard.each(shard.holders() & Shard.ROWS & fleet.reachable(number)).toArray()) {
-      CopyReport report = fleet.report(number, copy);
-      if (report != null
-          && report.digestCut() == shard.check().cut()
-          && report.digest().length > 0) {
-        done |= 1L << copy;
-      }
-    }
-    return done;
+    return shard.holders()
+        & Shard.ROWS
+        & fleet.reachable(number)
+        & fleet.digested(number, shard.check().cut());
   }
 }

@@ -62,8 +62,13 @@ final class RowStoreWatch {
     return verdict;
   }
 
+  /** A call that takes longer is much slower than the list store's were when last seen. */
+  long farAboveListMicros() {
+    return MUCH_SLOWER * list.recentQuantile(0.9);
+  }
+
   private Verdict judge() {
-    long farAboveList = MUCH_SLOWER * list.recentQuantile(0.9);
+    long farAboveList = farAboveListMicros();
     // Gateways refuse reads before the calls of those that they let in can stall.
     boolean costsReads =
         outcomes.failedReads() > HARMFUL_READ_SHARE * outcomes.goodReads()

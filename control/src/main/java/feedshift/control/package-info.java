@@ -12,7 +12,7 @@
  *       and the {@link VisiblePublisher} spreads it to each {@link VisibleRegister}.
  *   <li>The move: {@link Commands} records the operator's wish, and {@link Move} lists every
  *       transition. {@link Preflight}, {@link feedshift.control.flow.FlowControl}, {@link
- *       Verifier}, {@link Waves} and {@link Brake} guard it, and {@link Participants} says which
+ *       Verifier}, {@link Trial} and {@link Brake} guard it, and {@link Participants} says which
  *       copies it waits for.
  *   <li>Placement: the {@link Balancer} chooses a shard's {@link Seats}, and {@link Relocation}
  *       brings its copies there.

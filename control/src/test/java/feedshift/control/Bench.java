@@ -8,6 +8,9 @@ import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.ControlApi.LogReport;
+import feedshift.core.ControlApi.Outcomes;
+import feedshift.core.ControlApi.ShadowTally;
+import feedshift.core.ControlApi.Shadowing;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.ShardStatus;
 import feedshift.core.ControlApi.Status;
@@ -51,6 +54,12 @@ final class Bench {
 
   /** With more shards than this, the row store's calls take seconds. */
   int rowCapacity = Layouts.SHARDS;
+
+  /** The same for shadow reads at their full share, so that a trial can miss an overload. */
+  int shadowCapacity = Layouts.SHARDS;
+
+  /** Row nodes whose shadow reads take a second. */
+  final Set<Integer> slow = new HashSet<>();
 
   /** What each cut costs the list store, however small; 0 if it keeps up. */
   long listMillisPerCut;
@@ -197,8 +206,27 @@ final class Bench {
             histogram(pageMicros, callsPerStep),
             new int[0],
             histogram(listCallMicros, callsPerStep - onRow),
-            histogram(serving > rowCapacity ? 4_000_000 : rowCallMicros, onRow));
+            histogram(serving > rowCapacity ? 4_000_000 : rowCallMicros, onRow),
+            Outcomes.NONE,
+            shadowTallies());
     return () -> controller.heard(report);
+  }
+
+  private List<ShadowTally> shadowTallies() {
+    List<Shadowing> shadowings =
+        status().shards().stream().map(ShardStatus::shadowing).filter(Objects::nonNull).toList();
+    boolean isOverloaded =
+        shadowings.stream().mapToInt(Shadowing::eighths).sum() > 8 * shadowCapacity;
+    return shadowings.stream()
+        .flatMapToInt(shadowing -> Arrays.stream(shadowing.nodes()))
+        .distinct()
+        .mapToObj(node -> {
+          int[] counts = new int[ShadowTally.BUCKETS];
+          boolean isSlow = isOverloaded || slow.contains(node) || frozen.contains(node);
+          counts[ShadowTally.bucketOf(isSlow ? 1_000_000 : rowCallMicros)] = callsPerStep / 10;
+          return new ShadowTally(node, counts);
+        })
+        .toList();
   }
 
   private static int[] histogram(int micros, long requests) {

@@ -66,17 +66,24 @@ class LeaderChangeTest {
   }
 
   @Test
-  void theWavesStayGentleAfterARetreat() {
+  void theTrialStaysLongAfterARetreat() {
     move();
     bench.rowCapacity = 0;
-    bench.runUntil(() -> bench.shardsOnRowStore() == 0);
+    bench.runUntil(ShardState.READY);
     bench.rowCapacity = 8;
-    for (int shards = 1; shards <= 8; shards++) {
+    changeLeader();
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0)).isGreaterThan(7000);
+  }
+
+  @Test
+  void aFailingTrialIsNotForgiven() {
+    bench.shadowCapacity = 5;
+    bench.command(Action.START);
+    for (int millis = 250; millis < 4000; millis += 250) {
+      bench.run(millis);
       changeLeader();
-      long before = bench.shardsOnRowStore();
-      assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > before)).isGreaterThan(2900);
-      assertThat(bench.shardsOnRowStore()).isEqualTo(shards);
     }
+    assertThat(bench.ledger.newest().epochs()).containsOnly(1);
   }
 
   @Test

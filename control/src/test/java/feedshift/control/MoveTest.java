@@ -100,14 +100,14 @@ class MoveTest {
   }
 
   @Test
-  void cutsOverInDoublingWavesAndRollsBackInOneCut() {
+  void cutsOverAndRollsBackInOneCut() {
     bench.command(Action.START);
     TreeSet<Long> onRow = new TreeSet<>();
     bench.runUntil(() -> {
       onRow.add(bench.ledger.shards().stream().filter(Shard::isOnRowStore).count());
       return bench.allAre(ShardState.MOVED);
     });
-    assertThat(onRow).containsExactly(0L, 1L, 2L, 4L, 8L);
+    assertThat(onRow).containsExactly(0L, 8L);
     assertThat(bench.shard(0).entries()).isEqualTo(77);
 
     bench.command(Action.ROLLBACK);
@@ -314,7 +314,7 @@ class MoveTest {
   void deadRowNodeDoesNotBlockAndIsVerifiedWhenItReturns() {
     bench.frozen.add(ROW_C);
     bench.command(Action.START);
-    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0)).isLessThan(4000);
+    assertThat(bench.runUntil(ShardState.READY)).isLessThan(4000);
     assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3500);
     bench.frozen.clear();
     bench.runUntil(() -> bench.ledger.shard(0).check().verified() == 0b1111);

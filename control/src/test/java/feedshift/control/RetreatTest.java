@@ -7,52 +7,33 @@ import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardState;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** How the waves keep to their evidence, and when control sends shards back by itself. */
+/** When control sends shards back by itself, since their trial has missed an overload. */
 class RetreatTest {
   private static final List<Integer> ROW_NODES = List.of(ROW_A, ROW_B, ROW_C);
 
   private final Bench bench = new Bench();
-  private long mostOnRowStore;
 
   @Test
-  void theWavesWaitForReportsThatComeLate() {
-    bench.rowCapacity = 1;
-    bench.reportDelayMillis = 600;
-    bench.command(Action.START);
-    runUntilStopped();
-    assertThat(mostOnRowStore).isEqualTo(2);
-  }
-
-  @Test
-  void anOverloadSendsBackTheLatestShardsAndKeepsTheirCopies() {
+  void anOverloadSendsTheShardsBackWithTheirCopiesAndTheirVerification() {
     bench.rowCapacity = 5;
     move();
-    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() < 8)).isLessThan(3500);
-    bench.runUntil(() -> bench.shard(7).state() == ShardState.READY);
+    long verifiedCut = bench.shard(7).verifiedCut();
+    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() == 0)).isLessThan(3500);
+    bench.runUntil(ShardState.READY);
     bench.run(100);
-    assertThat(bench.status().visible().epochs()).containsExactly(2, 2, 2, 2, 3, 3, 3, 3);
+    assertThat(bench.status().visible().epochs()).containsOnly(3);
     assertThat(bench.shard(7).live()).containsExactly(LIST, ROW_A, ROW_B, ROW_C);
     assertThat(bench.shard(7).detail()).contains("sent back");
-  }
-
-  @Test
-  void anOverloadThatGoesOnSendsBackTheRestAndThenTheMoveEndsGently() {
-    move();
-    bench.rowCapacity = 0;
-    assertThat(bench.runUntil(() -> bench.shardsOnRowStore() == 0)).isLessThan(6000);
     bench.rowCapacity = 8;
-    for (int shards = 1; shards <= 8; shards++) {
-      long before = bench.shardsOnRowStore();
-      assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > before)).isGreaterThan(2900);
-      assertThat(bench.shardsOnRowStore()).isEqualTo(shards);
-    }
+    assertThat(bench.runUntil(ShardState.MOVED)).isGreaterThan(7000);
+    assertThat(bench.shard(7).verifiedCut()).isEqualTo(verifiedCut);
   }
 
   @Test
@@ -62,7 +43,7 @@ class RetreatTest {
     runUntilStopped();
     bench.controller = bench.newLeader();
     bench.run(30_000);
-    assertThat(bench.shardsOnRowStore()).isBetween(1L, 5L);
+    assertThat(bench.shardsOnRowStore()).isZero();
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);
     bench.run(30_000);
@@ -127,12 +108,12 @@ class RetreatTest {
 
   @Test
   void aStallOfBothStoresSendsNothingBack() {
-    bench.command(Action.START);
+    bench.commands(new Command(Action.START, new int[] {0, 1}, true, true, "test", 0));
     bench.runUntil(() -> bench.shardsOnRowStore() == 2);
     bench.listCallMicros = 700_000;
     bench.rowCallMicros = 900_000;
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3000);
-    assertEpochsStay();
+    bench.run(20_000);
+    assertThat(bench.ledger.newest().epochs()).containsExactly(2, 2, 1, 1, 1, 1, 1, 1);
   }
 
   @Test
@@ -143,47 +124,13 @@ class RetreatTest {
     assertEpochsStay();
   }
 
-  @Test
-  void noisyMachinesDoNotHoldTheWaves() {
-    SplittableRandom random = new SplittableRandom(1);
-    bench.command(Action.START, false);
-    bench.runUntil(ShardState.READY);
-    bench.command(Action.CUTOVER);
-    long took =
-        bench.runUntil(() -> {
-          bench.pageMicros = random.nextInt(25_000, 100_000);
-          bench.listCallMicros = random.nextInt(2000, 50_000);
-          bench.rowCallMicros = 2000 + random.nextInt(2000, 50_000);
-          return bench.allAre(ShardState.MOVED);
-        });
-    assertThat(took).isLessThan(3500);
-    assertEpochsStay();
-  }
-
-  @Test
-  void withoutTrafficTheWavesNeedNoEvidence() {
-    bench.callsPerStep = 0;
-    bench.run(10_000);
-    bench.command(Action.START, false);
-    bench.runUntil(ShardState.READY);
-    bench.command(Action.CUTOVER);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(1200);
-    bench.command(Action.FINISH);
-    assertThat(bench.runUntil(ShardState.FINISHED)).isLessThan(600);
-  }
-
   private void move() {
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
   }
 
   private void runUntilStopped() {
-    bench.runUntil(
-        () -> {
-          mostOnRowStore = Math.max(mostOnRowStore, bench.shardsOnRowStore());
-          return bench.shard(7).detail().startsWith("cutovers have stopped");
-        },
-        120_000);
+    bench.runUntil(() -> bench.shard(7).detail().startsWith("cutovers have stopped"), 120_000);
   }
 
   private void assertEpochsStay() {

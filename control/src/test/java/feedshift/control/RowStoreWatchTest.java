@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.ControlApi.Outcomes;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,7 +25,8 @@ class RowStoreWatchTest {
             new int[0],
             calls(listMillis),
             calls(rowMillis),
-            new Outcomes(1000, failedReads, 0, 0)));
+            new Outcomes(1000, failedReads, 0, 0),
+            List.of()));
 
     assertThat(watch.endPeriod()).isEqualTo(verdict);
   }

@@ -7,6 +7,7 @@ import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,7 @@ class SafeMoveTest {
   }
 
   @Test
-  void aMismatchOnAMovedShardStopsTheWavesToo() {
+  void aMismatchOnAMovedShardStopsTheOthersToo() {
     startCanary();
     bench.store(ROW_B).damage(0);
     bench.command(Action.VERIFY);
@@ -97,72 +98,14 @@ class SafeMoveTest {
     assertThat(bench.shardsOnRowStore()).isEqualTo(moved).isLessThan(8);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"CUTOVER", "RESUME"})
-  void aSlowRowStoreStopsTheWavesUntilTheOperatorInsists(Action goOn) {
-    stopForLatency();
-    bench.controller = bench.newLeader();
-    bench.run(1000);
-    bench.command(Action.START);
-    bench.run(20_000);
-    assertThat(bench.shard(7).detail()).startsWith("cutovers have stopped").contains("slower");
-    bench.command(goOn);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(2000);
-  }
-
-  @Test
-  void aStopGivesWayWhenTheListStoreIsLost() {
-    stopForLatency();
-    bench.frozen.add(LIST);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(5000);
-  }
-
-  @Test
-  void aSlowMachineDoesNotStopTheWaves() {
-    startCanary();
-    bench.pageMicros = 300_000;
-    bench.listCallMicros = 40_000;
-    bench.rowCallMicros = 100_000;
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(20_000);
-  }
-
-  @Test
-  void slownessDuringAFaultDoesNotStopTheWaves() {
-    startCanary();
-    bench.frozen.add(ROW_C);
-    slowDownRowStore();
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(20_000);
-  }
-
-  @Test
-  void slownessThatPassesOnlyHoldsTheWaves() {
-    startCanary();
-    slowDownRowStore();
-    bench.run(10_000);
-    assertThat(bench.shard(7).detail()).startsWith("cutover is held");
-    bench.pageMicros = 5000;
-    bench.rowCallMicros = 1000;
-    bench.runUntil(ShardState.MOVED);
-  }
-
   private void startAfterReports() {
     bench.run(100);
     bench.command(Action.START);
   }
 
   private void startCanary() {
-    bench.command(Action.START);
+    bench.commands(new Command(Action.START, new int[] {0}, true, true, "test", 0));
     bench.runUntil(() -> bench.shardsOnRowStore() == 1);
-  }
-
-  private void slowDownRowStore() {
-    bench.pageMicros = 80_000;
-    bench.rowCallMicros = 70_000;
-  }
-
-  private void stopForLatency() {
-    startCanary();
-    slowDownRowStore();
-    bench.runUntil(() -> bench.shard(7).detail().startsWith("cutovers have stopped"));
+    bench.command(Action.START);
   }
 }

@@ -19,11 +19,9 @@ class SplitClusterTest {
   private final int[] rows = bench.layout.rowNodes(Dc.EAST, CONTENT);
 
   @Test
-  void contentMovesFirstAndEveryListCopyIsFreedAndRebuilt() {
+  void everyListCopyIsFreedAndRebuilt() {
     assertThat(bench.shard(CONTENT).live()).hasSize(3).containsExactly(lists);
     bench.command(Action.START);
-    bench.runUntil(() -> bench.shardsOnRowStore() == 1);
-    assertThat(bench.ledger.shard(CONTENT).isOnRowStore()).isTrue();
     finish();
     assertThat(bench.shard(CONTENT).holders()).containsExactly(rows);
     assertThat(Arrays.stream(lists)).noneMatch(node -> bench.store(node).holds(CONTENT));

@@ -162,14 +162,20 @@ public final class ControlApi {
    * @param listCalls how long reads waited for each call to the list store, with failed calls in
    *     the last element. A whole page would not tell the stores apart, since it gathers from both
    * @param rowCalls the same for the row store
+   * @param shadows the row nodes that were sent shadow reads
    */
   public record GatewayReport(
-      int[] pages, int[] acks, int[] listCalls, int[] rowCalls, Outcomes outcomes) {
+      int[] pages,
+      int[] acks,
+      int[] listCalls,
+      int[] rowCalls,
+      Outcomes outcomes,
+      List<ShadowTally> shadows) {
     public static final int BUCKETS = 96;
 
     /** A report of latencies alone. */
     public GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls) {
-      this(pages, acks, listCalls, rowCalls, Outcomes.NONE);
+      this(pages, acks, listCalls, rowCalls, Outcomes.NONE, List.of());
     }
 
     /** Eight buckets for each doubling, from 250 microseconds to a second. */
@@ -182,6 +188,30 @@ public final class ControlApi {
       return (long) (250 * Math.pow(2, bucket / 8.0));
     }
   }
+
+  /**
+   * How long a node's shadow calls took.
+   *
+   * @param counts those within 30 ms, 60 ms and so on. The last has the rest, and the failed ones
+   */
+  public record ShadowTally(int node, int[] counts) {
+    public static final int BUCKETS = 6;
+    private static final long QUICK_MICROS = 30_000;
+
+    public static int bucketOf(long micros) {
+      long multiple = Math.max(0, micros - 1) / QUICK_MICROS;
+      return Math.min(Long.SIZE - Long.numberOfLeadingZeros(multiple), BUCKETS - 1);
+    }
+  }
+
+  /**
+   * What gateways do about a shard's row copies around its cutover.
+   *
+   * @param nodes those that get shadow reads
+   * @param eighths the share of the reads that they would get if they served
+   * @param avoided those that are still busy or slow, which get real reads only as a last resort
+   */
+  public record Shadowing(int[] nodes, int eighths, int[] avoided) {}
 
   /** Counts of apps' requests. One has failed if it got 429 or a server error. */
   public record Outcomes(long goodReads, long failedReads, long goodWrites, long failedWrites) {
@@ -262,7 +292,8 @@ public final class ControlApi {
       String detail,
       boolean blocked,
       boolean verifying,
-      long verifiedCut) {}
+      long verifiedCut,
+      @Nullable Shadowing shadowing) {}
 
   /**
    * An operator's command, as recorded. It is stored, so its fields cannot change.

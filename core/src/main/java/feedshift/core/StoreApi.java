@@ -148,6 +148,20 @@ public final class StoreApi {
     public static final int TAGGED_WIDTH = 1 + Counters.Subject.RESTAURANT.slots();
   }
 
+  /**
+   * Has a row node do reads for nobody, to show how fast it is before it serves. They pass no fence
+   * and are read at whichever cut the copies have, so the answer is empty.
+   */
+  public static final Method<Shadows, Method.None> SHADOW =
+      Method.of(73, "shadow", Shadows.class, Method.None.class).asStoreRead();
+
+  /** Reads that the serving store was given, whose keys all lie in these shards. */
+  public record Shadows(
+      int[] shards,
+      List<FeedQuery> feeds,
+      List<ReferencesQuery> references,
+      List<GatherQuery> gathers) {}
+
   /** {@link LogApi#CHANGES} for a backfill, from the row node that relays that part of the log. */
   public static final Method<LogApi.ChangesQuery, LogApi.Changes> RELAY =
       Method.of(63, "relay", LogApi.ChangesQuery.class, LogApi.Changes.class);

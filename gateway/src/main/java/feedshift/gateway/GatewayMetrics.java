@@ -2,6 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.ControlApi.Outcomes;
+import feedshift.core.ControlApi.ShadowTally;
 import feedshift.core.Role;
 import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -10,6 +11,8 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -63,11 +66,15 @@ final class GatewayMetrics {
   private final AtomicIntegerArray acks = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray listCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final AtomicIntegerArray rowCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
+  private final Map<Integer, AtomicIntegerArray> shadows = new ConcurrentSkipListMap<>();
+  private final Counter shadowCalls;
 
   GatewayMetrics(PrometheusRegistry registry) {
     requests = counter(registry, "requests", "Requests answered", "kind", "status");
     hedges =
         counter(registry, "hedges", "Calls repeated to another replica for being late", "call");
+    shadowCalls =
+        counter(registry, "shadow_calls", "Batches of shadow reads for the row store", "outcome");
     readDetours = counter(registry, "read_detours", "Extra steps that reads took", "step");
     overLimit =
         counter(registry, "over_limit", "Reads refused and connections closed at a limit", "limit");
@@ -118,6 +125,16 @@ final class GatewayMetrics {
     }
   }
 
+  void shadowAnswered(int node, long nanos) {
+    int bucket = ShadowTally.bucketOf(nanos / 1000);
+    shadows
+        .computeIfAbsent(node, _ -> new AtomicIntegerArray(ShadowTally.BUCKETS))
+        .incrementAndGet(bucket);
+    shadowCalls
+        .labelValues(bucket == 0 ? "quick" : nanos == Long.MAX_VALUE ? "failed" : "slow")
+        .inc();
+  }
+
   /** The latencies and outcomes since the last call. */
   GatewayReport takeReport() {
     return new GatewayReport(
@@ -129,7 +146,11 @@ final class GatewayMetrics {
             goodReads.sumThenReset(),
             failedReads.sumThenReset(),
             goodWrites.sumThenReset(),
-            failedWrites.sumThenReset()));
+            failedWrites.sumThenReset()),
+        shadows.entrySet().stream()
+            .map(node -> new ShadowTally(node.getKey(), drain(node.getValue())))
+            .filter(tally -> Arrays.stream(tally.counts()).sum() > 0)
+            .toList());
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

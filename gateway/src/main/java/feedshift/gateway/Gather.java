@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one read's {@link Values} from the stores, at one cut. */
@@ -68,6 +69,20 @@ final class Gather {
     Runnable answered = new Countdown(batches.size() + 1, onDone);
     batches.forEach(batch -> call(batch, allowance(batch), answered));
     answered.run();
+    shadow();
+  }
+
+  private void shadow() {
+    StoreRoutes routes = reads.node.status().routes();
+    int lot = reads.shadows.draw(routes);
+    if (lot < routes.mostShadowEighths()) {
+      for (Batch batch :
+          split(routes.shadowGroups().size(), shard -> routes.shadowGroup(shard, lot), true)) {
+        reads.shadows.add(
+            routes.shadowGroups().get(routes.shadowGroup(batch.shard, lot)),
+            query(batch, allowance(batch)));
+      }
+    }
   }
 
   /** One call for each key, one after another. */
@@ -105,12 +120,17 @@ final class Gather {
 
   private List<Batch> split(boolean shareCalls) {
     StoreRoutes routes = reads.node.status().routes();
+    return split(routes.count(), shard -> routes.indexOf(shard, cut), shareCalls);
+  }
+
+  /** Leaves out the keys of shards whose route is -1. */
+  private List<Batch> split(int routes, IntUnaryOperator routeOf, boolean shareCalls) {
     Sharding sharding = reads.node.layout().sharding();
-    @Nullable Batch[] byRoute = new Batch[routes.count()];
+    @Nullable Batch[] byRoute = new Batch[1 + routes];
     List<Batch> batches = new ArrayList<>();
     IntFunction<Batch> batchOf =
         shard -> {
-          int route = routes.indexOf(shard, cut);
+          int route = 1 + routeOf.applyAsInt(shard);
           Batch batch = byRoute[route];
           if (batch == null || !shareCalls) {
             batch = new Batch(shard);
@@ -128,31 +148,34 @@ final class Gather {
       int tag = values.tags.getInt(i);
       batchOf.apply(RestaurantTag.shardOf(tag, sharding)).tags.add(tag);
     }
+    batches.removeIf(batch -> routeOf.applyAsInt(batch.shard) < 0);
     return batches;
   }
 
-  private void call(Batch batch, int maxBodyBytes, Runnable onDone) {
+  private GatherQuery query(Batch batch, int maxBodyBytes) {
     long[] posts = new long[2 * batch.posts.size()];
     for (int i = 0; i < batch.posts.size(); i++) {
       posts[2 * i] = values.posts.keys.getLong(batch.posts.getInt(i));
       posts[2 * i + 1] = values.postIds.getLong(batch.posts.getInt(i));
     }
-    GatherQuery query =
-        new GatherQuery(
-            cut.number(),
-            cut.epochs(),
-            posts,
-            values.withStates,
-            keys(values.users, batch.users),
-            keys(values.restaurants, batch.restaurants),
-            batch.tags.toIntArray(),
-            maxBodyBytes);
+    return new GatherQuery(
+        cut.number(),
+        cut.epochs(),
+        posts,
+        values.withStates,
+        keys(values.users, batch.users),
+        keys(values.restaurants, batch.restaurants),
+        batch.tags.toIntArray(),
+        maxBodyBytes);
+  }
+
+  private void call(Batch batch, int maxBodyBytes, Runnable onDone) {
     reads.askStore(
         reads.gathers,
         batch.shard,
         cut,
         turn,
-        query,
+        query(batch, maxBodyBytes),
         gathered -> {
           take(batch, gathered, maxBodyBytes);
           onDone.run();

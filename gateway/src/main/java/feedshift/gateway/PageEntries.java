@@ -57,6 +57,7 @@ final class PageEntries {
             stretch,
             overlay.followsIn(page));
     reads.askStore(reads.feeds, shard, cut, turn, query, onRow, onFailure);
+    reads.shadows.add(shard, query);
   }
 
   /** Takes the row as the cut has it, and gives all the entries, the viewer's new posts too. */
@@ -89,12 +90,15 @@ final class PageEntries {
             byRoute.size() + 1,
             () -> finish(overlay.addPostsTo(entries, page, stretch, sharding), onEntries));
     for (LongArrayList batch : byRoute.values()) {
+      var query =
+          new StoreApi.ReferencesQuery(cut.number(), cut.epochs(), batch.toLongArray(), stretch);
+      reads.shadows.add(query);
       reads.askStore(
           reads.references,
           sharding.feedsOf(batch.getLong(0)),
           cut,
           turn,
-          new StoreApi.ReferencesQuery(cut.number(), cut.epochs(), batch.toLongArray(), stretch),
+          query,
           referred -> {
             entries = FeedEntries.merge(entries, referred.entries(), stretch.limit());
             answered.run();

@@ -28,6 +28,7 @@ final class ReadContext {
   final Replicas<StoreApi.FollowsQuery, StoreApi.Follows> follows;
   final List<Route> partitions;
   final ReadAdmission admission;
+  final ShadowReads shadows;
   final LargeGathers largeGathers = new LargeGathers(this);
   final JsonOut scratch = new JsonOut();
 
@@ -38,6 +39,7 @@ final class ReadContext {
     this.node = node;
     this.loop = loop;
     firstTurn = node.host().node();
+    shadows = new ShadowReads(node, loop);
     admission = new ReadAdmission(node.host(), loop);
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
     cuts = new VisibleCuts(node, loop, timer, this::turn);

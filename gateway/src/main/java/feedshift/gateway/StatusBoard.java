@@ -226,7 +226,19 @@ final class StatusBoard {
 
   private static boolean isRoutedOtherwise(
       ControlApi.ShardStatus one, ControlApi.ShardStatus other) {
-    return !Arrays.equals(one.live(), other.live()) || !Arrays.equals(one.rows(), other.rows());
+    return !Arrays.equals(one.live(), other.live())
+        || !Arrays.equals(one.rows(), other.rows())
+        || !areAlike(one.shadowing(), other.shadowing());
+  }
+
+  private static boolean areAlike(
+      ControlApi.@Nullable Shadowing one, ControlApi.@Nullable Shadowing other) {
+    if (one == null || other == null) {
+      return one == null && other == null;
+    }
+    return one.eighths() == other.eighths()
+        && Arrays.equals(one.nodes(), other.nodes())
+        && Arrays.equals(one.avoided(), other.avoided());
   }
 
   /** A deposed leader may still answer, and a new one may not know the visible cut yet. */

@@ -8,6 +8,7 @@ import feedshift.core.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ final class StoreRoutes {
 
   /** By role and shard. A branch on the role would be recompiled at the first cutover. */
   private final int[][] byStore = new int[Role.values().length][];
+
+  private final List<ShadowReads.Group> shadowGroups = new ArrayList<>();
+  private final int[] shadowGroupOf;
+  private final int[] shadowEighths;
+  private final int mostShadowEighths;
 
   /** Until there is a status, it takes every replica to be live, and where it started out. */
   StoreRoutes(Layout layout, Dc dc, ControlApi.@Nullable Status status) {
@@ -33,10 +39,68 @@ final class StoreRoutes {
       onRow[shard] =
           intern(route(state == null ? layout.rowNodes(dc, shard) : state.rows(), state));
     }
+    shadowGroupOf = new int[layout.shards()];
+    shadowEighths = new int[layout.shards()];
+    if (status != null) {
+      groupShadows(status.shards());
+    }
+    mostShadowEighths = Arrays.stream(shadowEighths).max().orElse(0);
+  }
+
+  private void groupShadows(List<ControlApi.ShardStatus> states) {
+    for (int shard = 0; shard < states.size(); shard++) {
+      ControlApi.ShardStatus state = states.get(shard);
+      ControlApi.Shadowing shadowing = state.shadowing();
+      if (shadowing != null) {
+        int[] nodes =
+            Arrays.stream(state.rows())
+                .filter(row ->
+                    IntStream.concat(IntStream.of(state.live()), IntStream.of(shadowing.nodes()))
+                        .anyMatch(node -> node == row))
+                .toArray();
+        shadowEighths[shard] = shadowing.eighths();
+        shadowGroupOf[shard] =
+            joinGroup(new Route(nodes, liveMask(nodes, shadowing.nodes())), shard);
+      }
+    }
+  }
+
+  private int joinGroup(Route copies, int shard) {
+    for (int i = 0; i < shadowGroups.size(); i++) {
+      ShadowReads.Group group = shadowGroups.get(i);
+      if (areAlike(group.copies(), copies)) {
+        shadowGroups.set(
+            i,
+            new ShadowReads.Group(
+                copies,
+                IntStream.concat(IntStream.of(group.shards()), IntStream.of(shard)).toArray()));
+        return i;
+      }
+    }
+    shadowGroups.add(new ShadowReads.Group(copies, new int[] {shard}));
+    return shadowGroups.size() - 1;
+  }
+
+  List<ShadowReads.Group> shadowGroups() {
+    return shadowGroups;
+  }
+
+  /** The index of a shard's group, or -1 if its share leaves out a read with this lot. */
+  int shadowGroup(int shard, int lot) {
+    return lot < shadowEighths[shard] ? shadowGroupOf[shard] : -1;
+  }
+
+  int mostShadowEighths() {
+    return mostShadowEighths;
   }
 
   private static Route route(int[] nodes, ControlApi.@Nullable ShardStatus state) {
-    return state == null ? new Route(nodes) : new Route(nodes, liveMask(nodes, state.live()));
+    if (state == null) {
+      return new Route(nodes);
+    }
+    ControlApi.Shadowing shadowing = state.shadowing();
+    int avoided = shadowing == null ? 0 : liveMask(nodes, shadowing.avoided());
+    return new Route(nodes, liveMask(nodes, state.live()) & ~avoided);
   }
 
   int count() {
@@ -61,10 +125,13 @@ final class StoreRoutes {
     return mask;
   }
 
+  private static boolean areAlike(Route one, Route other) {
+    return one.live() == other.live() && Arrays.equals(one.nodes(), other.nodes());
+  }
+
   private int intern(Route route) {
     for (int i = 0; i < routes.size(); i++) {
-      if (routes.get(i).live() == route.live()
-          && Arrays.equals(routes.get(i).nodes(), route.nodes())) {
+      if (areAlike(routes.get(i), route)) {
         return i;
       }
     }

@@ -187,7 +187,8 @@ final class FakeCluster {
                     "",
                     false,
                     false,
-                    0))
+                    0,
+                    null))
             .toList();
     return new ControlApi.Status(
         visible.number(),

@@ -38,16 +38,16 @@ class LeaderChangeTest {
   void afterEachRetreat() {
     play(s ->
         s.clients.excusing(() -> {
-          slowDownRowStore(s);
           s.operator.command(EAST, "start");
-          for (int epoch = 3; epoch <= 7; epoch += 2) {
-            int back = epoch;
-            s.operator.await(EAST, shards -> shards.get(0).get("epoch").asInt() >= back);
+          for (int retreat = 0; retreat < 3; retreat++) {
+            s.operator.awaitAll(EAST, "moved");
+            slowDownRowStore(s);
+            s.operator.await(EAST, all(shard -> is(shard, "serving", "list")));
+            s.cluster.resetDelays();
             changeLeader(s);
           }
           s.operator.await(EAST, all(shard -> is(shard, "goal", "stopped")));
           assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(7);
-          s.cluster.resetDelays();
         }));
   }
 
@@ -102,13 +102,8 @@ class LeaderChangeTest {
         });
   }
 
-  /** Only readers wait for it, so its copies stay live. */
   private static void slowDownRowStore(Scenario s) {
-    for (int row : s.east(Role.ROW)) {
-      for (int gateway : s.east(Role.GATEWAY)) {
-        s.world.setDelay(row, gateway, Duration.ofMillis(600), Duration.ZERO);
-      }
-    }
+    s.delayAnswersOf(s.east(Role.ROW), Duration.ofMillis(600));
   }
 
   /** Kills the leader, and starts it again once another one leads. */

@@ -50,6 +50,15 @@ final class Scenario {
     return cluster.nodes(Dc.EAST, role);
   }
 
+  /** Only the east's gateways wait for these nodes, so their copies stay live. */
+  void delayAnswersOf(int[] nodes, Duration delay) {
+    for (int node : nodes) {
+      for (int gateway : east(Role.GATEWAY)) {
+        world.setDelay(node, gateway, delay, Duration.ZERO);
+      }
+    }
+  }
+
   void runMillis(long millis) {
     world.runFor(Duration.ofMillis(millis));
   }

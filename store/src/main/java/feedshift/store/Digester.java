@@ -128,9 +128,7 @@ final class Digester {
   ControlApi.CopyReport report(Copy copy, double progress, long expectedBytes) {
     Check check = checks.get(copy.shard);
     Digest digest = check == null ? null : check.digest;
-    // A digest lets control send reads here, so none is reported while others keep the node busy.
-    boolean isBusy = checks.values().stream().anyMatch(other -> other.digest == null);
-    if (check == null || digest == null || isBusy || !copy.store.isCached()) {
+    if (check == null || digest == null || !copy.store.isCached()) {
       return new ControlApi.CopyReport(
           copy.shard,
           copy.appliedCut(),

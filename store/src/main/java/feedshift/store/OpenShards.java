@@ -6,7 +6,9 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
@@ -25,17 +27,25 @@ final class OpenShards implements AutoCloseable {
    */
   record Opened(Copy copy, Version version, Snapshot snapshot, List<Version> later) {}
 
+  /**
+   * Which reads may pass.
+   *
+   * @param stores those in whose epochs the copies answer
+   * @param barred the shards that may not be read
+   */
+  record Fence(Set<Role> stores, BitSet barred) {
+    /** For shadow reads. They run the same code as real ones, so that it is compiled for those. */
+    static final Fence NONE = new Fence(EnumSet.of(Role.LIST, Role.ROW), new BitSet());
+  }
+
   private final Copies copies;
-  private final Role role;
-  private final BitSet barred;
+  private final Fence fence;
   private final long cut;
   private final List<Opened> opened = new ArrayList<>(4);
 
-  /** Takes the store in whose epochs the copies answer, and the shards that may not be read. */
-  OpenShards(Copies copies, Role role, BitSet barred, long cut) {
+  OpenShards(Copies copies, Fence fence, long cut) {
     this.copies = copies;
-    this.role = role;
-    this.barred = barred;
+    this.fence = fence;
     this.cut = cut;
   }
 
@@ -46,7 +56,7 @@ final class OpenShards implements AutoCloseable {
         return each;
       }
     }
-    if (Role.servingIn(epoch) != role) {
+    if (!fence.stores.contains(Role.servingIn(epoch))) {
       throw new Refused(Refused.Reason.STALE_EPOCH, "epoch " + epoch + " is not this store's");
     }
     Copy copy = copies.get(shard);
@@ -54,7 +64,7 @@ final class OpenShards implements AutoCloseable {
     if (copy == null || window.isEmpty()) {
       throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
     }
-    if (barred.get(shard)) {
+    if (fence.barred.get(shard)) {
       throw new Refused(Refused.Reason.NOT_READY, "shard " + shard + " is not verified here");
     }
     if (cut > window.getLast().cut().number()) {

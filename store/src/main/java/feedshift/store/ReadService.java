@@ -1,12 +1,15 @@
 package feedshift.store;
 
+import feedshift.core.Cut;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import feedshift.store.OpenShards.Fence;
 import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
 import feedshift.views.feeds.FeedReader;
@@ -15,10 +18,13 @@ import feedshift.views.feeds.ReadBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Answers reads on the network threads, from immutable versions. */
 final class ReadService {
@@ -34,7 +40,7 @@ final class ReadService {
   private final ReadQueues queues;
   private final Role role;
   private final List<Waiting> waiting = new ArrayList<>();
-  private volatile BitSet barred = new BitSet();
+  private volatile Fence fence;
 
   ReadService(StoreNode node, Copies copies) {
     host = node.host();
@@ -43,16 +49,19 @@ final class ReadService {
     this.copies = copies;
     queues = new ReadQueues(host);
     role = node.role();
-    host.serve(StoreApi.FEED, (_, query) -> answer(budget -> feed(query, budget)));
-    host.serve(StoreApi.GATHER, (_, query) -> answer(_ -> gather(query)));
+    fence = new Fence(EnumSet.of(role), new BitSet());
+    host.serve(StoreApi.FEED, (_, query) -> answer(budget -> feed(query, budget, fence)));
+    host.serve(StoreApi.GATHER, (_, query) -> answer(_ -> gather(query, fence)));
     host.serve(StoreApi.RATING, (_, query) -> answer(_ -> rating(query)));
     host.serve(StoreApi.FOLLOWS, (_, query) -> answer(_ -> follows(query)));
-    host.serve(StoreApi.REFERENCES, (_, query) -> answer(budget -> references(query, budget)));
+    host.serve(
+        StoreApi.REFERENCES, (_, query) -> answer(budget -> references(query, budget, fence)));
+    host.serve(StoreApi.SHADOW, (_, shadows) -> shadow(shadows));
   }
 
   /** Refuses reads of these shards from now on. The set must not change afterwards. */
   void bar(BitSet shards) {
-    barred = shards;
+    fence = new Fence(EnumSet.of(role), shards);
   }
 
   /** Tries the reads that wait for a cut again. */
@@ -88,8 +97,68 @@ final class ReadService {
     return answer;
   }
 
-  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, ReadBudget budget) {
-    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
+  /**
+   * No cut waits for copies that stand by, so their shadow reads take the newest that they have.
+   */
+  private CompletableFuture<Method.None> shadow(StoreApi.Shadows shadows) {
+    Cut at =
+        IntStream.of(shadows.shards())
+            .mapToObj(this::newestCut)
+            .min(Comparator.comparingLong(Cut::number))
+            .orElseThrow();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (StoreApi.FeedQuery query : shadows.feeds()) {
+      int epoch = at.epochs()[sharding.feedsOf(query.subject())];
+      var here =
+          new StoreApi.FeedQuery(
+              at.number(), epoch, query.kind(), query.subject(), query.stretch(), query.follows());
+      reads.add(shadow(StoreApi.FEED, budget -> feed(here, budget, Fence.NONE)));
+    }
+    for (StoreApi.ReferencesQuery query : shadows.references()) {
+      var here =
+          new StoreApi.ReferencesQuery(
+              at.number(), at.epochs(), query.references(), query.stretch());
+      reads.add(shadow(StoreApi.REFERENCES, budget -> references(here, budget, Fence.NONE)));
+    }
+    for (StoreApi.GatherQuery query : shadows.gathers()) {
+      var here =
+          new StoreApi.GatherQuery(
+              at.number(),
+              at.epochs(),
+              query.posts(),
+              query.bodies(),
+              query.users(),
+              query.restaurants(),
+              query.tags(),
+              query.maxBodyBytes());
+      reads.add(shadow(StoreApi.GATHER, _ -> gather(here, Fence.NONE)));
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> Method.NONE);
+  }
+
+  /** A long read is cut short, since their queue has few places and real reads may need them. */
+  private <R> CompletableFuture<?> shadow(Method<?, R> method, Function<ReadBudget, R> read) {
+    return answer(budget -> {
+      try {
+        return method.answer().encode(read.apply(budget)).length;
+      } catch (ReadBudget.Exceeded _) {
+        return 0;
+      }
+    });
+  }
+
+  private Cut newestCut(int shard) {
+    Copy copy = copies.get(shard);
+    List<Version> window = copy == null ? List.of() : copy.window();
+    if (window.isEmpty()) {
+      throw new Refused(Refused.Reason.NOT_READY, "no live copy of shard " + shard);
+    }
+    return window.getLast().cut();
+  }
+
+  private StoreApi.FeedRow feed(StoreApi.FeedQuery query, ReadBudget budget, Fence fence) {
+    try (OpenShards shards = new OpenShards(copies, fence, query.cut())) {
       Opened shard = shards.open(sharding.feedsOf(query.subject()), query.epoch());
       FeedReader reader = new FeedReader(query.stretch(), budget);
       shards.read(
@@ -129,7 +198,7 @@ final class ReadService {
 
   /** Reads from the shard of a subject's feed. */
   private <R> R lookUp(long cut, int epoch, long subject, Function<Snapshot, R> read) {
-    try (OpenShards shards = new OpenShards(copies, role, barred, cut)) {
+    try (OpenShards shards = new OpenShards(copies, fence, cut)) {
       Opened shard = shards.open(sharding.feedsOf(subject), epoch);
       List<R> found = new ArrayList<>(1);
       shards.read(shard, () -> found.add(read.apply(shard.snapshot())));
@@ -137,9 +206,10 @@ final class ReadService {
     }
   }
 
-  private StoreApi.Referred references(StoreApi.ReferencesQuery query, ReadBudget budget) {
+  private StoreApi.Referred references(
+      StoreApi.ReferencesQuery query, ReadBudget budget, Fence fence) {
     budget.spendOnRows(query.references().length / 2);
-    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
+    try (OpenShards shards = new OpenShards(copies, fence, query.cut())) {
       FeedReader reader = new FeedReader(query.stretch(), budget);
       for (int at = 0; at < query.references().length; at += 2) {
         long author = query.references()[at];
@@ -152,10 +222,10 @@ final class ReadService {
     }
   }
 
-  private StoreApi.Gathered gather(StoreApi.GatherQuery query) {
+  private StoreApi.Gathered gather(StoreApi.GatherQuery query, Fence fence) {
     Gathering gathering = new Gathering(query);
     Opened[] shardOfKey = new Opened[gathering.keys()];
-    try (OpenShards shards = new OpenShards(copies, role, barred, query.cut())) {
+    try (OpenShards shards = new OpenShards(copies, fence, query.cut())) {
       for (int key = 0; key < shardOfKey.length; key++) {
         int number = gathering.shardOf(key, sharding);
         shardOfKey[key] = shards.open(number, query.epochs()[number]);
@@ -168,7 +238,7 @@ final class ReadService {
         shards.read(shardOfKey[key], () -> gathering.read(next));
         room -= key < bodies.size() ? bodies.get(key).length : 0;
         if (room < 0) {
-          return withCounters(bodies.subList(0, key), query);
+          return withCounters(bodies.subList(0, key), query, fence);
         }
       }
       return gathering.answer();
@@ -176,7 +246,8 @@ final class ReadService {
   }
 
   /** The answer to a gather whose other bodies do not fit. */
-  private StoreApi.Gathered withCounters(List<byte[]> bodies, StoreApi.GatherQuery query) {
+  private StoreApi.Gathered withCounters(
+      List<byte[]> bodies, StoreApi.GatherQuery query, Fence fence) {
     StoreApi.Gathered counters =
         gather(
             new StoreApi.GatherQuery(
@@ -187,7 +258,8 @@ final class ReadService {
                 query.users(),
                 query.restaurants(),
                 query.tags(),
-                0));
+                0),
+            fence);
     return new StoreApi.Gathered(
         counters.postCounters(),
         bodies,

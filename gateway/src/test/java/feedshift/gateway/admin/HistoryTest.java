@@ -56,7 +56,22 @@ class HistoryTest {
     int[] none = {};
     var shard =
         new ShardStatus(
-            state, ShardGoal.ROW, 1, false, 0, none, none, none, false, 0, "", "", false, false, 0);
+            state,
+            ShardGoal.ROW,
+            1,
+            false,
+            0,
+            none,
+            none,
+            none,
+            false,
+            0,
+            "",
+            "",
+            false,
+            false,
+            0,
+            null);
     for (long second = 0; second < seconds; second++) {
       now += 1000;
       reads++;

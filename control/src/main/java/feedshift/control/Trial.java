@@ -1,0 +1,199 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Phase;
+import feedshift.core.ControlApi.GatewayReport;
+import feedshift.core.ControlApi.ShadowTally;
+import feedshift.core.ControlApi.Shadowing;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves a shard's row copies with shadow reads before it cuts over. They get an eighth of its
+ * reads as soon as they are live, which has their code compiled. The share rises to all once enough
+ * of their nodes have no replay, cache fill or digest left, and those must then answer quickly.
+ *
+ * <p>Nothing here is recorded, so a new leader has the copies proven again.
+ */
+final class Trial {
+  /** The share doubles in each period, and the gateways take one more to hear of it. */
+  private static final int RAMP_PERIODS = 4;
+
+  private static final long WINDOW_PERIODS = Brake.periodsIn(1500);
+  private static final long PERIODS_TO_GIVE_UP = Brake.periodsIn(30_000);
+
+  /** Shards that were sent back had passed a trial, so their next one is longer. */
+  private static final long PERIODS_PER_RETREAT = Brake.periodsIn(5000);
+
+  private static final double MOST_SLOW_SHARE = 0.1;
+
+  private record Period(long calls, long slow) {}
+
+  private static final class Node {
+    final long[] counts = new long[ShadowTally.BUCKETS];
+
+    /** The latest periods since it last had background work. */
+    final ArrayDeque<Period> window = new ArrayDeque<>();
+
+    boolean isFit;
+  }
+
+  private final Fleet fleet;
+  private final Map<Integer, Node> nodes = new HashMap<>();
+  private final BitSet busy = new BitSet();
+
+  /** For each shard, for how long its share has been rising or full. */
+  private final int[] loadedPeriods;
+
+  /** The same in all, since it became ready. */
+  private final int[] triedPeriods;
+
+  private boolean isIdle;
+
+  Trial(Fleet fleet, int shards) {
+    this.fleet = fleet;
+    loadedPeriods = new int[shards];
+    triedPeriods = new int[shards];
+  }
+
+  void add(GatewayReport report) {
+    for (ShadowTally tally : report.shadows()) {
+      long[] counts = node(tally.node()).counts;
+      for (int bucket = 0; bucket < counts.length; bucket++) {
+        counts[bucket] += tally.counts()[bucket];
+      }
+    }
+  }
+
+  /**
+   * Weighs a period.
+   *
+   * @param slowMicros a shadow call that takes longer is slow
+   * @param isIdle whether there are too few reads to load a store
+   */
+  void endPeriod(Ledger ledger, IntPredicate isBlocked, long slowMicros, boolean isIdle) {
+    this.isIdle = isIdle;
+    busy.clear();
+    for (int number = 0; number < loadedPeriods.length; number++) {
+      Shard shard = ledger.shard(number);
+      for (int row : fleet.nodes(number, shard.holders() & Shard.ROWS)) {
+        node(row);
+      }
+      for (int row : fleet.nodes(number, working(number, shard, isBlocked.test(number)))) {
+        busy.set(row);
+      }
+    }
+    nodes.forEach((row, node) -> weigh(node, busy.get(row), ShadowTally.bucketOf(slowMicros)));
+    for (int number = 0; number < loadedPeriods.length; number++) {
+      Shard shard = ledger.shard(number);
+      boolean isLoaded =
+          (shard.phase() == Phase.VERIFYING || shard.phase() == Phase.READY)
+              && shard.wish().wantsRow()
+              && !shard.wish().paused()
+              && Long.bitCount(liveRows(number, shard) & ~busyCopies(number))
+                  >= Verifier.LEAST_ROW_COPIES;
+      loadedPeriods[number] = isLoaded ? loadedPeriods[number] + 1 : 0;
+      boolean isDue = shard.phase() == Phase.READY && shard.wish().wantsRow();
+      triedPeriods[number] = isDue ? triedPeriods[number] + (isLoaded ? 1 : 0) : 0;
+    }
+  }
+
+  /** The row copies that have background work under way, or are about to digest. */
+  private long working(int number, Shard shard, boolean isBlocked) {
+    long rows = shard.holders() & Shard.ROWS & ~fleet.stuck(number);
+    if (shard.isHeldByPause()) {
+      return 0;
+    }
+    boolean willDigest =
+        !isBlocked && (shard.phase() == Phase.BACKFILLING || shard.check().wanted());
+    long done = willDigest ? fleet.digested(number, shard.check().cut()) : fleet.built(number);
+    return rows & ~done;
+  }
+
+  private static void weigh(Node node, boolean isBusy, int lastQuickBucket) {
+    long calls = 0;
+    long slow = 0;
+    for (int bucket = 0; bucket < node.counts.length; bucket++) {
+      calls += node.counts[bucket];
+      slow +=
+          bucket > lastQuickBucket || bucket == ShadowTally.BUCKETS - 1 ? node.counts[bucket] : 0;
+      node.counts[bucket] = 0;
+    }
+    node.window.add(new Period(calls, slow));
+    while (node.window.size() > (isBusy ? 0 : WINDOW_PERIODS)) {
+      node.window.remove();
+    }
+    node.isFit =
+        node.window.size() == WINDOW_PERIODS
+            && node.window.stream().mapToLong(Period::slow).sum()
+                <= MOST_SLOW_SHARE * node.window.stream().mapToLong(Period::calls).sum();
+  }
+
+  /** Why a ready shard with these verified, live copies may not cut over yet, or empty. */
+  String objection(int number, long copies, int retreats) {
+    if (isIdle) {
+      return "";
+    }
+    int needed = Math.min(Long.bitCount(copies), fleet.enough(number, Shard.ROWS));
+    long stillBusy = copies & busyCopies(number);
+    if (Long.bitCount(copies & ~stillBusy) < needed) {
+      return "cutover waits for the replays and digests on " + fleet.names(number, stillBusy);
+    }
+    if (loadedPeriods[number] < RAMP_PERIODS + WINDOW_PERIODS + retreats * PERIODS_PER_RETREAT) {
+      return retreats == 0
+          ? "trying the row copies with shadow reads"
+          : "trying the row copies again with shadow reads, since shards were sent back";
+    }
+    long unfit = copies & ~fitCopies(number);
+    return Long.bitCount(copies & ~unfit) >= needed
+        ? ""
+        : "cutover is held, because shadow reads are much slower than the list store on "
+            + fleet.names(number, unfit);
+  }
+
+  /** Whether some shard has failed its trial for so long that the operator must decide. */
+  boolean hasGivenUp() {
+    return Arrays.stream(triedPeriods).anyMatch(periods -> periods >= PERIODS_TO_GIVE_UP);
+  }
+
+  /**
+   * What gateways are to do about a shard's row copies, or null. While a cutover is on probation,
+   * the copies that it went without stay on trial.
+   */
+  @Nullable Shadowing shadowing(int number, Shard shard, boolean isOnProbation) {
+    long live = liveRows(number, shard) & fleet.all(number);
+    if (live == 0 || (shard.isOnRowStore() ? !isOnProbation : shard.wish().paused())) {
+      return null;
+    }
+    long fit = live & shard.check().verified() & fitCopies(number);
+    long avoided = Long.bitCount(fit) >= fleet.enough(number, Shard.ROWS) ? live & ~fit : 0;
+    long shadowed = shard.isOnRowStore() ? avoided | (live & shard.barred()) : live;
+    int eighths =
+        shard.isOnRowStore()
+            ? ((shadowed & busyCopies(number)) == 0 ? 8 : 1)
+            : 1 << Math.min(loadedPeriods[number], RAMP_PERIODS - 1);
+    return shadowed == 0
+        ? null
+        : new Shadowing(fleet.nodes(number, shadowed), eighths, fleet.nodes(number, avoided));
+  }
+
+  private long liveRows(int number, Shard shard) {
+    return shard.holders() & Shard.ROWS & fleet.live(number);
+  }
+
+  private long busyCopies(int number) {
+    return fleet.on(number, busy::get);
+  }
+
+  private long fitCopies(int number) {
+    return fleet.on(number, row -> node(row).isFit);
+  }
+
+  private Node node(int row) {
+    return nodes.computeIfAbsent(row, _ -> new Node());
+  }
+}

@@ -1,0 +1,88 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Whatever becomes of the row nodes around a cutover, no page fails or takes long. */
+class ShadowReadsTest {
+  private static final Duration SLOW = Duration.ofMillis(300);
+
+  @Test
+  void aSlowRowStoreGetsNoShardUntilItIsQuick() {
+    play(
+        Duration.ofMillis(30),
+        s -> {
+          s.delayAnswersOf(s.east(Role.ROW), SLOW);
+          s.operator.command(EAST, "start");
+          awaitShard(
+              s, shard -> shard.get("detail").asString().contains("shadow reads are much slower"));
+          s.runMillis(2000);
+          assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(1);
+          s.cluster.resetDelays();
+          s.operator.awaitAll(EAST, "moved");
+        });
+  }
+
+  @Test
+  void oneSlowRowNodeIsLeftOut() {
+    play(
+        Duration.ofMillis(30),
+        s -> {
+          s.delayAnswersOf(new int[] {s.east(Role.ROW)[1]}, SLOW);
+          s.operator.command(EAST, "start");
+          s.operator.awaitAll(EAST, "moved");
+          s.runMillis(3000);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backfilling", "ready", "moved"})
+  void aRowNodeDies(String state) {
+    play(
+        Duration.ofSeconds(1),
+        s -> {
+          int victim = s.east(Role.ROW)[0];
+          s.operator.command(EAST, "start");
+          awaitShard(s, shard -> shard.get("state").asString().equals(state));
+          s.cluster.kill(victim);
+          s.operator.awaitAll(EAST, "moved");
+          s.runMillis(1000);
+          s.cluster.start(victim);
+          s.operator.verify(EAST);
+          assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(2);
+        });
+  }
+
+  private static void awaitShard(Scenario s, Predicate<JsonNode> test) {
+    s.operator.await(EAST, shards -> test.test(shards.get(0)));
+  }
+
+  private static void play(Duration longestPage, Consumer<Scenario> script) {
+    Scenario.play(
+        1,
+        256 << 10,
+        s -> {
+          s.app.save(EAST, s.app.review(Scenario.AUTHOR, 1, "read often"));
+          Runnable stop =
+              s.app.watch(
+                  EAST,
+                  Scenario.OF_AUTHOR + "/posts",
+                  (page, took) -> {
+                    assertThat(page.status()).isEqualTo(200);
+                    assertThat(took).isLessThan(longestPage);
+                  });
+          s.runMillis(1000);
+          script.accept(s);
+          stop.run();
+        });
+  }
+}

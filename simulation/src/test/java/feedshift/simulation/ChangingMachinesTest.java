@@ -94,7 +94,8 @@ class ChangingMachinesTest {
           trial.operator.stopMeddling();
           trial.operator.command(EAST, "rebalance");
           trial.operator.reach("resume");
-          trial.operator.reach("start", "moved", "finished");
+          trial.operator.reach("start");
+          trial.operator.reach("cutover", "moved", "finished");
           trial.operator.reach("finish", "finished");
           assertThat(settledHolders(trial))
               .isEqualTo(names(trial, trial.cluster.nodes(EAST, Role.ROW)));

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PostCollector implements AutoCloseable {
   private static final int AUTHORS_PER_CALL = 2048;
+  private static final int REPLAY_CALLS_AT_ONCE = 3;
 
   /**
    * The posts of one call, for each of its authors and in any case. A prolific one may use more.
@@ -98,10 +99,14 @@ final class PostCollector implements AutoCloseable {
       BooleanSupplier isWanted,
       Consumer<RuntimeException> onFailure,
       Runnable onDone) {
-    calling = followees.length;
+    int atOnce = manner.isReplay() ? REPLAY_CALLS_AT_ONCE : 1;
+    calling = followees.length * atOnce;
     for (int partition = 0; partition < followees.length; partition++) {
-      new Calls(partition, LogApi.Place.of(positions, partition), isWanted, onFailure, onDone)
-          .next();
+      Calls calls =
+          new Calls(partition, LogApi.Place.of(positions, partition), isWanted, onFailure, onDone);
+      for (int call = 0; call < atOnce; call++) {
+        calls.next();
+      }
     }
   }
 
@@ -123,7 +128,7 @@ final class PostCollector implements AutoCloseable {
     }
   }
 
-  /** One partition's calls, one after another. */
+  /** One partition's calls. Each answer makes way for the next call. */
   private final class Calls {
     private final int partition;
     private final LogApi.Place place;

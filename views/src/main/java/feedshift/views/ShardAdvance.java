@@ -14,7 +14,9 @@ import feedshift.views.posts.PostBodies;
 import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The second half of the derivation, which runs on a store node: it turns one shard's changes in a
@@ -22,12 +24,13 @@ import java.util.function.Consumer;
  * backfill go through the same code, and a backfill of any size fits its workspace.
  *
  * @param store stands at the range's start
+ * @param posts may be null for a shard without feeds
  */
 public record ShardAdvance(
     Store store,
     Sharding sharding,
     int shard,
-    StepPosts posts,
+    @Nullable StepPosts posts,
     FanOutLimits limits,
     Workspace space) {
   /**
@@ -54,14 +57,21 @@ public record ShardAdvance(
   public Result build(Slices slices) {
     List<Run> runs = new ArrayList<>();
     boolean hasFeeds = sharding.holdsFeeds(shard);
-    long feedBytes = hasFeeds ? FeedAdvance.expectedBytes(posts, sharding) : 0;
+    long feedBytes =
+        hasFeeds ? FeedAdvance.expectedBytes(Objects.requireNonNull(posts), sharding) : 0;
     long expectedBytes = 2 * slices.bytes() + feedBytes;
     try (RunBuilder run = store.newRun(expectedBytes, space.pacer());
-        FeedAdvance feeds = new FeedAdvance(sharding, shard, posts, limits, space.part(2));
+        FeedAdvance feeds =
+            hasFeeds
+                ? new FeedAdvance(
+                    sharding, shard, Objects.requireNonNull(posts), limits, space.part(2))
+                : null;
         PostBodies bodies = new PostBodies(space.part(4));
         CounterAdvance counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1))) {
       slices.forEach(slice -> {
-        feeds.add(slice);
+        if (feeds != null) {
+          feeds.add(slice);
+        }
         bodies.add(slice);
         counters.add(slice);
         space.pacer().step();
@@ -70,7 +80,7 @@ public record ShardAdvance(
       long mostPostBytes =
           space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
       ChangedFeeds changed =
-          hasFeeds
+          feeds != null
               ? feeds.write(store, run, bodies.bytes(), mostPostBytes, runs::add)
               : ChangedFeeds.NONE;
       bodies.write(run.table(PostBodies.TABLE));

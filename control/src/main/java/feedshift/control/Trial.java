@@ -1,6 +1,7 @@
 package feedshift.control;
 
 import feedshift.control.Shard.Phase;
+import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.ControlApi.ShadowTally;
 import feedshift.core.ControlApi.Shadowing;
@@ -10,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ final class Trial {
   private static final int RAMP_PERIODS = 4;
 
   private static final long WINDOW_PERIODS = Brake.periodsIn(1500);
+  static final double LEAST_SECONDS =
+      (RAMP_PERIODS + WINDOW_PERIODS) * BackgroundPace.PERIOD.toMillis() / 1e3;
   private static final long PERIODS_TO_GIVE_UP = Brake.periodsIn(30_000);
 
   /** Shards that were sent back had passed a trial, so their next one is longer. */
@@ -169,8 +173,7 @@ final class Trial {
     if (live == 0 || (shard.isOnRowStore() ? !isOnProbation : shard.wish().paused())) {
       return null;
     }
-    long fit = live & shard.check().verified() & fitCopies(number);
-    long avoided = Long.bitCount(fit) >= fleet.enough(number, Shard.ROWS) ? live & ~fit : 0;
+    long avoided = avoided(number, shard, live);
     long shadowed = shard.isOnRowStore() ? avoided | (live & shard.barred()) : live;
     int eighths =
         shard.isOnRowStore()
@@ -179,6 +182,25 @@ final class Trial {
     return shadowed == 0
         ? null
         : new Shadowing(fleet.nodes(number, shadowed), eighths, fleet.nodes(number, avoided));
+  }
+
+  /**
+   * The copies to keep away from, as far as enough others remain. The shadows follow suit, so the
+   * others are tried with the load that they will have.
+   */
+  private long avoided(int number, Shard shard, long live) {
+    int enough = fleet.enough(number, Shard.ROWS);
+    long usable =
+        live
+            & (shard.phase() == Phase.READY || shard.isOnRowStore()
+                ? shard.check().verified()
+                : Shard.ROWS);
+    long calm = usable & ~busyCopies(number);
+    return LongStream.of(calm & fitCopies(number), calm, usable)
+        .filter(copies -> Long.bitCount(copies) >= enough)
+        .map(copies -> live & ~copies)
+        .findFirst()
+        .orElse(0);
   }
 
   private long liveRows(int number, Shard shard) {

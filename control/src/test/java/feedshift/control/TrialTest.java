@@ -109,6 +109,16 @@ class TrialTest {
   }
 
   @Test
+  void aCopyThatMissedTheVerificationTakesNoneOfTheOthersLoad() {
+    bench.store(ROW_C).holdsDigests = true;
+    bench.rowCallMicros = 70_000;
+    bench.command(Action.START);
+    bench.runUntil(ShardState.READY);
+    assertThat(shadowing().avoided()).containsExactly(ROW_C);
+    assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B, ROW_C);
+  }
+
+  @Test
   void noShardCutsOverOntoNodesThatStillDigestAnother() {
     bench.commands(new Command(Action.START, new int[] {0}, false, true, "test", 0));
     bench.runUntil(() -> bench.shard(0).state() == ShardState.READY);

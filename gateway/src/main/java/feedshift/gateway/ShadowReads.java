@@ -30,9 +30,11 @@ final class ShadowReads {
   /**
    * Shards whose shadows go to the same nodes.
    *
-   * @param copies they take turns, as they would with real reads. Only the live ones are sent any
+   * @param copies those that are live take turns, as they would with real reads. The others get as
+   *     much again, which shows when they are fit
+   * @param shadowed a bit for each of them that is sent its turn
    */
-  record Group(Route copies, int[] shards) {}
+  record Group(Route copies, int shadowed, int[] shards) {}
 
   private static final class Batch {
     final List<FeedQuery> feeds = new ArrayList<>();
@@ -111,11 +113,21 @@ final class ShadowReads {
   }
 
   private void send(Group group, Batch batch) {
-    int copy = loop.random().nextInt(group.copies.nodes().length);
-    int row = group.copies.nodes()[copy];
-    if ((group.copies.live() >> copy & 1) == 0) {
-      return;
+    int[] nodes = group.copies.nodes();
+    int drawn = loop.random().nextInt(nodes.length);
+    int copy = drawn;
+    while (group.copies.live() != 0 && (group.copies.live() >> copy & 1) == 0) {
+      copy = loop.random().nextInt(nodes.length);
     }
+    int chosen = (1 << drawn | 1 << copy) & group.shadowed;
+    for (int i = 0; i < nodes.length; i++) {
+      if ((chosen >> i & 1) != 0) {
+        send(nodes[i], group.shards, batch);
+      }
+    }
+  }
+
+  private void send(int row, int[] shards, Batch batch) {
     if (open.get(row) == MOST_OPEN_PER_NODE) {
       node.metrics().shadowAnswered(row, Long.MAX_VALUE);
       return;
@@ -125,7 +137,7 @@ final class ShadowReads {
     loop.call(
         row,
         StoreApi.SHADOW,
-        new StoreApi.Shadows(group.shards, batch.feeds, batch.references, batch.gathers),
+        new StoreApi.Shadows(shards, batch.feeds, batch.references, batch.gathers),
         HedgedCall.TIMEOUT,
         _ -> ended(row, node.host().nanoTime() - askedAt),
         _ -> ended(row, Long.MAX_VALUE));

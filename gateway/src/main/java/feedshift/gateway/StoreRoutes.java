@@ -52,32 +52,27 @@ final class StoreRoutes {
       ControlApi.ShardStatus state = states.get(shard);
       ControlApi.Shadowing shadowing = state.shadowing();
       if (shadowing != null) {
-        int[] nodes =
-            Arrays.stream(state.rows())
-                .filter(row ->
-                    IntStream.concat(IntStream.of(state.live()), IntStream.of(shadowing.nodes()))
-                        .anyMatch(node -> node == row))
-                .toArray();
         shadowEighths[shard] = shadowing.eighths();
         shadowGroupOf[shard] =
-            joinGroup(new Route(nodes, liveMask(nodes, shadowing.nodes())), shard);
+            joinGroup(route(state.rows(), state), liveMask(state.rows(), shadowing.nodes()), shard);
       }
     }
   }
 
-  private int joinGroup(Route copies, int shard) {
+  private int joinGroup(Route copies, int shadowed, int shard) {
     for (int i = 0; i < shadowGroups.size(); i++) {
       ShadowReads.Group group = shadowGroups.get(i);
-      if (areAlike(group.copies(), copies)) {
+      if (areAlike(group.copies(), copies) && group.shadowed() == shadowed) {
         shadowGroups.set(
             i,
             new ShadowReads.Group(
                 copies,
+                shadowed,
                 IntStream.concat(IntStream.of(group.shards()), IntStream.of(shard)).toArray()));
         return i;
       }
     }
-    shadowGroups.add(new ShadowReads.Group(copies, new int[] {shard}));
+    shadowGroups.add(new ShadowReads.Group(copies, shadowed, new int[] {shard}));
     return shadowGroups.size() - 1;
   }
 

@@ -23,13 +23,15 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Pins the cuts that the plan wants verified, and digests the copies at them in the background. */
 final class Digester {
+  private static final Logger LOG = LoggerFactory.getLogger(Digester.class);
   private static final long[] NO_DIGEST = {};
   private static final double LEAST_LIST_PACE = 0.7;
   private static final long LEAST_GARBAGE_BYTES = 64 << 10;
-  private static final int MOST_AT_ONCE_BESIDE_OTHERS = 2;
 
   private final Host host;
   private final Loop loop;
@@ -88,7 +90,8 @@ final class Digester {
     }
     for (Check check : checks.values()) {
       if (!check.isStarted
-          && checks.values().stream().filter(any -> any.isReading).count() < mostAtOnce()) {
+          && checks.values().stream().filter(any -> any.isReading).count()
+              < mostAtOnce(plans, copies)) {
         check.start();
       }
     }
@@ -119,9 +122,11 @@ final class Digester {
     }
   }
 
-  /** All of a machine's nodes are told to digest at the same moment, and could fill it. */
-  private int mostAtOnce() {
-    return isList ? 1 : throttle.isHarmless() ? host.cores() : MOST_AT_ONCE_BESIDE_OTHERS;
+  /** Two at once made reads fail on busy list nodes, whose priority did not protect them. */
+  private int mostAtOnce(IntFunction<ControlApi.ShardPlan> plans, List<Copy> copies) {
+    return isList || copies.stream().anyMatch(copy -> plans.apply(copy.shard).rowsAreRead())
+        ? 1
+        : host.cores();
   }
 
   /** Holding the digest back holds the cutover back, so it waits for the copy's cache. */
@@ -178,6 +183,7 @@ final class Digester {
     @Nullable Snapshot snapshot;
     @Nullable Digest digest;
     boolean isStarted;
+    long startedAt;
     boolean isReading;
     boolean isDropped;
     volatile boolean isUnpinned;
@@ -209,6 +215,7 @@ final class Digester {
 
     void start() {
       isStarted = true;
+      startedAt = host.nanoTime();
       Digest missed = new Digest(NO_DIGEST, 0);
       if (snapshot == null) {
         digest = missed;
@@ -219,6 +226,13 @@ final class Digester {
 
     private void finish(Digest result) {
       digest = result;
+      LOG.info(
+          "shard {}: {} {} MiB at cut {} in {} ms",
+          copy.shard,
+          isDigested() ? "digested" : "failed to digest",
+          copy.bytes() >> 20,
+          cut,
+          (host.nanoTime() - startedAt) / 1_000_000);
       onDigest.run();
     }
 

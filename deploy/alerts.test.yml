@@ -228,10 +228,29 @@ tests:
     input_series:
       - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
       - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
-      - {series: 'feedshift_control_list_fullness{dc="east"}', values: 0.65x40}
-      - {series: 'feedshift_control_list_fullness{dc="west"}', values: 0.5x40}
+      - {series: 'feedshift_control_list_fullness{dc="east"}', values: 0.9x40}
+      - {series: 'feedshift_control_list_fullness{dc="west"}', values: 0.8x40}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 5m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreFilling", severity="ticket", dc="east"}'}
+
+  - name: one list store is full, and the other is about to give up the way back
+    interval: 30s
+    input_series:
+      - {series: 'up{job="feedshift", dc="east", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'up{job="feedshift", dc="west", roles="gateway,log,control"}', values: 1x40}
+      - {series: 'feedshift_control_list_full{dc="east"}', values: 1x40}
+      - {series: 'feedshift_control_list_kept_fullness{dc="west"}', values: 0.9x19 0.5x20}
+      - {series: 'feedshift_control_list_copies_given_up{dc="west"}', values: 0x19 2x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftListStoreFull", severity="page", dc="east"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftWayBackAtRisk", severity="page", dc="west"}'}
+      - expr: ALERTS{alertstate="firing", dc="west"}
+        eval_time: 15m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="FeedshiftWayBackLost", severity="ticket", dc="west"}'}

@@ -188,10 +188,28 @@ groups:
           summary: "{{ $labels.node }} keeps over 85% of its heap in use."
           runbook: docs/runbook.md#a-heap-is-full
       - alert: FeedshiftListStoreFilling
-        expr: max by (dc) (feedshift_control_list_fullness) > 0.6
+        expr: max by (dc) (feedshift_control_list_fullness) > 0.85
         labels: {severity: ticket}
         annotations:
           summary: "A list node in {{ $labels.dc }} is nearly full, and writes will be refused."
+          runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftListStoreFull
+        expr: max by (dc) (feedshift_control_list_full) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.dc }} refuses writes, since a list store is full."
+          runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftWayBackAtRisk
+        expr: max by (dc) (feedshift_control_list_kept_fullness) > 0.85
+        labels: {severity: page}
+        annotations:
+          summary: "A list node in {{ $labels.dc }} will soon give up copies that a rollback needs."
+          runbook: docs/runbook.md#the-list-store-is-full
+      - alert: FeedshiftWayBackLost
+        expr: max by (dc) (feedshift_control_list_copies_given_up) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards in {{ $labels.dc }} cannot be rolled back, since their list copies do not fit."
           runbook: docs/runbook.md#the-list-store-is-full
       - alert: FeedshiftCertificateEnding
         expr: min(feedshift_certificate_expiry_seconds) - time() < 30 * 86400

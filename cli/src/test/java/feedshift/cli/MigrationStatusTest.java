@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.Dc;
 import java.time.Duration;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,16 @@ class MigrationStatusTest {
     MigrationStatus relocating =
         MigrationStatus.of(JsonMapper.shared().readTree(json), BitSet.valueOf(new long[] {4}));
     assertThat(new Watch(Awaited.REBALANCE, relocating, Duration.ofSeconds(30)).isOver()).isFalse();
+  }
+
+  @Test
+  void namesAFullListStoreAndALostWayBack() {
+    String lists =
+        "{\"list_store\": {\"refusal\": \"the list store is full\", \"given_up\": [1, 2]},";
+    MigrationStatus full =
+        MigrationStatus.of(JsonMapper.shared().readTree(lists + STATUS.substring(1)), new BitSet());
+    assertThat(full.table(Dc.EAST))
+        .contains("WRITES ARE REFUSED: the list store is full", "NO WAY BACK for shards 1-2");
   }
 
   @Test

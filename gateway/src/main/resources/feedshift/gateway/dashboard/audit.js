@@ -58,9 +58,10 @@ export class AuditTrail {
   }
 }
 
-function row({ time, dc, action, shards, token, origin }) {
+function row({ time, dc, action, flags, shards, token, origin }) {
   const cell = (text, className = "") => element("td", className, text);
   const when = `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
   const changed = shards.length > 0 ? cell(ranges(shards)) : cell("did nothing", "warn");
-  return element("tr", "", cell(when), cell(dc, dc), cell(action), changed, cell(token || "unnamed"), cell(origin, "muted"));
+  const off = ["cutover", "throttle"].filter((flag) => flags?.[flag] === false).map((flag) => `--no-${flag}`);
+  return element("tr", "", cell(when), cell(dc, dc), cell([action, ...off].join(" ")), changed, cell(token || "unnamed"), cell(origin, "muted"));
 }

@@ -4,6 +4,7 @@ import { PAGE_LIMIT_MS } from "./datacenter.js";
 import { duration, ranges, share } from "./dom.js";
 
 const LAG_LIMIT_MS = 1500;
+const NEARLY_FULL = 0.85;
 const MOST_NAMES = 5;
 
 /** Each has a `kind` that stays the same while it lasts, a `tone`, a `headline` and a `text`. */
@@ -13,11 +14,27 @@ export function findings(dc) {
     return [finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${cause}.`)];
   }
   if (!dc.status) return [];
-  const all = [...aboutRequests(dc), ...aboutShards(dc), ...aboutNodes(dc)];
+  const all = [...aboutListStore(dc), ...aboutRequests(dc), ...aboutShards(dc), ...aboutNodes(dc)];
   return all.length > 0 ? all : [allIsWell(dc.status)];
 }
 
 const finding = (tone, kind, headline, text) => ({ tone, kind, headline, text });
+
+function* aboutListStore(dc) {
+  const { refusal, fullness, kept_fullness, given_up } = dc.status.list_store ?? {};
+  if (refusal) {
+    yield finding("bad", "list-full", "The list store is full", `Writes get 503: ${refusal}.`);
+  } else if (fullness >= NEARLY_FULL) {
+    yield finding("warn", "list-filling", "The list store is nearly full", `It is at ${share(fullness)}, and refuses writes at 100%.`);
+  }
+  if (given_up?.length > 0) {
+    const text = `Shards ${ranges(given_up)}: their list copies do not fit, so a rollback waits until their list nodes have more memory.`;
+    yield finding("bad", "no-way-back", "No way back", text);
+  } else if (kept_fullness >= NEARLY_FULL) {
+    const text = `The list store is at ${share(kept_fullness)}, and at 100% gives up the copies of moved shards.`;
+    yield finding("warn", "way-back", "The way back is at risk", text);
+  }
+}
 
 function* aboutRequests(dc) {
   const { requests, lag_ms } = dc.status;
@@ -48,6 +65,7 @@ const SHARD_RULES = [
     fits: (shard) => shard.goal === "stopped" || shard.detail.startsWith("cutovers have stopped"),
     text: () => "Control stopped them for a mismatch or a slow row store. Cut over or Resume goes on.",
   },
+  { is: ["bad", "blocked", "Stuck"], fits: (shard) => shard.blocked, text: (shard) => shard.detail },
   {
     is: ["bad", "one-copy", "One live copy"],
     fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "row") === 1,

@@ -26,6 +26,10 @@ final class Compactor {
   private static final long LEAST_WORK = 2 << 20;
 
   private static final int WORK_PART = 1024;
+
+  /** While pages are short it does more, and the lag that this adds slows the writers. */
+  private static final int SHORT_WORK_PART = 256;
+
   private static final int VISIT_WORK = 64;
 
   /** Feeds with markers are joined at once, for their readers. A sweep finds any beyond these. */
@@ -90,7 +94,11 @@ final class Compactor {
 
   void work(boolean isIdle) {
     boolean isEager = isIdle || blocks.pages.isShort();
-    credit = Math.min(credit, 0) + Math.max(LEAST_WORK, allocator.heldBytes() / WORK_PART);
+    credit =
+        Math.min(credit, 0)
+            + Math.max(
+                LEAST_WORK,
+                allocator.heldBytes() / (blocks.pages.isShort() ? SHORT_WORK_PART : WORK_PART));
     joinMarked();
     // Neither job may starve the other.
     sweep(isEager, hasGaps(isEager) ? credit / 2 : 0);

@@ -34,6 +34,7 @@ final class ListRoom implements Room {
   /** Reads of an old cut fail by then anyway, so its versions need no longer be kept. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private static final long COMPACTION_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long IDLE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long REST_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -108,7 +109,7 @@ final class ListRoom implements Room {
     return IntStream.range(0, node.layout().shards())
         .mapToObj(copies::get)
         .filter(Objects::nonNull)
-        .mapToLong(Copy::bytes)
+        .mapToLong(copy -> lists(copy).bytesWithRuns())
         .sum();
   }
 
@@ -155,9 +156,17 @@ final class ListRoom implements Room {
   public boolean holdsBack(Copy copy) {
     return settling.contains(copy)
         || copy.isHeldBack(host.nanoTime())
+        || awaitsCompactor(copy)
         || copies.all().stream()
             .anyMatch(other ->
                 other.isStalled && serves(other) && other.appliedCut() < copy.appliedCut());
+  }
+
+  /** With no new versions the compactor's garbage is freed at once, so it is many times faster. */
+  private boolean awaitsCompactor(Copy copy) {
+    return copy.isStalled
+        && host.nanoTime() - copy.stalledAt < COMPACTION_NANOS
+        && lists(copy).pages().isPressed();
   }
 
   /** Steps free what they have replaced as they go on. This does it when they stop or stall. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "migrate",
@@ -89,6 +90,23 @@ final class MigrateCommand {
         Map.of("cutover", !noCutover, "throttle", !noThrottle),
         noCutover ? Awaited.START_AND_HOLD : Awaited.START,
         _ -> List.of());
+  }
+
+  @Command(description = "Limits the pace of backfills, from now until the next limit.")
+  void limit(
+      @Mixin Scope scope,
+      @Parameters(paramLabel = "PERCENT", description = "From 1 to 100, which lifts the limit.")
+          String percent)
+      throws InterruptedException {
+    if (!percent.matches("(100|[1-9]\\d?)%?")) {
+      throw Failure.usage("PERCENT must be a whole number from 1 to 100; to stop, use pause");
+    }
+    if (scope.shards != null) {
+      throw Failure.usage("a limit is for a whole data center, so leave out --shards");
+    }
+    Migration migration = scope.open();
+    migration.limit(Integer.parseInt(percent.replace("%", "")));
+    migration.throwIfIncomplete();
   }
 
   @Command(description = "Holds the backfill where it is.")

@@ -86,6 +86,19 @@ final class Migration {
     System.err.println(dc + ": " + note);
   }
 
+  /** Sets the limit in each data center, and prints the status. */
+  void limit(int percent) throws InterruptedException {
+    Map<Dc, MigrationStatus> statuses = new EnumMap<>(Dc.class);
+    inEachDc((dc, dcGateways) -> {
+      MigrationStatus status = send(dc, dcGateways, "limit", Map.of("percent", percent));
+      statuses.put(dc, status);
+      if (status.json().path("limit_percent").asInt(0) != percent) {
+        throw Failure.failed("control has not taken the limit, since it runs an earlier release");
+      }
+    });
+    print(statuses);
+  }
+
   private MigrationStatus send(
       Dc dc, Gateways dcGateways, String action, Map<String, Object> options)
       throws InterruptedException {
@@ -103,7 +116,9 @@ final class Migration {
           }
           JsonNode status = answer.json();
           JsonNode last = status.path("audit").path(status.path("audit").size() - 1);
-          if (last.path("action").asString("").equals(action) && last.path("shards").isEmpty()) {
+          if (!action.equals("limit")
+              && last.path("action").asString("").equals(action)
+              && last.path("shards").isEmpty()) {
             tell(dc, action + " changed no shard");
           }
           return MigrationStatus.of(status, shards);

@@ -19,10 +19,11 @@ public record Checkpoint(
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
     @Nullable Origin origin,
-    @Nullable Probation probation) {
+    @Nullable Probation probation,
+    int limitPercent) {
 
   /** Version 1 ends before the origin, and releases before 0.4.0 end before the probation. */
-  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(2);
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(3);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -33,7 +34,8 @@ public record Checkpoint(
         List.of(),
         List.of(),
         null,
-        null);
+        null,
+        0);
   }
 
   static SmallFile<Checkpoint> fileIn(Disk folder) {

@@ -166,11 +166,15 @@ final class Controller {
         advance(next, now),
         changes,
         audit,
-        probation.equals(ledger.probation()) ? null : probation);
+        probation.equals(ledger.probation()) ? null : probation,
+        commands.stream()
+            .mapToInt(Command::limitPercent)
+            .reduce(0, (earlier, later) -> later > 0 ? later : earlier));
   }
 
   private void refresh(long now) {
     fleet.setTime(now);
+    flow.background().setLimit(ledger.limitPercent());
     fleet.follow(ledger);
   }
 
@@ -232,7 +236,7 @@ final class Controller {
   void endThrottlePeriod(long now) {
     refresh(now);
     BackgroundPace.Work work = work();
-    flow.endPeriod(work, ledger.shards().stream().anyMatch(Shard::isOnRowStore));
+    flow.endPeriod(work);
     flow.listMemory().update(fleet.listNodes(ledger), fleet.hasHeardAll());
     // An outage lasts until the copies that have come back have caught up, too.
     hasOutage =
@@ -322,7 +326,8 @@ final class Controller {
         outcomes,
         ledger.audit().latest(),
         wallMillis,
-        listUsage());
+        listUsage(),
+        ledger.limitPercent());
   }
 
   private ControlApi.ListUsage listUsage() {

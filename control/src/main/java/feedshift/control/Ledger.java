@@ -19,6 +19,7 @@ final class Ledger {
   private final Shard[] shards;
   private AuditTrail audit;
   private Probation probation;
+  private int limitPercent;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
   private long firstKnown;
@@ -45,6 +46,7 @@ final class Ledger {
     version = from.version();
     origin = from.origin();
     probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
+    limitPercent = from.limitPercent() > 0 ? from.limitPercent() : 100;
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
   }
 
@@ -60,6 +62,7 @@ final class Ledger {
     }
     audit.add(decision.commands());
     probation = Objects.requireNonNullElse(decision.probation(), probation);
+    limitPercent = decision.limitPercent() > 0 ? decision.limitPercent() : limitPercent;
     if (decision.makesCut()) {
       long[] positions = newest.positions().clone();
       Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
@@ -81,7 +84,15 @@ final class Ledger {
 
   Checkpoint checkpoint(long index) {
     return new Checkpoint(
-        index, version, newest, shards(), audit.all(), history.all(), origin, probation);
+        index,
+        version,
+        newest,
+        shards(),
+        audit.all(),
+        history.all(),
+        origin,
+        probation,
+        limitPercent);
   }
 
   long version() {
@@ -118,6 +129,11 @@ final class Ledger {
 
   Probation probation() {
     return probation;
+  }
+
+  /** The operator's limit on the pace of background work. */
+  int limitPercent() {
+    return limitPercent;
   }
 
   AuditTrail audit() {

@@ -124,7 +124,7 @@ class FlowControlTest {
 
     flow.step(50, 120, 0, 0);
     for (int period = 0; period < 4; period++) {
-      flow.endPeriod(BackgroundPace.Work.THROTTLED, false);
+      flow.endPeriod(BackgroundPace.Work.THROTTLED);
     }
     assertThat(flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
 

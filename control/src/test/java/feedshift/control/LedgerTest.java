@@ -24,7 +24,7 @@ class LedgerTest {
   void aRecordOfAnEarlierReleaseEndsBeforeTheProbationAndLeavesIt() {
     Probation probation = new Probation(true, 2, true);
     ledger.apply(
-        Decision.decode(new Decision(1, List.of(), List.of(), List.of(), probation).encode()));
+        Decision.decode(new Decision(1, List.of(), List.of(), List.of(), probation, 0).encode()));
     byte[] entry = new Decision(2, List.of(), List.of(), List.of()).encode();
     ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 1)));
     assertThat(ledger.version()).isEqualTo(2);

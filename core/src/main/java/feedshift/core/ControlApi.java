@@ -2,6 +2,7 @@ package feedshift.core;
 
 import feedshift.runtime.Method;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Calls that control nodes answer. All but {@link #VISIBLE} go to the leader. */
@@ -303,14 +304,22 @@ public final class ControlApi {
    *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}
    */
   public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {
+    private static final String LIMIT_FLAG = "\npercent=";
+
     public static AuditEntry of(long wallMillis, Command command, int[] changed) {
       String flags =
           (command.action() == Action.START
                   ? "\ncutover=" + command.cutover() + "\nthrottle=" + command.throttle()
                   : "")
+              + (command.limitPercent() > 0 ? LIMIT_FLAG + command.limitPercent() : "")
               + (command.ifVersion() > 0 ? "\nif_version=" + command.ifVersion() : "");
       return new AuditEntry(
           wallMillis, command.action(), changed, command.origin().replaceAll("\\R", " ") + flags);
+    }
+
+    /** The command as the operator knows it. */
+    public String name() {
+      return origin.contains(LIMIT_FLAG) ? "limit" : action.name().toLowerCase(Locale.ROOT);
     }
 
     public String sender() {
@@ -346,6 +355,7 @@ public final class ControlApi {
    * @param audit the latest commands, oldest first
    * @param wallMillis the leader's clock, or 0 from a release that does not tell it
    * @param lists null from a release that does not tell it
+   * @param limitPercent the operator's limit on the pace, or 0 from a release that has none
    */
   public record Status(
       long version,
@@ -361,7 +371,8 @@ public final class ControlApi {
       Outcomes outcomes,
       List<AuditEntry> audit,
       long wallMillis,
-      @Nullable ListUsage lists) {}
+      @Nullable ListUsage lists,
+      int limitPercent) {}
 
   /**
    * How full the fullest list node is, as a share of its room.
@@ -400,6 +411,7 @@ public final class ControlApi {
    * @param origin who asked, for the audit trail
    * @param ifVersion if above 0, it leaves alone any shard that has changed since the {@link
    *     Status} of this version
+   * @param limitPercent if above 0, the new limit on the pace
    */
   public record Command(
       Action action,
@@ -407,5 +419,21 @@ public final class ControlApi {
       boolean cutover,
       boolean throttle,
       String origin,
-      long ifVersion) {}
+      long ifVersion,
+      int limitPercent) {
+    public Command(
+        Action action,
+        int[] shards,
+        boolean cutover,
+        boolean throttle,
+        String origin,
+        long ifVersion) {
+      this(action, shards, cutover, throttle, origin, ifVersion, 0);
+    }
+
+    /** It has no action of its own, since nodes of 0.3.0 could not read its record. */
+    public static Command limit(int percent, String origin) {
+      return new Command(Action.RESUME, new int[0], true, true, origin, 0, percent);
+    }
+  }
 }

@@ -6,7 +6,6 @@ import feedshift.core.ControlApi.AuditQuery;
 import feedshift.runtime.Loop;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** {@code /v1/admin/audit}: the operators' commands, newest first. */
 record AuditEndpoint(GatewayNode node, Loop loop) {
@@ -31,7 +30,7 @@ record AuditEndpoint(GatewayNode node, Loop loop) {
     String sender = entry.sender();
     int endOfName = sender.indexOf('@');
     json.beginObject().name("time").number(entry.wallMillis());
-    json.name("action").string(entry.action().name().toLowerCase(Locale.ROOT));
+    json.name("action").string(entry.name());
     json.name("token").string(sender.substring(0, Math.max(0, endOfName)));
     json.name("origin").string(sender.substring(endOfName + 1));
     json.name("flags").beginObject();

@@ -199,6 +199,11 @@ public final class Gateway {
               migration.command(
                   call.exchange, action, Access.sender(call.token, call.exchange.request())));
     }
+    add(
+        "POST",
+        "/v1/admin/migration/limit",
+        Kind.ADMIN,
+        call -> migration.limit(call.exchange, Access.sender(call.token, call.exchange.request())));
     AuditEndpoint audit = new AuditEndpoint(node, loop);
     add(
         "GET",

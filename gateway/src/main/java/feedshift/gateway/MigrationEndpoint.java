@@ -43,9 +43,31 @@ final class MigrationEndpoint {
   }
 
   void command(Exchange exchange, Action action, String sender) {
+    send(exchange, parse(exchange.request(), action, sender));
+  }
+
+  void limit(Exchange exchange, String sender) {
+    int percent = 0;
+    for (Map.Entry<String, JsonNode> member : members(exchange.request().body())) {
+      if (!member.getKey().equals("percent")) {
+        throw Problem.invalid(member.getKey(), "is not a field of this command");
+      }
+      percent = member.getValue().isInt() ? member.getValue().intValue() : 0;
+    }
+    if (percent < 1 || percent > 100) {
+      throw Problem.invalid("percent", "must be an integer from 1 to 100");
+    }
+    send(exchange, ControlApi.Command.limit(percent, origin(sender)));
+  }
+
+  private String origin(String sender) {
+    return sender + " via " + node.layout().node(node.host().node()).name();
+  }
+
+  private void send(Exchange exchange, ControlApi.Command command) {
     node.status()
         .command(
-            parse(exchange.request(), action, sender),
+            command,
             loop,
             refusal -> {
               if (refusal == null) {
@@ -83,13 +105,7 @@ final class MigrationEndpoint {
         throw Problem.invalid(name, "is not a field of this command");
       }
     }
-    return new ControlApi.Command(
-        action,
-        shards,
-        cutover,
-        throttle,
-        sender + " via " + node.layout().node(node.host().node()).name(),
-        ifVersion);
+    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion);
   }
 
   static void checkSize(byte[] command) {
@@ -152,6 +168,7 @@ final class MigrationEndpoint {
     json.endArray().name("version").number(status.version());
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
     json.name("pace").decimal(status.pace()).name("pace_held_by").string(status.paceHeldBy());
+    json.name("limit_percent").number(status.limitPercent() > 0 ? status.limitPercent() : 100);
     json.name("lag_ms").number(status.lagMillis());
     json.name("visible_cut").number(status.visible().number());
     json.name("visible_events").number(status.visible().events());

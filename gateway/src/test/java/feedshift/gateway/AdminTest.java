@@ -45,6 +45,22 @@ class AdminTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "",
+        "{'percent':0}",
+        "{'percent':101}",
+        "{'percent':0.5}",
+        "{'percent':'30'}",
+        "{'percent':30,'shards':[1]}"
+      })
+  void aBadLimitDoesNothing(String body) {
+    assertThat(sim.post("/v1/admin/migration/limit", body.replace('\'', '"')).status())
+        .isEqualTo(400);
+    assertThat(cluster.commands).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "{'shards':[4]}",
         "{'shards':[]}",
         "{'shards':[1.5]}",

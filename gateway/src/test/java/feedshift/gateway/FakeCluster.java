@@ -204,7 +204,8 @@ final class FakeCluster {
         outcomes,
         List.of(),
         0,
-        null);
+        null,
+        100);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -50,7 +50,7 @@ final class StepPlanner {
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
     // A replay takes all that its disk can hold, so that it writes each row once.
-    long most = manner.isReplay() ? Math.max(memory, manner.scratch().freeBytes() / 2) : memory;
+    long most = manner.isReplay() ? Math.max(memory, manner.scratch().freeBytes() / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     return new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Control's part in the pace of backfill and repair. Each node paces itself by its own machine, so
- * control only says whether there are requests to leave room for, and tells which node is slowest.
+ * control only passes on the operator's limit, says whether there are requests to leave room for,
+ * and tells which node is slowest.
  */
 public final class BackgroundPace {
   public static final Duration PERIOD = Duration.ofMillis(250);
@@ -32,6 +33,7 @@ public final class BackgroundPace {
   private int slowestAge;
   private int quietPeriods;
   private int unreadPeriods;
+  private int limitPercent = 100;
   private boolean hasReports;
   private boolean isHurried;
 
@@ -51,6 +53,10 @@ public final class BackgroundPace {
       slowest = pace;
       slowestAge = 0;
     }
+  }
+
+  public void setLimit(int percent) {
+    limitPercent = percent;
   }
 
   /** Slow acknowledgements are better than refused writes. */
@@ -87,7 +93,7 @@ public final class BackgroundPace {
 
   /** The most that any node's pace may be. */
   public double limit() {
-    return 1;
+    return work == Work.THROTTLED && !isHurried ? limitPercent / 100.0 : 1;
   }
 
   /** The pace of the node that is held back the most. */
@@ -99,6 +105,9 @@ public final class BackgroundPace {
   public String heldBy() {
     if (pace() == 1) {
       return "";
+    }
+    if (pace() == limit()) {
+      return "the operator's limit";
     }
     return "the " + slowest.resource() + " of " + layout.node(slowest.node()).name();
   }

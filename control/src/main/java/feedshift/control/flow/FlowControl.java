@@ -239,7 +239,7 @@ public final class FlowControl {
   }
 
   /** Ends a period of {@link BackgroundPace#PERIOD}. */
-  public void endPeriod(BackgroundPace.Work work, boolean rowStoreServes) {
+  public void endPeriod(BackgroundPace.Work work) {
     background.setHurried(listMemory.isRunningOut());
     background.endPeriod(work);
   }

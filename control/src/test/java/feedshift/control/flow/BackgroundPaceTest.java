@@ -60,6 +60,18 @@ class BackgroundPaceTest {
   }
 
   @Test
+  void theOperatorsLimitHoldsWithoutTrafficButNotWhenWritesWouldBeRefused() {
+    throttle.setLimit(30);
+    run(8, Work.THROTTLED, 0);
+    assertThat(throttle.limit()).isEqualTo(0.3);
+    assertThat(throttle.heldBy()).isEqualTo("the operator's limit");
+    run(1, Work.THROTTLED, 500, new Pace(0.2, 1, Pace.PROCESSORS));
+    assertThat(throttle.heldBy()).isEqualTo("the processors of n1");
+    throttle.setHurried(true);
+    assertThat(throttle.limit()).isEqualTo(1);
+  }
+
+  @Test
   void runsFlatOutWithoutTrafficOrWhenToldOrHurried() {
     run(10, Work.FLAT_OUT, 500);
     assertThat(throttle.isInForce()).isFalse();

@@ -90,7 +90,8 @@ class HistoryTest {
               new Outcomes(0, reads, 0, 0),
               List.of(),
               0,
-              null),
+              null,
+              100),
           now);
     }
   }

@@ -1,0 +1,47 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.simulation.Scenario.CROWD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class LimitTest {
+  @Test
+  void aLimitSlowsARunningMoveAndOutlivesControlsRestart() {
+    Scenario.play(
+        1,
+        256 << 10,
+        s -> {
+          String text = "x".repeat(4000);
+          for (int from = 0; from < 1000; from += 10) {
+            s.app.save(EAST, App.each(CROWD + from, 10, author -> s.app.review(author, 1, text)));
+          }
+          s.operator.command(EAST, "limit", "{\"percent\":1}");
+          s.clients.excusing(() -> {
+            s.cluster.kill(s.east(Role.CONTROL));
+            s.cluster.start(s.east(Role.CONTROL));
+            s.runMillis(6000);
+          });
+          s.operator.command(EAST, "start");
+          s.runMillis(1500);
+          JsonNode status =
+              s.app
+                  .answer(
+                      EAST, new Http.Call("GET", "/v1/admin/migration", "admin", null, new byte[0]))
+                  .json();
+          assertThat(status.get("shards").values())
+              .allMatch(shard -> shard.get("state").asString().equals("backfilling"));
+          assertThat(status.get("pace").asDouble()).isEqualTo(0.01);
+          assertThat(status.get("pace_held_by").asString()).isEqualTo("the operator's limit");
+          assertThat(status.get("audit").get(0).toString())
+              .contains("\"action\":\"limit\"", "\"percent\":1");
+
+          s.operator.command(EAST, "limit", "{\"percent\":100}");
+          s.runMillis(700);
+          assertThat(s.operator.shard(EAST, 0).get("state").asString()).isNotEqualTo("backfilling");
+        });
+  }
+}

@@ -76,7 +76,8 @@ final class RefillOrders {
   }
 
   private static boolean holdsLog(Disk disk, String name) {
-    return !disk.folder(name).folder("raft").list().isEmpty();
+    return !disk.folder(name).folder("raft").list().isEmpty()
+        || OldLogFolders.reachedIn(disk.folder(name)) > 0;
   }
 
   private static SmallFile<RefillOrder> file(Disk disk) {

@@ -65,6 +65,16 @@ final class Ballot {
     }
   }
 
+  /** Whether the replica in a folder may ever have entered Raft. */
+  static boolean mayHaveTermIn(Disk folder) {
+    try {
+      Saved found = fileIn(folder).read();
+      return found != null && found.term() > 0;
+    } catch (DamagedData unreadable) {
+      return true;
+    }
+  }
+
   private static SmallFile<Saved> fileIn(Disk folder) {
     return new SmallFile<>(folder, "ballot", VERSION, CODEC);
   }

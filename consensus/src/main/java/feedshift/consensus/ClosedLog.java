@@ -26,12 +26,18 @@ public final class ClosedLog implements AutoCloseable {
   public record Found(byte @Nullable [] entry, @Nullable String flaw, long next) {}
 
   private final Disk folder;
+  private final long reached;
   private final NavigableSet<Long> localSegments;
   private final @Nullable ArchiveCatalog catalog;
   private @Nullable SalvagedSegment open;
 
-  /** The retention says where archived segments are. */
-  public ClosedLog(Disk folder, Retention retention) {
+  /**
+   * The retention says where archived segments are.
+   *
+   * @param reached an entry that the log is known to have had, or 0
+   */
+  public ClosedLog(Disk folder, Retention retention, long reached) {
+    this.reached = reached;
     this.folder = folder;
     localSegments = Segment.firstIndexesIn(folder);
     catalog =
@@ -65,11 +71,11 @@ public final class ClosedLog implements AutoCloseable {
         segment = open = openAt(index, following);
       }
       if (segment == null) {
-        return new Found(
-            null, following == END ? null : "the file with entry " + index + " is gone", following);
+        return following == END ? endAt(index) : gone(index, following);
       }
       following = segment.following();
-      return segment.read(index);
+      Found found = segment.read(index);
+      return found.next() == END && found.flaw() == null ? endAt(index) : found;
     } catch (Archived wrongThread) {
       throw wrongThread;
     } catch (UncheckedIOException | DamagedData e) {
@@ -78,6 +84,23 @@ public final class ClosedLog implements AutoCloseable {
           "the file with entry %d cannot be read: %s".formatted(index, e.getMessage()),
           following);
     }
+  }
+
+  /**
+   * The files end cleanly before this entry. Whatever else is left may show that more was there.
+   */
+  private Found endAt(long index) {
+    boolean hadMore =
+        localSegments.isEmpty()
+            ? folder.list().stream().anyMatch(name -> name.endsWith(Segment.INDEX_SUFFIX))
+                || ArchiveCatalog.hasRows(folder)
+                || Ballot.mayHaveTermIn(folder)
+            : index == localSegments.last() || segmentAt(localSegments.last()).savedIndex() != null;
+    return hadMore || index <= reached ? gone(index, END) : new Found(null, null, END);
+  }
+
+  private static Found gone(long index, long next) {
+    return new Found(null, "the file with entry " + index + " is gone or emptied", next);
   }
 
   private @Nullable SalvagedSegment openAt(long index, long following) {

@@ -114,7 +114,7 @@ sealed interface RejoinPlan {
             .toList();
     if (blank.size() >= 2
         && blank.stream().noneMatch(Status::mayFound)
-        && best.status().last().index() > 0) {
+        && (best.status().last().index() > 0 || highestTerm > 0)) {
       return new Wait("two members have lost their disks, and the third may lack saved entries");
     }
     if (peers.stream().noneMatch(peer -> peer.status().standing() == Standing.RESTARTED)) {

@@ -188,17 +188,22 @@ final class Segment implements Records {
   private synchronized SparseIndex loadIndex() {
     SparseIndex known = index;
     if (known == null) {
-      SparseIndex.Saved saved = null;
-      try {
-        saved = indexFile().read();
-      } catch (DamagedData e) {
-        LOG.warn("Rebuilding an index: {}", e.getMessage());
-      }
-      known =
-          saved != null && saved.segmentBytes() == size() ? new SparseIndex(saved) : scan().marks();
+      SparseIndex.Saved saved = savedIndex();
+      known = saved != null ? new SparseIndex(saved) : scan().marks();
       index = known;
     }
     return known;
+  }
+
+  /** Null unless the segment was full at its present size, so that another was begun. */
+  SparseIndex.@Nullable Saved savedIndex() {
+    try {
+      SparseIndex.Saved saved = indexFile().read();
+      return saved != null && saved.segmentBytes() == size() ? saved : null;
+    } catch (DamagedData e) {
+      LOG.warn("Rebuilding an index: {}", e.getMessage());
+      return null;
+    }
   }
 
   private SmallFile<SparseIndex.Saved> indexFile() {

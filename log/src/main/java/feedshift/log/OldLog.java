@@ -74,7 +74,11 @@ final class OldLog {
   Batch read(long lineage, Retention retention) {
     try {
       if (log == null) {
-        log = new ClosedLog(raftFolder(), retention);
+        log =
+            new ClosedLog(
+                raftFolder(),
+                retention,
+                OldLogFolders.reachedIn(partition.host().disk().folder(name)));
       }
       if (!hasSearched) {
         next = Math.max(next, firstUnsaved(log));

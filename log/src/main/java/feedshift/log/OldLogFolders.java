@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.runtime.Disk;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -12,6 +13,7 @@ import java.util.regex.Pattern;
  */
 public final class OldLogFolders {
   private static final String NAME = "before-refill-\\w+-log-(\\d{1,9})";
+  private static final String REACHED = "reached-";
   private static final Pattern PENDING = Pattern.compile(NAME);
   private static final Pattern DONE = Pattern.compile("(" + NAME + ")\\.(carried-over|given-up)");
 
@@ -29,6 +31,29 @@ public final class OldLogFolders {
       if (done.matches() && !disk.list().contains(done.group(1))) {
         disk.rename(name, done.group(1));
       }
+    }
+  }
+
+  /** The last entry that a partition's derived stores held when its node started, or 0. */
+  public static long reachedIn(Disk folder) {
+    return folder.list().stream()
+        .filter(name -> name.matches(REACHED + "\\d{1,18}"))
+        .mapToLong(name -> Long.parseLong(name.substring(REACHED.length())))
+        .max()
+        .orElse(0);
+  }
+
+  /** A refill does not open those stores, and must still notice if the log's files are gone. */
+  static void noteReached(Disk folder, long index) {
+    try {
+      long earlier = reachedIn(folder);
+      if (index != earlier) {
+        folder.open(REACHED + index).close();
+        folder.delete(REACHED + earlier);
+        folder.sync();
+      }
+    } catch (UncheckedIOException _) {
+      // The disk is full, and the node must start all the same.
     }
   }
 

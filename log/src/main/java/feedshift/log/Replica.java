@@ -91,6 +91,7 @@ final class Replica implements ReplicatedLog.Listener {
     inbox = new Inbox(Math.clamp(partition.heapShare(8), 1 << 20, 32 << 20));
     diskReserve = new DiskReserve(host);
     diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);
+    OldLogFolders.noteReached(folder, Math.max(recent.committed().index(), directory.savedIndex()));
     retention = diskBudget.start();
     carryOver = new CarryOver(partition, loop, recent, reader, retention);
     handedOverAt = host.nanoTime();

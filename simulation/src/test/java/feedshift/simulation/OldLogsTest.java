@@ -38,6 +38,9 @@ class OldLogsTest {
   enum Harm {
     BALLOT_DAMAGED("ballot", 100),
     BALLOT_GONE("ballot", 100),
+    SEGMENT_GONE("is gone", 100),
+    SEGMENT_EMPTIED("is gone", 100),
+    RAFT_FOLDER_GONE("is gone", 100),
     BALLOT_UNREADABLE("Input/output error", 100),
     RECORD_HEADER_DAMAGED("is damaged", 190),
     ENTRY_DAMAGED("is damaged", 190),
@@ -153,12 +156,14 @@ class OldLogsTest {
     switch (harm) {
       case BALLOT_DAMAGED -> disk().damage(log + "/raft/ballot", 10, 1);
       case BALLOT_GONE -> disk().folder(log).folder("raft").delete("ballot");
+      case SEGMENT_GONE -> disk().folder(log).folder("raft").delete(segment.substring(6));
+      case RAFT_FOLDER_GONE -> disk().folder(log).delete("raft");
       case RECORD_HEADER_DAMAGED -> disk().damage(log + segment, tailStart + 9, 1);
       case ENTRY_DAMAGED -> disk().damage(log + segment, middle, 1);
       case LAST_ENTRY_DAMAGED -> disk().damage(log + segment, tailEnd - 1, 1);
-      case CUT_SHORT -> {
+      case CUT_SHORT, SEGMENT_EMPTIED -> {
         try (var file = disk().folder(log).folder("raft").open(segment.substring(6))) {
-          file.truncate(tailEnd - 1);
+          file.truncate(harm == Harm.CUT_SHORT ? tailEnd - 1 : 0);
         }
       }
       default -> {}
@@ -179,6 +184,7 @@ class OldLogsTest {
     tailStart = disk().size(log + segment);
     savePhotos(100, 100);
     tailEnd = disk().size(log + segment);
+    world.runFor(Duration.ofSeconds(40)); // the derived stores save themselves
     wipeAllButSpared();
   }
 

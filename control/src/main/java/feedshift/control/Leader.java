@@ -277,7 +277,8 @@ final class Leader {
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
         flow.background().limit(),
         flow.background().isInForce(),
-        flow.isInTouch());
+        flow.isInTouch(),
+        flow.background().leastPace());
   }
 
   private void requireHeld() {

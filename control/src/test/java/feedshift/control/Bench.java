@@ -182,7 +182,8 @@ final class Bench {
     for (FakeStore store : stores.values()) {
       if (!frozen.contains(store.node)) {
         Cut cut = store.node == Layouts.LIST ? ledger.cut(listCut) : ledger.newest();
-        store.obey(new StoreOrders(List.of(cut), visible, controller.plan(), 1, false, true), now);
+        store.obey(
+            new StoreOrders(List.of(cut), visible, controller.plan(), 1, false, true, 0), now);
         controller.heard(store.node, store.report(), now);
       }
     }

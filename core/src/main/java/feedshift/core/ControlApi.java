@@ -122,6 +122,7 @@ public final class ControlApi {
    * @param isThrottled whether that work must leave room for requests, on every machine that it
    *     uses
    * @param isInTouch whether the other data center's events are known to arrive as they are saved
+   * @param leastPace what a busy machine must still allow, when the move is in a hurry
    */
   public record StoreOrders(
       List<Cut> cuts,
@@ -129,7 +130,8 @@ public final class ControlApi {
       @Nullable Plan plan,
       double pace,
       boolean isThrottled,
-      boolean isInTouch) {}
+      boolean isInTouch,
+      double leastPace) {}
 
   /** Which copies should exist. A node follows the plan with the highest version it has seen. */
   public record Plan(long version, List<ShardPlan> shards) {}

@@ -95,6 +95,9 @@ public final class FlowApi {
     public static final Pace FULL = new Pace(1, 0, "");
   }
 
+  /** Between which shares of full speed a machine chooses a replay's pace. */
+  public record PaceBounds(double least, double most) {}
+
   /** The units in a range of a partition's mirrored stream. */
   public record MirroredRange(long from, long to, long[] units) {}
 }

@@ -179,7 +179,7 @@ public final class LogApi {
    *
    * @param replay true for a backfill or rebuild, which yields to live work
    * @param lineage for a relay, whose cache may have outlived a refill: the caller's history
-   * @param limit for a replay, the most that the log's pace for it may be; 0 if it is not paced
+   * @param pace null unless it is a replay that the log should pace
    */
   public record ChangesQuery(
       int partition,
@@ -188,17 +188,17 @@ public final class LogApi {
       int[] shards,
       boolean replay,
       long lineage,
-      double limit) {
+      FlowApi.@Nullable PaceBounds pace) {
     public ChangesQuery(int partition, Place from, Place to, int[] shards, boolean replay) {
-      this(partition, from, to, shards, replay, 0, 0);
+      this(partition, from, to, shards, replay, 0, null);
     }
 
     public ChangesQuery withLineage(long callers) {
-      return new ChangesQuery(partition, from, to, shards, replay, callers, limit);
+      return new ChangesQuery(partition, from, to, shards, replay, callers, pace);
     }
 
     public ChangesQuery forShards(int[] others) {
-      return new ChangesQuery(partition, from, to, others, replay, lineage, limit);
+      return new ChangesQuery(partition, from, to, others, replay, lineage, pace);
     }
   }
 

@@ -1,6 +1,7 @@
 package feedshift.host;
 
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
@@ -30,12 +31,10 @@ final class IncomingConnection extends Connection {
 
   /**
    * Bounds what one nearby caller has in flight. Otherwise large answers fill the machine's
-   * outgoing queue, and every small answer waits behind them.
+   * outgoing queue, and every small answer waits behind them. A row node gets what the kernel
+   * chooses, since its backfill is paced, and needs whole links.
    */
   private static final int NEARBY_SEND_BUFFER_BYTES = 64 << 10;
-
-  /** What a caller gets once it is sent an answer of half this size, as in a replay. */
-  private static final int REPLAY_SEND_BUFFER_BYTES = 512 << 10;
 
   /** A caller may have this much waiting for it, however much waits for others. */
   private static final int SURE_BACKLOG_BYTES = 512 << 10;
@@ -50,7 +49,6 @@ final class IncomingConnection extends Connection {
   private final AtomicLong detachedBytes = new AtomicLong();
 
   private long reportedBacklog;
-  private boolean hasSmallSendBuffer;
 
   IncomingConnection(Transport transport, Channel channel, Server server) {
     super(transport, channel);
@@ -112,9 +110,9 @@ final class IncomingConnection extends Connection {
     caller = proven;
     server.greeted(channel);
     if (layout.knows(proven.from())
-        && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()) {
+        && layout.node(proven.from()).dc() == layout.node(transport.self()).dc()
+        && !layout.node(proven.from()).roles().contains(Role.ROW)) {
       channel.config().setOption(ChannelOption.SO_SNDBUF, NEARBY_SEND_BUFFER_BYTES);
-      hasSmallSendBuffer = true;
     }
     Runnable welcome =
         () -> {
@@ -211,13 +209,6 @@ final class IncomingConnection extends Connection {
     Runnable sending =
         () -> {
           detachedBytes.addAndGet(-body.size());
-          if (hasSmallSendBuffer
-              && !method.storeRead()
-              && body.size() > REPLAY_SEND_BUFFER_BYTES / 2
-              && channel.isActive()) {
-            hasSmallSendBuffer = false;
-            channel.config().setOption(ChannelOption.SO_SNDBUF, REPLAY_SEND_BUFFER_BYTES);
-          }
           send(body);
         };
     onThread(delayed ? () -> delay(sending) : sending);

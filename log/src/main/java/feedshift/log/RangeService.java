@@ -221,11 +221,12 @@ final class RangeService {
   }
 
   private CompletableFuture<Changes> replay(ChangesQuery query) {
-    if (query.limit() == 0) {
+    var bounds = query.pace();
+    if (bounds == null) {
       return replay(query, () -> {});
     }
     ReplayPace pace = shared.pace();
-    return pace.await(query.limit(), chunkBytes)
+    return pace.await(bounds, chunkBytes)
         .thenCompose(allowed -> {
           AtomicLong unscanned = new AtomicLong(chunkBytes);
           return replay(query, () -> unscanned.set(0))

@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.core.FlowApi.Pace;
+import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Headroom;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -17,12 +18,15 @@ final class ReplayPace {
   /** At full pace, which takes about a third of each core. */
   private static final double BYTES_PER_CORE_NANO = 0.12;
 
+  /** Every row node waits for the slowest log node. On three cores this sends 45 MB a second. */
+  private static final double FLOOR = 0.28;
+
   /** A caller is told to ask again well before it would take this node for silent. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Waiting(long since, double limit, long bytes, CompletableFuture<Pace> turn) {}
+  private record Waiting(long since, PaceBounds bounds, long bytes, CompletableFuture<Pace> turn) {}
 
   private final Host host;
   private final Loop loop;
@@ -45,16 +49,15 @@ final class ReplayPace {
   /**
    * Completes when the work may begin, with the machine's pace, or is refused as overloaded.
    *
-   * @param limit the caller's own limit on the pace
    * @param bytes a guess, which {@link #correct} mends
    */
-  CompletableFuture<Pace> await(double limit, long bytes) {
+  CompletableFuture<Pace> await(PaceBounds bounds, long bytes) {
     CompletableFuture<Pace> turn = new CompletableFuture<>();
     loop.execute(() -> {
       if (queue.isEmpty()) {
-        pay(Math.min(limit, headroom.pace()));
+        pay(Math.min(bounds.most(), room(bounds)));
       }
-      queue.add(new Waiting(host.nanoTime(), limit, bytes, turn));
+      queue.add(new Waiting(host.nanoTime(), bounds, bytes, turn));
       admit();
     });
     return turn;
@@ -71,8 +74,8 @@ final class ReplayPace {
     timer.cancel();
     while (!queue.isEmpty()) {
       Waiting first = queue.getFirst();
-      double room = headroom.pace();
-      long wait = pay(Math.min(first.limit(), room));
+      double room = room(first.bounds());
+      long wait = pay(Math.min(first.bounds().most(), room));
       if (wait == 0) {
         owedBytes += (double) queue.remove().bytes();
         first.turn().complete(new Pace(room, host.node(), Pace.PROCESSORS));
@@ -86,6 +89,10 @@ final class ReplayPace {
         return;
       }
     }
+  }
+
+  private double room(PaceBounds bounds) {
+    return Math.max(headroom.pace(), Math.max(FLOOR, bounds.least()));
   }
 
   /** Returns how long the rest of the debt takes. */

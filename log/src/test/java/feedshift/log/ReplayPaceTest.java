@@ -2,6 +2,7 @@ package feedshift.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.FlowApi.PaceBounds;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ class ReplayPaceTest {
     world.runFor(Duration.ofMinutes(1));
     List<Long> turns = new ArrayList<>();
     for (int request = 0; request < 10; request++) {
-      var _ = pace.await(0.5, 12_000_000).thenRun(() -> turns.add(world.nanoTime()));
+      var _ =
+          pace.await(new PaceBounds(0, 0.5), 12_000_000).thenRun(() -> turns.add(world.nanoTime()));
     }
     world.runFor(Duration.ofSeconds(1));
     assertThat(turns).hasSize(10);
@@ -36,8 +38,8 @@ class ReplayPaceTest {
 
   @Test
   void workThatWasLessThanGuessedIsNotWaitedFor() {
-    var _ = pace.await(1, 240_000_000);
-    var second = pace.await(1, 1);
+    var _ = pace.await(new PaceBounds(0, 1), 240_000_000);
+    var second = pace.await(new PaceBounds(0, 1), 1);
     world.runFor(Duration.ofMillis(100));
     assertThat(second).isNotDone();
     pace.correct(-230_000_000);
@@ -47,7 +49,8 @@ class ReplayPaceTest {
 
   @Test
   void noCallerIsLeftWaitingUntilItsTimeout() {
-    var turns = Stream.generate(() -> pace.await(0.01, 4_000_000)).limit(20).toList();
+    var turns =
+        Stream.generate(() -> pace.await(new PaceBounds(0, 0.01), 4_000_000)).limit(20).toList();
     world.runFor(Duration.ofMillis(2200));
     assertThat(turns).allMatch(CompletableFuture::isDone);
     assertThat(turns).filteredOn(turn -> !turn.isCompletedExceptionally()).hasSize(2);

@@ -13,7 +13,7 @@ class LimitTest {
   void aLimitSlowsARunningMoveAndOutlivesControlsRestart() {
     Scenario.play(
         1,
-        256 << 10,
+        8 << 20,
         s -> {
           String text = "x".repeat(4000);
           for (int from = 0; from < 1000; from += 10) {

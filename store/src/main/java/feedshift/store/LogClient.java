@@ -213,7 +213,7 @@ final class LogClient implements ChangeSource {
         refusal -> {
           if (refusal.reason() == Refused.Reason.OVERLOADED
               && call.query instanceof LogApi.ChangesQuery query
-              && query.limit() > 0) {
+              && query.pace() != null) {
             // The replica is keeping its pace, which the leader should not make up for.
             loop.schedule(RETRY_DELAY, () -> ask(call, failures, timeouts));
             return;

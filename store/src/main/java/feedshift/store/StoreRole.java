@@ -249,7 +249,7 @@ public final class StoreRole {
 
   private void obey(ControlApi.StoreOrders orders) {
     cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
-    throttle.setPace(orders.pace(), orders.isThrottled());
+    throttle.setPace(orders.pace(), orders.leastPace(), orders.isThrottled());
     Cut newest = cuts.newest();
     if (role == Role.LIST && newest != null) {
       forecast.update(copies.all(), newest, orders.isInTouch());

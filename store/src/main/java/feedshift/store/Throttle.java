@@ -1,12 +1,14 @@
 package feedshift.store;
 
 import feedshift.core.FlowApi.Pace;
+import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Headroom;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds background work to the operator's limit, and to what the machine has room for. */
 final class Throttle {
@@ -22,6 +24,7 @@ final class Throttle {
   private static final class Shared {
     final Headroom headroom;
     volatile double limit = 1;
+    volatile double leastPace;
     volatile boolean mindsMachines;
     volatile boolean isHarmless;
     Pace lowest = Pace.FULL;
@@ -51,14 +54,18 @@ final class Throttle {
     return new Throttle(host, shared, limit);
   }
 
-  void setPace(double limit, boolean mindsMachines) {
+  void setPace(double limit, double leastPace, boolean mindsMachines) {
+    shared.leastPace = leastPace;
     shared.limit = limit;
     shared.mindsMachines = mindsMachines;
   }
 
-  /** What a replay's queries give as their {@link feedshift.core.LogApi.ChangesQuery#limit}. */
-  double limitForLog() {
-    return shared.mindsMachines || limit() < 1 ? limit() : 0;
+  /** Null if the log need not pace this node's replay. */
+  @Nullable PaceBounds boundsForLog() {
+    if (!shared.mindsMachines) {
+      return limit() < 1 ? new PaceBounds(limit(), limit()) : null;
+    }
+    return new PaceBounds(shared.leastPace, limit());
   }
 
   /**
@@ -128,7 +135,7 @@ final class Throttle {
     if (!shared.mindsMachines || shared.isHarmless) {
       return limit();
     }
-    double room = shared.headroom.pace();
+    double room = Math.max(shared.headroom.pace(), shared.leastPace);
     note(new Pace(room, host.node(), Pace.PROCESSORS));
     return Math.min(limit(), room);
   }

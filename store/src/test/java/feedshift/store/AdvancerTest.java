@@ -227,7 +227,7 @@ class AdvancerTest {
   private void start(Host host, Layout layout, Role role, int only, Cut cut) {
     Loop loop = host.newLoop("store");
     Throttle throttle = new Throttle(host);
-    throttle.setPace(pace, false);
+    throttle.setPace(pace, 0, false);
     copies =
         new Copies(
             loop,

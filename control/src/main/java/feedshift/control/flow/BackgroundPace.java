@@ -15,6 +15,8 @@ public final class BackgroundPace {
   public static final Duration PERIOD = Duration.ofMillis(250);
   private static final int QUIET_PERIODS = 6;
 
+  private static final double HURRIED_PACE = 0.5;
+
   /** For how many periods a node's report of its pace counts. */
   private static final int HEEDED_PERIODS = 4;
 
@@ -88,12 +90,17 @@ public final class BackgroundPace {
 
   /** Whether there is throttled work, and traffic that it could harm. */
   public boolean isInForce() {
-    return work == Work.THROTTLED && quietPeriods < QUIET_PERIODS && !isHurried;
+    return work == Work.THROTTLED && quietPeriods < QUIET_PERIODS;
   }
 
   /** The most that any node's pace may be. */
   public double limit() {
     return work == Work.THROTTLED && !isHurried ? limitPercent / 100.0 : 1;
+  }
+
+  /** The least that a busy machine must allow. Flat out, a hurry would make reads fail. */
+  public double leastPace() {
+    return isHurried ? HURRIED_PACE : 0;
   }
 
   /** The pace of the node that is held back the most. */

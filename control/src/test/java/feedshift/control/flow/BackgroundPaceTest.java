@@ -69,17 +69,16 @@ class BackgroundPaceTest {
     assertThat(throttle.heldBy()).isEqualTo("the processors of n1");
     throttle.setHurried(true);
     assertThat(throttle.limit()).isEqualTo(1);
+    assertThat(throttle.leastPace()).isEqualTo(0.5);
+    assertThat(throttle.isInForce()).isTrue();
   }
 
   @Test
-  void runsFlatOutWithoutTrafficOrWhenToldOrHurried() {
+  void runsFlatOutWithoutTrafficOrWhenTold() {
     run(10, Work.FLAT_OUT, 500);
     assertThat(throttle.isInForce()).isFalse();
     run(5, Work.THROTTLED, 500);
     assertThat(throttle.isInForce()).isTrue();
-    throttle.setHurried(true);
-    assertThat(throttle.isInForce()).isFalse();
-    throttle.setHurried(false);
     run(8, Work.THROTTLED, 0);
     assertThat(throttle.isInForce()).isFalse();
   }

@@ -113,6 +113,6 @@ final class StandInControl {
   private synchronized StoreOrders orders(StoreReport heard) {
     List<Cut> fresh = List.copyOf(cuts.subList((int) heard.knownCut() + 1, cuts.size()));
     return new StoreOrders(
-        fresh, visible, heard.knownPlan() < plan.version() ? plan : null, 1, false, true);
+        fresh, visible, heard.knownPlan() < plan.version() ? plan : null, 1, false, true, 0);
   }
 }

@@ -16,7 +16,7 @@ class LimitTest {
         8 << 20,
         s -> {
           String text = "x".repeat(4000);
-          for (int from = 0; from < 1000; from += 10) {
+          for (int from = 0; from < 3000; from += 10) {
             s.app.save(EAST, App.each(CROWD + from, 10, author -> s.app.review(author, 1, text)));
           }
           s.operator.command(EAST, "limit", "{\"percent\":1}");
@@ -26,7 +26,7 @@ class LimitTest {
             s.runMillis(6000);
           });
           s.operator.command(EAST, "start");
-          s.runMillis(1500);
+          s.runMillis(2500);
           JsonNode status =
               s.app
                   .answer(
@@ -40,7 +40,7 @@ class LimitTest {
               .contains("\"action\":\"limit\"", "\"percent\":1");
 
           s.operator.command(EAST, "limit", "{\"percent\":100}");
-          s.runMillis(700);
+          s.runMillis(2500); // requests that are queued keep their limit for up to 2 s
           assertThat(s.operator.shard(EAST, 0).get("state").asString()).isNotEqualTo("backfilling");
         });
   }

@@ -5,28 +5,30 @@ import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 
 /**
- * Collects places in the node's cache for {@link Touches}. The processor looks only a few hundred
+ * Collects places outside the heap for {@link Touches}. The processor looks only a few hundred
  * instructions ahead, so the loop that touches them does nothing else.
  */
-final class Lines {
+public final class Lines {
   /** Reading through it takes no check of bounds or of an owner, and so a quarter of the code. */
   @SuppressWarnings("restricted")
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private final long[] addresses = new long[2 * Touches.BATCH];
   private int size;
 
-  /** The segment must stay mapped until the next {@link #touch}. One on the heap is left out. */
+  /** The segment must stay mapped until the next {@link #touch}. */
   void add(MemorySegment segment, long place) {
-    if (segment.isNative()) {
-      addresses[size++] = segment.address() + Objects.checkIndex(place, segment.byteSize());
-      if (size == addresses.length) {
-        touch();
-      }
+    add(segment.address() + Objects.checkIndex(place, segment.byteSize()));
+  }
+
+  public void add(long address) {
+    addresses[size++] = address;
+    if (size == addresses.length) {
+      touch();
     }
   }
 
-  void touch() {
+  public void touch() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
       sum += ALL.get(ValueLayout.JAVA_BYTE, addresses[i]);

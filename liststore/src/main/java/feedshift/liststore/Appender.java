@@ -1,5 +1,6 @@
 package feedshift.liststore;
 
+import feedshift.engine.Lines;
 import feedshift.engine.Table;
 import feedshift.engine.Touches;
 import feedshift.runtime.ByteWriter;
@@ -31,6 +32,7 @@ final class Appender {
   private final int[] added = new int[Touches.BATCH];
   private final Index[] indexes = new Index[Touches.BATCH];
   private final long[] hashes = new long[Touches.BATCH];
+  private final Lines lines = new Lines();
   private long voids;
 
   /** {@code onMarkers} gets each feed that is given markers, which may void any of its entries. */
@@ -68,14 +70,14 @@ final class Appender {
   }
 
   private void touch(int count) {
-    long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += indexes[i].touchSlot(hashes[i]);
+      indexes[i].noteSlot(hashes[i], lines);
     }
+    lines.touch();
     for (int i = 0; i < count; i++) {
-      touched += indexes[i].touchBlock(hashes[i]);
+      indexes[i].noteBlock(hashes[i], lines);
     }
-    Touches.keep(touched);
+    lines.touch();
   }
 
   private void add(Index index, long hash, int block, boolean isDraft, long version) {

@@ -33,7 +33,9 @@ final class Compactor {
   private static final int VISIT_WORK = 64;
 
   /** Feeds with markers are joined at once, for their readers. A sweep finds any beyond these. */
-  private static final int MOST_MARKED = 512;
+  private static final int LEAST_MARKED = 512;
+
+  private static final int BYTES_PER_MARK = 32 << 10;
 
   private final Blocks blocks;
   private final Allocator allocator;
@@ -71,7 +73,7 @@ final class Compactor {
   }
 
   private void mark(Index feeds, long row) {
-    if (marked[feeds.table.id()].size() < MOST_MARKED) {
+    if (marked[feeds.table.id()].size() < LEAST_MARKED + allocator.heldBytes() / BYTES_PER_MARK) {
       marked[feeds.table.id()].add(row);
     } else {
       isSweepDue = true;

@@ -1,7 +1,9 @@
 package feedshift.liststore;
 
+import feedshift.engine.Lines;
 import feedshift.engine.Table;
 import feedshift.runtime.Bytes;
+import feedshift.views.posts.PostBodies;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
@@ -20,6 +22,11 @@ final class Index {
   private static final int SLOTS_SHIFT = 40;
   private static final int DEPTH_SHIFT = 32;
 
+  private static final int LINE_BYTES = 64;
+
+  /** Most blocks of counters are no longer. */
+  private static final int COUNTER_BYTES = 44;
+
   /** A bucket counts its keys where a row's block has the one below. */
   private static final int USED = Blocks.BELOW;
 
@@ -29,6 +36,7 @@ final class Index {
   private final Blocks blocks;
   private final Pages pages;
   private final int mostSlots;
+  private final int notedBytes;
 
   /** The bucket for each value of a hash's leading bits. It takes a 250th of their memory. */
   private volatile long[] directory = {0};
@@ -38,6 +46,8 @@ final class Index {
     this.blocks = blocks;
     pages = blocks.pages;
     isFeed = table.merger() instanceof Table.RowMerger;
+    notedBytes =
+        table.readByRow() || table.equals(PostBodies.TABLE) ? 3 * LINE_BYTES : COUNTER_BYTES;
     mostSlots = (blocks.allocator.mostBlockBytes() - Blocks.ROW_HEAD_BYTES) / Long.BYTES;
   }
 
@@ -108,22 +118,26 @@ final class Index {
     return at < 0 ? 0 : (int) slot(bucket, at);
   }
 
-  long touchSlot(long hash) {
+  /** Notes where a look-up begins. */
+  void noteSlot(long hash, Lines lines) {
     long bucket = bucket(hash);
-    return bucket == 0 ? 0 : slot(bucket, home(hash, bucket));
+    if (bucket != 0) {
+      lines.add(pages.line((int) bucket, Blocks.ROW_HEAD_BYTES + Long.BYTES * home(hash, bucket)));
+    }
   }
 
-  /** Reads a little of the first block nearby that has the hash. */
-  long touchBlock(long hash) {
+  /** Notes the start of the first block nearby that has the hash. */
+  void noteBlock(long hash, Lines lines) {
     long bucket = bucket(hash);
     long slot;
     for (int at = home(hash, bucket); at < slots(bucket) && (slot = slot(bucket, at)) != 0; at++) {
       if (slot >>> Integer.SIZE == hash) {
-        int block = (int) slot;
-        return (long) pages.touch(block, 0) + pages.touch(block, 64) + pages.touch(block, 128);
+        for (int line = 0; line < notedBytes + LINE_BYTES - 1; line += LINE_BYTES) {
+          lines.add(pages.line((int) slot, Math.min(line, notedBytes - 1)));
+        }
+        return;
       }
     }
-    return 0;
   }
 
   /** Makes a block its key's newest, which shows it to readers. Only a new key needs memory. */

@@ -1,6 +1,7 @@
 package feedshift.liststore;
 
 import feedshift.core.ListBudget;
+import feedshift.engine.Lines;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
 import feedshift.runtime.Reservation;
@@ -69,6 +70,7 @@ public final class Pages {
   private final int extentUnitBits;
   private final int extentMask;
   private final MemorySegment[] extents;
+  private final long[] starts;
   private final Runnable[] firstTouches;
   private final IntArrayList returned = new IntArrayList();
   private final AtomicLong garbageBytes = new AtomicLong();
@@ -100,6 +102,7 @@ public final class Pages {
     takenUnits = new int[count];
     places = new int[count];
     extents = new MemorySegment[extentOf(count - 1) + 1];
+    starts = new long[extents.length];
     firstTouches = new Runnable[extents.length];
     free = count - firstUnused;
     seed = Bytes.mix(host.nanoTime());
@@ -186,6 +189,7 @@ public final class Pages {
     long bytes = Math.min(whole, budgetBytes() - extent * whole);
     Reservation memory = host.reserve(bytes);
     extents[extent] = memory.bytes();
+    starts[extent] = memory.bytes().address();
     firstTouches[extent] = new FutureTask<>(() -> memory.resize(bytes), true);
     host.background().execute(firstTouches[extent]);
   }
@@ -194,38 +198,47 @@ public final class Pages {
     return extents[address >>> extentUnitBits];
   }
 
+  /** Pages are never unmapped, and only the store makes addresses, so a field needs no check. */
+  private long place(int address, int at) {
+    return starts[address >>> extentUnitBits] + offset(address, at);
+  }
+
   private long offset(int address, int at) {
     return ((long) (address & extentMask) << unitBits) + at;
   }
 
   int getShort(int address, int at) {
-    return extent(address).get(ValueLayout.JAVA_CHAR_UNALIGNED, offset(address, at));
+    return Lines.ALL.get(ValueLayout.JAVA_CHAR_UNALIGNED, place(address, at));
   }
 
   int getInt(int address, int at) {
-    return extent(address).get(ValueLayout.JAVA_INT_UNALIGNED, offset(address, at));
+    return Lines.ALL.get(ValueLayout.JAVA_INT_UNALIGNED, place(address, at));
   }
 
   long getLong(int address, int at) {
-    return extent(address).get(ValueLayout.JAVA_LONG_UNALIGNED, offset(address, at));
+    return Lines.ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, place(address, at));
   }
 
   void setShort(int address, int at, int value) {
-    extent(address).set(ValueLayout.JAVA_CHAR_UNALIGNED, offset(address, at), (char) value);
+    Lines.ALL.set(ValueLayout.JAVA_CHAR_UNALIGNED, place(address, at), (char) value);
   }
 
   void setInt(int address, int at, int value) {
-    extent(address).set(ValueLayout.JAVA_INT_UNALIGNED, offset(address, at), value);
+    Lines.ALL.set(ValueLayout.JAVA_INT_UNALIGNED, place(address, at), value);
   }
 
   void setLong(int address, int at, long value) {
-    extent(address).set(ValueLayout.JAVA_LONG_UNALIGNED, offset(address, at), value);
+    Lines.ALL.set(ValueLayout.JAVA_LONG_UNALIGNED, place(address, at), value);
   }
 
   /** Reads a byte that may lie past the block's end, to bring it into the processor's cache. */
   int touch(int address, int at) {
-    MemorySegment extent = extent(address);
-    return extent.get(ValueLayout.JAVA_BYTE, Math.min(offset(address, at), extent.byteSize() - 1));
+    return Lines.ALL.get(ValueLayout.JAVA_BYTE, line(address, at));
+  }
+
+  /** The place of such a byte, for {@link Lines}. */
+  long line(int address, int at) {
+    return Math.min(place(address, at), place(address | ((1 << pageUnitBits) - 1), 0));
   }
 
   void read(int address, int at, byte[] into, int start, int length) {

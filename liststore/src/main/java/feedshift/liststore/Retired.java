@@ -1,6 +1,6 @@
 package feedshift.liststore;
 
-import feedshift.engine.Touches;
+import feedshift.engine.Lines;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
@@ -20,6 +20,7 @@ final class Retired {
    */
   private final LongArrayFIFOQueue moments = new LongArrayFIFOQueue();
 
+  private final Lines lines = new Lines();
   private long added;
   private long dated;
   private long freed;
@@ -69,11 +70,10 @@ final class Retired {
   }
 
   private void freeNext(int count) {
-    long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += pages.touch(firsts[(int) ((freed + i) % LANES)], 0);
+      lines.add(pages.line(firsts[(int) ((freed + i) % LANES)], 0));
     }
-    Touches.keep(touched);
+    lines.touch();
     for (int i = 0; i < count; i++) {
       int lane = (int) (freed++ % LANES);
       int block = firsts[lane];

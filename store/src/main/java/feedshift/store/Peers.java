@@ -83,15 +83,6 @@ final class Peers {
         .toArray();
   }
 
-  /** About how many shards a row node holds at once: as many as the fullest one of its kind. */
-  int expectedCopies() {
-    int[] copies = new int[layout.config().nodes().size()];
-    IntStream.range(0, layout.shards())
-        .flatMap(shard -> IntStream.of(layout.rowNodes(dc, shard)))
-        .forEach(node -> copies[node]++);
-    return IntStream.of(pool()).map(node -> copies[node]).max().orElseThrow();
-  }
-
   /**
    * How long it lets a new cut wait. Hundreds of nodes that fetched at the same instant would stall
    * the log's followers, which also answer reads. A content team goes together, since a page waits

@@ -1,5 +1,6 @@
 package feedshift.core;
 
+import feedshift.runtime.Bulk;
 import feedshift.runtime.Method;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +220,8 @@ public final class LogApi {
       List<byte[]> shards,
       List<Place> nextStops,
       int replica,
-      FlowApi.@Nullable Pace pace) {
+      FlowApi.@Nullable Pace pace)
+      implements Bulk {
     public Changes(
         Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {
       this(reached, headers, shards, nextStops, replica, null);
@@ -227,6 +229,12 @@ public final class LogApi {
 
     public Changes at(FlowApi.Pace allowed) {
       return new Changes(reached, headers, shards, nextStops, replica, allowed);
+    }
+
+    /** A relay passes the pace on, but has no writes to leave room for. */
+    @Override
+    public boolean isSlicedBy(int node) {
+      return pace != null && pace.node() == node;
     }
 
     public long bytes() {

@@ -12,6 +12,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** Either end of a framed connection. Only its channel's thread uses it. */
@@ -27,6 +29,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final Runnable flush = this::flush;
   private boolean flushQueued;
   private boolean established;
+
+  /** How many of the outbox's first bytes are to leave in slices. */
+  private long slicedBytes;
 
   Connection(Transport transport, Channel channel) {
     this.transport = transport;
@@ -94,6 +99,45 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Sends a frame in slices. Later frames wait behind it, and the array is not copied. */
+  final void sendSliced(ByteWriter body, Trickle trickle) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    boolean isSlicing = slicedBytes > 0;
+    outbox.adopt(body.array(), body.size());
+    transport.traffic().count(Integer.BYTES + body.size());
+    slicedBytes = outbox.bytes();
+    if (!isSlicing) {
+      planSlice(trickle);
+    }
+  }
+
+  private void planSlice(Trickle trickle) {
+    transport
+        .threads()
+        .schedule(
+            channel.eventLoop(), trickle.reserve(System.nanoTime()), () -> writeSlice(trickle));
+  }
+
+  private void writeSlice(Trickle trickle) {
+    if (!channel.isOpen()) {
+      close();
+      return;
+    }
+    long count = Math.min(slicedBytes, Trickle.SLICE_BYTES);
+    slicedBytes -= count;
+    List<ByteBuf> slice = new ArrayList<>();
+    outbox.drainTo(slice::add, count);
+    slice.forEach(buffer -> channel.write(buffer, channel.voidPromise()));
+    if (slicedBytes > 0) {
+      channel.flush();
+      planSlice(trickle);
+    } else {
+      flush();
+    }
+  }
+
   void planFlush(Runnable task) {
     transport.threads().execute(channel.eventLoop(), task);
   }
@@ -138,6 +182,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private void flush() {
     flushQueued = false;
+    if (slicedBytes > 0) {
+      return;
+    }
     outbox.drainTo(buffer -> channel.write(buffer, channel.voidPromise()));
     channel.flush();
   }

@@ -2,6 +2,7 @@ package feedshift.host;
 
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.runtime.Bulk;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DamagedData;
@@ -200,7 +201,8 @@ final class IncomingConnection extends Connection {
     ByteWriter frame =
         refusal == null ? Frames.answer(callId, method, answer) : Frames.refusal(callId, refusal);
     boolean delayed = method.storeRead() && server.latency().isInjected();
-    if (!delayed && channel.eventLoop().inEventLoop()) {
+    boolean isSliced = answer instanceof Bulk bulk && bulk.isSlicedBy(transport.self());
+    if (!delayed && !isSliced && channel.eventLoop().inEventLoop()) {
       send(frame);
       return;
     }
@@ -209,7 +211,11 @@ final class IncomingConnection extends Connection {
     Runnable sending =
         () -> {
           detachedBytes.addAndGet(-body.size());
-          send(body);
+          if (isSliced) {
+            sendSliced(body, server.trickle());
+          } else {
+            send(body);
+          }
         };
     onThread(delayed ? () -> delay(sending) : sending);
   }

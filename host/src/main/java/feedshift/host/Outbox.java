@@ -2,6 +2,7 @@ package feedshift.host;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -25,6 +26,25 @@ final class Outbox {
     }
     last.writeIntLE(length).writeBytes(body, 0, length);
     bytes += needed;
+  }
+
+  /** Adds a frame without copying it. The caller must not use the array again. */
+  void adopt(byte[] body, int length) {
+    buffers.add(ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES).writeIntLE(length));
+    buffers.add(Unpooled.wrappedBuffer(body, 0, length));
+    bytes += Integer.BYTES + length;
+  }
+
+  /** Drains the first bytes, which must be there, even from the middle of a frame. */
+  void drainTo(Consumer<ByteBuf> sink, long count) {
+    bytes -= count;
+    for (long left = count; left > 0; ) {
+      ByteBuf first = buffers.getFirst();
+      ByteBuf part =
+          first.readableBytes() <= left ? buffers.remove() : first.readRetainedSlice((int) left);
+      left -= part.readableBytes();
+      sink.accept(part);
+    }
   }
 
   void drainTo(Consumer<ByteBuf> sink) {

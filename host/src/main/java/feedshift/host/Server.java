@@ -34,12 +34,14 @@ final class Server implements AutoCloseable {
   private final Map<Long, Channel> newestByLoop = new ConcurrentHashMap<>();
   private final List<EventLoop> threads;
   private final StoreLatency latency;
+  private final Trickle trickle;
   private final SequencedSet<Channel> greeting = new LinkedHashSet<>();
   private final AtomicLong backlog = new AtomicLong();
   private final long mostBacklog = Runtime.getRuntime().maxMemory() / 8;
 
   Server(Transport transport, int cores) {
     ClusterConfig.Node self = transport.layout().node(transport.self());
+    trickle = new Trickle(cores, System.nanoTime());
     latency = new StoreLatency(transport.layout().config(), self, transport.threads());
     threads =
         IntStream.range(0, threadCount(transport.layout(), self, cores))
@@ -101,6 +103,10 @@ final class Server implements AutoCloseable {
   /** Whether the answers that wait for all callers together have used up their memory. */
   boolean isBackedUp() {
     return backlog.get() > mostBacklog;
+  }
+
+  Trickle trickle() {
+    return trickle;
   }
 
   StoreLatency latency() {

@@ -52,6 +52,11 @@ final class JavaOptions implements Runnable {
       // The node sets the priority of its compiler threads once, as it starts.
       options.add("-XX:-UseDynamicNumberOfCompilerThreads");
     }
+    if (roles.contains(Role.ROW) || roles.contains(Role.LIST)) {
+      // It can take 20 s over one method of the fan-out, while all other hot code waits to be
+      // compiled. See journal/compiler-stalls.md.
+      options.add("-XX:-DoEscapeAnalysis");
+    }
     if (!isSmall && (heapMb >= LEAST_PAUSE_FREE_HEAP_MB || !roles.contains(Role.LIST))) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // A quiet node lets its heap fill, and then stalls in a move's first burst of work.

@@ -6,6 +6,13 @@ package feedshift.control;
  */
 final class VisibleTarget {
   private static final long STRAGGLER_MILLIS = 100;
+
+  /**
+   * A cluster with rarer cuts has larger ones, and a busy copy needs a few of their intervals.
+   * Reads that got ahead of it would wait there.
+   */
+  private static final long STRAGGLER_SLACKS = 6;
+
   private static final long SILENT_PATIENCE_MILLIS = 1000;
 
   /** A shard that is only slow gets longer, so that back-pressure can act first. */
@@ -27,7 +34,8 @@ final class VisibleTarget {
 
   /** The newest cut worth showing, which may be below the one that is visible already. */
   long pick() {
-    long overdue = times.newestAt(fleet.now() - STRAGGLER_MILLIS - fleet.slackMillis() / 2);
+    long overdue =
+        times.newestAt(fleet.now() - STRAGGLER_MILLIS - STRAGGLER_SLACKS * fleet.slackMillis());
     long target = ledger.newest().number();
     for (int number = 0; number < passedOver.length; number++) {
       Shard shard = ledger.shard(number);

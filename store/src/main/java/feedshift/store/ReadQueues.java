@@ -31,18 +31,20 @@ final class ReadQueues {
   private final Queue coldReads;
   private final Queue longReads;
   private final DistributionDataPoint readsFromMemory;
+  private final DistributionDataPoint waitsForCuts;
 
   ReadQueues(Host host) {
     this.host = host;
     Histogram times =
         Histogram.builder()
             .name("feedshift_store_read_seconds")
-            .help("How long reads took on this node: from memory, from the disk, or as long ones")
+            .help("How long reads took on this node: by the way that they took")
             .labelNames("way")
             .classicOnly()
             .classicExponentialUpperBounds(0.0005, 2, 9)
             .withoutExemplars()
             .register(host.metrics());
+    waitsForCuts = times.labelValues("cut");
     readsFromMemory = times.labelValues("memory");
     coldReads =
         new Queue(
@@ -66,6 +68,14 @@ final class ReadQueues {
     } catch (ColdRead _) {
       coldReads.add(() -> withinBudget(read, read, answer), answer);
     }
+  }
+
+  /** Times a read that has come before its cut. */
+  void timeWaitForCut(CompletableFuture<?> answer) {
+    long since = host.nanoTime();
+    var _ =
+        answer.whenComplete(
+            (_, _) -> waitsForCuts.observe(Unit.nanosToSeconds(host.nanoTime() - since)));
   }
 
   private <R> void withinBudget(

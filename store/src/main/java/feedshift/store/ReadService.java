@@ -85,6 +85,7 @@ final class ReadService {
           }
         };
     if (!attempt.getAsBoolean()) {
+      queues.timeWaitForCut(answer);
       loop.execute(() -> {
         if (waiting.size() >= MOST_WAITING) {
           answer.completeExceptionally(

@@ -15,7 +15,7 @@ final class ReadContext {
   /** Reads that wait for a cut or a retry. Each holds up to 16 KB. */
   private static final int MAX_PAUSED = 2048;
 
-  private static final int TURN_BITS = 20;
+  private static final int TURN_BITS = 23;
 
   final GatewayNode node;
   final Loop loop;
@@ -106,7 +106,7 @@ final class ReadContext {
   }
 
   /**
-   * Picks which copy a call tries first. The loop keeps to one for about 1 ms, so that the calls of
+   * Picks which copy a call tries first. The loop keeps to one for about 8 ms, so that the calls of
    * concurrent reads go to the same nodes and share packets. For much longer, two gateways that
    * meet at one node would overload it.
    */

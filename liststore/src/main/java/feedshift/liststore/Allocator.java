@@ -40,11 +40,6 @@ final class Allocator {
   /** What new pages are taken for. */
   Pages.Use use = Pages.Use.BUILD;
 
-  /**
-   * Cuts blocks one after another from long gaps, where a best fit would miss the cache for each.
-   */
-  boolean isSequential;
-
   private final Pages pages;
   private final int pageUnits;
   private final int mostUnits;
@@ -73,11 +68,11 @@ final class Allocator {
   /** A block of at least so many bytes, its tag included. Throws {@link Pages.Full}. */
   int take(int bytes) {
     int units = Math.max(LEAST_UNITS, Math.ceilDiv(bytes, 1 << pages.unitBits));
-    if (!isSequential && units <= RECYCLED_UNITS && !recycled[units].isEmpty()) {
+    if (units <= RECYCLED_UNITS && !recycled[units].isEmpty()) {
       recycledUnits -= units;
       return recycled[units].popInt();
     }
-    int fitting = classesWithGaps.nextSetBit(isSequential ? mostUnits + 1 : units);
+    int fitting = classesWithGaps.nextSetBit(units);
     int block = fitting < 0 ? openPage() : firstGaps[fitting];
     int rest = (fitting < 0 ? pageUnits : removeGap(block)) - units;
     if (rest < LEAST_UNITS) {

@@ -52,7 +52,6 @@ final class Appender {
   }
 
   void append(Batch batch, long version) {
-    long drafts = batch.drafts();
     int count;
     do {
       count = 0;
@@ -64,7 +63,7 @@ final class Appender {
       }
       touch(count);
       for (int i = 0; i < count; i++) {
-        add(indexes[i], hashes[i], added[i], drafts-- > 0, version);
+        add(indexes[i], hashes[i], added[i], version);
       }
     } while (count > 0);
   }
@@ -80,19 +79,25 @@ final class Appender {
     lines.touch();
   }
 
-  private void add(Index index, long hash, int block, boolean isDraft, long version) {
+  private void add(Index index, long hash, int block, long version) {
+    boolean isDraft = Drafts.isDraft(blocks, block);
     Table table = index.table;
-    int top = index.newest(hash, blocks.row(block), blocks.column(table, block));
+    long bucket = index.bucket(hash);
+    int at = index.find(bucket, hash, blocks.row(block), blocks.column(table, block));
+    int top = at < 0 ? 0 : (int) index.slot(bucket, at);
     int newest =
         top == 0 ? block : table.readByRow() ? addLink(index, block, top) : sum(table, block, top);
-    if (newest != block) {
+    if (isDraft && newest == block) {
+      newest = blocks.copy(block, Blocks.headBytes(table) + blocks.length(block));
+    } else if (!isDraft && newest != block) {
       blocks.free(block);
-    } else if (isDraft) {
-      newest = blocks.copy(block);
-      blocks.allocator.free(block);
     }
     blocks.stamp(newest, top, version);
-    index.put(hash, newest);
+    if (at < 0) {
+      index.put(hash, newest);
+    } else {
+      index.show(bucket, at, hash, newest);
+    }
   }
 
   private int sum(Table table, int block, int top) {

@@ -56,15 +56,24 @@ final class BlockWriter implements CellSink {
     flush(blocks.pieceBytes);
   }
 
+  /** What the block takes if it is short, or else 0. */
+  int shortBytes() {
+    return firstPiece == 0 ? Blocks.headBytes(table) + length() : 0;
+  }
+
+  /** Makes a short block in memory that the caller has. */
+  int finishAt(int block) {
+    blocks.begin(block, Blocks.SHORT, table, row, column, shortBytes());
+    blocks.pages.write(block, Blocks.headBytes(table), buffer.array(), 0, length());
+    return block;
+  }
+
   /** Returns the block. */
   int finish() {
-    int cellsLength = length();
     if (firstPiece == 0) {
-      int head = Blocks.headBytes(table);
-      int block = blocks.take(Blocks.SHORT, table, row, column, head + cellsLength);
-      blocks.pages.write(block, head, buffer.array(), 0, cellsLength);
-      return block;
+      return finishAt(blocks.allocator.take(shortBytes()));
     }
+    int cellsLength = length();
     for (int i = 0; i < offsets.size(); i++) {
       buffer.putInt(offsets.getInt(i));
       flush(blocks.pieceBytes);

@@ -66,7 +66,11 @@ final class Blocks {
 
   /** A block with no version and no pointers. Throws {@link Pages.Full}. */
   int take(int type, Table table, long row, long column, int bytes) {
-    int block = allocator.take(bytes);
+    return begin(allocator.take(bytes), type, table, row, column, bytes);
+  }
+
+  /** The same in memory that the caller has. */
+  int begin(int block, int type, Table table, long row, long column, int bytes) {
     pages.setShort(block, LENGTH, bytes - headBytes(table));
     pages.setLong(block, ROW, row);
     pages.setLong(block, VERSION_AND_KIND, (long) (table.id() << TYPE_BITS | type) << VERSION_BITS);
@@ -89,7 +93,10 @@ final class Blocks {
 
   /** An equal block elsewhere. */
   int copy(int block) {
-    int bytes = Math.min(allocator.bytes(block), allocator.mostBlockBytes());
+    return copy(block, Math.min(allocator.bytes(block), allocator.mostBlockBytes()));
+  }
+
+  int copy(int block, int bytes) {
     int copy = allocator.take(bytes);
     pages.copy(block, copy, Allocator.TAG_BYTES, bytes - Allocator.TAG_BYTES);
     return copy;

@@ -98,7 +98,10 @@ final class Index {
   }
 
   /** The key's slot, or the complement of the free one that it would take. */
-  private int find(long bucket, long hash, long row, long column) {
+  int find(long bucket, long hash, long row, long column) {
+    if (bucket == 0) {
+      return -1;
+    }
     for (int at = home(hash, bucket); ; at = at + 1 == slots(bucket) ? 0 : at + 1) {
       long slot = slot(bucket, at);
       if (slot == 0) {
@@ -114,7 +117,7 @@ final class Index {
   /** The key's newest block, or 0. The column of a table that is read by row is 0. */
   int newest(long hash, long row, long column) {
     long bucket = bucket(hash);
-    int at = bucket == 0 ? -1 : find(bucket, hash, row, column);
+    int at = find(bucket, hash, row, column);
     return at < 0 ? 0 : (int) slot(bucket, at);
   }
 
@@ -145,7 +148,7 @@ final class Index {
     long row = blocks.row(block);
     long column = blocks.column(table, block);
     long bucket = bucket(hash);
-    int at = bucket == 0 ? -1 : find(bucket, hash, row, column);
+    int at = find(bucket, hash, row, column);
     if (at < 0) {
       while (4 * used(bucket) >= 3 * slots(bucket)) {
         grow(hash, bucket);
@@ -154,6 +157,11 @@ final class Index {
       at = ~find(bucket, hash, row, column);
       pages.setInt((int) bucket, USED, used(bucket) + 1);
     }
+    show(bucket, at, hash, block);
+  }
+
+  /** The same for a key whose slot is known. */
+  void show(long bucket, int at, long hash, int block) {
     setSlot(bucket, at, hash << Integer.SIZE | Integer.toUnsignedLong(block));
   }
 

@@ -40,6 +40,8 @@ final class NodeCache {
   final LongAdder fileReads = new LongAdder();
   final LongAdder coldReads = new LongAdder();
 
+  final SpareMemory spare;
+
   private final LongAdder shortfalls = new LongAdder();
   private final long limit;
   private final List<CachePart> parts = new ArrayList<>();
@@ -47,6 +49,7 @@ final class NodeCache {
 
   private NodeCache(Host host) {
     limit = host.cacheBytes();
+    spare = new SpareMemory(host);
     count(host, "file_reads", "Reads of row files that the cache could not answer", fileReads);
     count(host, "cold_reads", "Those that were not in the page cache either", coldReads);
     count(
@@ -85,6 +88,11 @@ final class NodeCache {
     return parts.stream().mapToLong(value).sum();
   }
 
+  /** Gets memory ready for so many more bytes of parts, within the limit. */
+  void prepare(long bytes) {
+    spare.grow(bytes, limit - sum(part -> part.taken));
+  }
+
   long stamp() {
     return shrinking.tryOptimisticRead();
   }
@@ -120,6 +128,7 @@ final class NodeCache {
       return end == 0;
     }
     try {
+      spare.release(end - part.held);
       part.memory.resize(end);
       part.filler.fill(part.bytes, part.held, end, pacer);
       part.held = end;

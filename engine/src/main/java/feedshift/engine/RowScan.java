@@ -4,6 +4,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds rising rows of one table by passing over the others. When a good part of them is wanted,
@@ -13,9 +14,13 @@ final class RowScan {
   private final List<Cursor> cursors = new ArrayList<>();
   private final List<Cells> found = new ArrayList<>();
   private final WorkMeter meter;
+  private final Table table;
   private long lastRow = -1;
+  private long lastColumn = Long.MAX_VALUE;
+  private @Nullable CellSum sum;
 
   RowScan(Table table, List<? extends Run> runs, Pacer pacer) {
+    this.table = table;
     meter = new WorkMeter(pacer);
     runs.forEach(run -> cursors.add(new Cursor(run.cells(table))));
   }
@@ -27,6 +32,7 @@ final class RowScan {
   /** As {@link Snapshot#row}, for a row that it {@link #isBefore}. The cursors only go forward. */
   List<Cells> row(long row) {
     lastRow = row;
+    lastColumn = Long.MAX_VALUE;
     found.clear();
     for (Cursor cursor : cursors) {
       while (cursor.hasCell && cursor.row() < row) {
@@ -38,6 +44,29 @@ final class RowScan {
       }
     }
     return found;
+  }
+
+  boolean isBefore(long row, long column) {
+    return lastRow < row || (lastRow == row && lastColumn < column);
+  }
+
+  /** As {@link Snapshot#get}, for a key that it is before. */
+  @Nullable ByteReader get(long row, long column) {
+    lastRow = row;
+    lastColumn = column;
+    ByteReader value = null;
+    for (Cursor cursor : cursors) {
+      while (cursor.hasCell
+          && (cursor.row() < row || (cursor.row() == row && cursor.column() < column))) {
+        cursor.next();
+        meter.count(0);
+      }
+      if (cursor.hasCell && cursor.row() == row && cursor.column() == column) {
+        sum = sum == null ? new CellSum((Table.CellMerger) table.merger()) : sum;
+        value = value == null ? cursor.value() : sum.add(value, cursor.value());
+      }
+    }
+    return value;
   }
 
   /** Remembers whether it has ended, whoever moved it. */

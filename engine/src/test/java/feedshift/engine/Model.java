@@ -186,8 +186,24 @@ final class Model {
             LongStream.generate(() -> randomKey(random, 40)).limit(5))
         .filter(_ -> random.nextBoolean())
         .sorted()
-        .forEach(row -> checkRow(snapshot, table, row));
+        .forEach(row -> {
+          if (table.merger() instanceof Table.CellMerger && random.nextBoolean()) {
+            checkCellsInOrder(snapshot, table, row);
+          } else {
+            checkRow(snapshot, table, row);
+          }
+        });
     checkRow(snapshot, table, randomKey(random, 40));
+  }
+
+  private void checkCellsInOrder(Snapshot snapshot, Table table, long row) {
+    Map<Key, String> expected =
+        cells(table).subMap(new Key(row, 0), true, new Key(row, Long.MAX_VALUE), true);
+    LongStream.concat(expected.keySet().stream().mapToLong(Key::column), LongStream.of(0, 7))
+        .sorted()
+        .forEach(column ->
+            assertThat(text(snapshot.get(table, row, column)))
+                .isEqualTo(expected.get(new Key(row, column))));
   }
 
   private void checkRow(Snapshot snapshot, Table table, long row) {

@@ -63,7 +63,9 @@ final class StepPlanner {
       return manner(false, log, host.workers(), liveBuilders(behind, group), null);
     }
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
-    int builders = Math.min(isRead ? threads() : allThreads(), group.size());
+    // A builder waits for the disk a quarter of its time, so an idle machine gets one more.
+    int most = isRead ? threads() : allThreads() + (throttle.isHarmless() ? 1 : 0);
+    int builders = Math.min(most, group.size());
     if (node.role() == Role.LIST) {
       builders = Math.clamp(CacheBudget.sorting(host, true) / LEAST_BUILDER_BYTES, 1, builders);
     }
@@ -97,7 +99,8 @@ final class StepPlanner {
         isReplay ? limits.forReplay() : limits,
         room,
         copies.scratch(),
-        CacheBudget.sorting(host, isReplay) / Math.min(builders, host.cores()));
+        CacheBudget.sorting(host, isReplay)
+            / (isReplay ? builders : Math.min(builders, host.cores())));
   }
 
   /** Later rounds chase live traffic, and might never catch it at a low pace. */

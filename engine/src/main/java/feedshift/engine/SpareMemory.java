@@ -1,0 +1,62 @@
+package feedshift.engine;
+
+import feedshift.runtime.Host;
+import feedshift.runtime.Reservation;
+import java.util.ArrayDeque;
+
+/**
+ * Memory that is touched while a replay waits for the network, and given back just before the cache
+ * takes as much. On a virtual machine a first touch costs about 2 s a GB, and a touch of what was
+ * freed a moment ago a fortieth of that. Safe on any thread.
+ */
+final class SpareMemory {
+  static final long PIECE_BYTES = 16 << 20;
+
+  private final Host host;
+  private final ArrayDeque<Reservation> pieces = new ArrayDeque<>();
+  private long wanted;
+
+  SpareMemory(Host host) {
+    this.host = host;
+  }
+
+  /** Adds so many bytes, up to a total. */
+  void grow(long bytes, long mostBytes) {
+    for (long due = addWanted(bytes, mostBytes); due > 0; due--) {
+      Reservation piece = host.reserve(PIECE_BYTES);
+      piece.resize(PIECE_BYTES);
+      keep(piece);
+    }
+  }
+
+  /** Returns how many pieces that adds. */
+  private synchronized long addWanted(long bytes, long mostBytes) {
+    long before = wanted / PIECE_BYTES;
+    wanted = Math.max(wanted, Math.min(wanted + bytes, mostBytes));
+    return wanted / PIECE_BYTES - before;
+  }
+
+  private synchronized void keep(Reservation piece) {
+    pieces.add(piece);
+    trim();
+  }
+
+  synchronized void release(long bytes) {
+    wanted = Math.max(0, wanted - bytes);
+    trim();
+  }
+
+  void release() {
+    release(Long.MAX_VALUE);
+  }
+
+  synchronized long bytes() {
+    return PIECE_BYTES * pieces.size();
+  }
+
+  private void trim() {
+    while (bytes() > wanted) {
+      pieces.pop().close();
+    }
+  }
+}

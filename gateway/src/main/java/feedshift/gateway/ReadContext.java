@@ -17,6 +17,9 @@ final class ReadContext {
 
   private static final int TURN_BITS = 23;
 
+  /** Control's nodes are small, and are spared a whole gateway's calls for longer than 1 ms. */
+  private static final int CONTROL_TURN_BITS = 20;
+
   final GatewayNode node;
   final Loop loop;
   final VisibleCuts cuts;
@@ -42,7 +45,7 @@ final class ReadContext {
     shadows = new ShadowReads(node, loop);
     admission = new ReadAdmission(node.host(), loop);
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
-    cuts = new VisibleCuts(node, loop, timer, this::turn);
+    cuts = new VisibleCuts(node, loop, timer, () -> turn(CONTROL_TURN_BITS));
     ownWrites = new Replicas<>(node, loop, timer, LogApi.OWN_WRITES);
     feeds = new Replicas<>(node, loop, timer, Detour.FEED);
     gathers = new Replicas<>(node, loop, timer, Detour.GATHER);
@@ -111,6 +114,10 @@ final class ReadContext {
    * meet at one node would overload it.
    */
   int turn() {
-    return (int) ((node.host().nanoTime() >> TURN_BITS) + firstTurn) & ((1 << 20) - 1);
+    return turn(TURN_BITS);
+  }
+
+  private int turn(int bits) {
+    return (int) ((node.host().nanoTime() >> bits) + firstTurn) & ((1 << 20) - 1);
   }
 }

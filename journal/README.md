@@ -41,7 +41,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
-| [packed-changes](packed-changes.md) | changes are summed and packed, and relays keep several chunks in flight |
+| [packed-changes](packed-changes.md) | changes are summed and packed |
+| [relays](relays.md) | relays keep in step, and a long replay has one circle |
+| [pace](pace.md) | each node paces a move by its own processors and disk |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |

@@ -1,5 +1,7 @@
 # Fewer bytes for each change, and several chunks in flight
 
+Current for the bytes. The chunks in flight are replaced by [relays](relays.md).
+
 At full scale a backfill spent about 195 s fetching. Each row node took in about 17 GB over a link of
 130 MB/s, and wrote most of it to scratch files. So bytes are time, and the link was busy for only two thirds of it.
 

@@ -7,9 +7,10 @@
  *       {@link CacheBudget} divides the heap. The {@link Room} stops what does not fit, and a
  *       {@link ListForecast} tells control what is still to come.
  *   <li>Writing: the {@link Advancer} picks copies and a cut from the {@link CutHistory}, and the
- *       {@link StepPlanner} makes their {@link Step}. That fetches changes from the {@link
- *       LogClient} or the {@link Relays} into a {@link Spool} and a {@link PostCollector}, and
- *       appends one run to each copy. {@link Peers} says how it shares the log with other nodes.
+ *       {@link StepPlanner} makes their {@link Step}. Each {@link PartitionFetch} brings changes
+ *       from the {@link LogClient} or the {@link Relays} into a {@link Spool} and a {@link
+ *       PostCollector}, and appends one run to each copy. {@link Peers} says how it shares the log
+ *       with other nodes.
  *   <li>Reading: {@link ReadService} answers from the {@link OpenShards}, each a {@link Version} at
  *       the cut. Cold and long reads wait in the {@link ReadQueues}.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces

@@ -74,6 +74,14 @@ final class MigrateCommand {
     migration.throwIfIncomplete();
   }
 
+  @Command(
+      description = "Says how long a move would take, and whether it fits. It changes nothing.")
+  void plan(@Mixin Scope scope) throws InterruptedException {
+    Migration migration = scope.open();
+    migration.plan();
+    migration.throwIfIncomplete();
+  }
+
   @Command(description = "Checks disk, replicas and lag, then backfills, verifies and cuts over.")
   void start(
       @Mixin Wish wish,

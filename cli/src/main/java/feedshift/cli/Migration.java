@@ -86,6 +86,23 @@ final class Migration {
     System.err.println(dc + ": " + note);
   }
 
+  /** Prints what a move would take in each data center. */
+  void plan() throws InterruptedException {
+    String query =
+        areNamed
+            ? shards.stream()
+                .mapToObj(String::valueOf)
+                .collect(Collectors.joining(",", "?shards=", ""))
+            : "";
+    ObjectNode all = JsonMapper.shared().createObjectNode();
+    inEachDc((dc, dcGateways) -> all.set(dc.toString(), get(dcGateways, "/v1/admin/plan" + query)));
+    if (json) {
+      System.out.println(all);
+    } else {
+      all.forEach(plan -> System.out.print(PlanTable.of(plan)));
+    }
+  }
+
   /** Sets the limit in each data center, and prints the status. */
   void limit(int percent) throws InterruptedException {
     Map<Dc, MigrationStatus> statuses = new EnumMap<>(Dc.class);
@@ -127,18 +144,20 @@ final class Migration {
 
   Map<Dc, MigrationStatus> status() throws InterruptedException {
     Map<Dc, MigrationStatus> statuses = new EnumMap<>(Dc.class);
-    inEachDc((dc, dcGateways) ->
-        statuses.put(
-            dc,
-            dcGateways.get(
-                PATH,
-                answer -> {
-                  if (answer.status() != 200) {
-                    throw answer.refusal();
-                  }
-                  return MigrationStatus.of(answer.json(), shards);
-                })));
+    inEachDc(
+        (dc, dcGateways) -> statuses.put(dc, MigrationStatus.of(get(dcGateways, PATH), shards)));
     return statuses;
+  }
+
+  private static JsonNode get(Gateways dcGateways, String path) throws InterruptedException {
+    return dcGateways.get(
+        path,
+        answer -> {
+          if (answer.status() != 200) {
+            throw answer.refusal();
+          }
+          return answer.json();
+        });
   }
 
   /** Shows progress until the wait is over in every data center that still answers. */

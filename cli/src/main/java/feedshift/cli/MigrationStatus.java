@@ -137,9 +137,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .filter(shard -> shard.isWorking() || shard.relocating())
             .mapToDouble(Shard::progress)
             .average();
-    return replayed.isEmpty()
-        ? states
-        : states + " (" + (int) (100 * replayed.getAsDouble()) + "%)";
+    double left = json.path("seconds_left").asDouble(0);
+    return states
+        + (replayed.isEmpty() ? "" : " (" + (int) (100 * replayed.getAsDouble()) + "%)")
+        + (left == 0 ? "" : ", about " + PlanTable.duration(left) + " left");
   }
 
   /** What the starting shards are short of. */

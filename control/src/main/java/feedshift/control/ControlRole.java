@@ -12,6 +12,7 @@ import feedshift.core.DcApi;
 import feedshift.core.DcState;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
+import feedshift.core.PlanApi;
 import feedshift.core.Role;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
@@ -159,6 +160,7 @@ public final class ControlRole {
         });
     onLoop(ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report)));
     onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
+    onLoop(PlanApi.PLAN, (_, query, answer) -> answer.complete(leader().forecast(query)));
     onLoop(ControlApi.AUDIT, (_, query, answer) -> answer.complete(leader().audit(query)));
     onLoop(PeerApi.NEWEST_CUT, (_, _, answer) -> leader().newestCut(answer));
     onLoop(PeerApi.HOME_CUTS, this::homeCuts);

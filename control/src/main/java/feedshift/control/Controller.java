@@ -6,7 +6,6 @@ import feedshift.control.flow.FlowControl;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.Command;
-import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.ControlApi.Plan;
 import feedshift.core.ControlApi.ShardPlan;
 import feedshift.core.ControlApi.ShardStatus;
@@ -14,6 +13,7 @@ import feedshift.core.ControlApi.Status;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
+import feedshift.core.PlanApi;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.runtime.Refused;
@@ -41,6 +41,9 @@ final class Controller {
   private final Relocation relocation;
   private final RowStoreWatch watch = new RowStoreWatch();
   private final Trial trial;
+  private final Forecast forecast;
+  private final TimeLeft timeLeft = new TimeLeft();
+  private final StageLog stageLog;
   private final Brake brake;
   private final FlowControl flow;
   private final String[] waitsFor;
@@ -61,6 +64,8 @@ final class Controller {
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     target = new VisibleTarget(ledger, fleet, times);
+    forecast = new Forecast(layout, dc, fleet);
+    stageLog = new StageLog(ledger.shards(), now);
     trial = new Trial(fleet, layout.shards());
     brake = new Brake(ledger.probation());
     move = new Move(fleet, times, inspector, brake, trial);
@@ -106,7 +111,11 @@ final class Controller {
 
   /** Throws the reason, if a command cannot be taken. */
   void vet(Command command) {
-    for (int number : command.shards()) {
+    vet(command.shards());
+  }
+
+  private void vet(int[] shards) {
+    for (int number : shards) {
       if (number < 0 || number >= waitsFor.length) {
         throw new Refused(Refused.Reason.FAILED, "there is no shard " + number);
       }
@@ -249,7 +258,22 @@ final class Controller {
         ledger,
         number -> isBlocked[number],
         watch.farAboveListMicros(),
-        verdict == RowStoreWatch.Verdict.IDLE);
+        verdict == RowStoreWatch.Verdict.IDLE,
+        watch.callsPerSecond());
+    stageLog.endPeriod(ledger.shards(), number -> waitsFor[number], now);
+    boolean isKnown =
+        fleet.hasHeardAll() && IntStream.range(0, isBlocked.length).noneMatch(n -> isBlocked[n]);
+    timeLeft.endPeriod(
+        isKnown ? forecast.left(ledger.shards(), ledger).total() : 0, ledger.limitPercent());
+  }
+
+  PlanApi.Plan forecast(PlanApi.Query query, long now) {
+    refresh(now);
+    vet(query.shards());
+    if (!fleet.hasHeardAll()) {
+      throw new Refused(Refused.Reason.NOT_READY, "the store nodes have yet to report");
+    }
+    return forecast.plan(ledger, query.shards(), flow.listMemory());
   }
 
   /** Whether some shard that the row store serves has no readable copy among those given. */
@@ -305,7 +329,8 @@ final class Controller {
         shard.rowsAreRead(),
         paused,
         shard.check().wanted() ? shard.check().cut() : 0,
-        shard.check().wanted() ? 0 : shard.check().cut());
+        shard.check().wanted() ? 0 : shard.check().cut(),
+        fleet.nodes(number, shard.late()));
   }
 
   Status status(Cut visible, long now, long wallMillis) {
@@ -327,7 +352,8 @@ final class Controller {
         ledger.audit().latest(),
         wallMillis,
         listUsage(),
-        ledger.limitPercent());
+        ledger.limitPercent(),
+        timeLeft.seconds());
   }
 
   private ControlApi.ListUsage listUsage() {
@@ -382,26 +408,12 @@ final class Controller {
   private double progress(int number, Shard shard) {
     return switch (shard.phase()) {
       case IDLE, CLEARING, CHECKING -> 0;
-      case BACKFILLING -> replayed(number, Shard.ROWS & fleet.reachable(number));
-      case ROLLING_BACK -> replayed(number, Shard.LIST & fleet.all(number));
+      case BACKFILLING -> fleet.progress(number, Shard.ROWS & fleet.reachable(number)).getAverage();
+      case ROLLING_BACK -> fleet.progress(number, Shard.LIST & fleet.all(number)).getAverage();
       default -> {
         long newcomers = shard.holders() & Shard.ROWS & ~fleet.all(number);
-        yield newcomers == 0 ? 1 : replayed(number, newcomers);
+        yield newcomers == 0 ? 1 : fleet.progress(number, newcomers).getAverage();
       }
     };
-  }
-
-  private double replayed(int number, long copies) {
-    return Shard.each(copies)
-        .mapToDouble(copy -> replayed(fleet.report(number, copy)))
-        .average()
-        .orElse(0);
-  }
-
-  private static double replayed(@Nullable CopyReport report) {
-    if (report == null) {
-      return 0;
-    }
-    return report.appliedCut() >= 0 ? 1 : report.progress();
   }
 }

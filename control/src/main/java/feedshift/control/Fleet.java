@@ -8,9 +8,11 @@ import feedshift.core.Layout;
 import feedshift.core.ListBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -39,6 +41,7 @@ final class Fleet {
     long knownPlan = -1;
     long freeDisk = -1;
     long heapBytes;
+    int machineCores;
 
     Member(int node, long now) {
       this.node = node;
@@ -165,6 +168,7 @@ final class Fleet {
     member.heardAt = now;
     member.knownPlan = report.knownPlan();
     member.heapBytes = report.heapBytes();
+    member.machineCores = report.machineCores();
     member.freeDisk = report.freeDiskBytes();
     for (CopyReport copyReport : report.copies()) {
       for (Copy copy : copies[copyReport.shard()]) {
@@ -266,6 +270,21 @@ final class Fleet {
                 && copy.report.digest().length > 0);
   }
 
+  /** The copies that have yet to reach a cut, or have pinned it and are digesting. */
+  long digesting(int shard, long cut) {
+    return where(
+        shard,
+        copy -> copy.report != null && (copy.applied() < cut || copy.report.digestCut() == -cut));
+  }
+
+  /** How far some copies' replays are, each from 0 to 1. */
+  DoubleSummaryStatistics progress(int shard, long set) {
+    return among(shard, set)
+        .mapToDouble(
+            copy -> copy.report == null ? 0 : copy.applied() >= 0 ? 1 : copy.report.progress())
+        .summaryStatistics();
+  }
+
   /** The copies on some nodes. */
   long on(int shard, IntPredicate nodes) {
     return where(shard, copy -> nodes.test(copy.member.node));
@@ -285,6 +304,19 @@ final class Fleet {
   /** Whether each of a shard's list copies is on a dead node or being rebuilt. */
   boolean hasLostListCopies(int shard) {
     return (Shard.LIST & reachable(shard) & ~(reporting(shard) & ~built(shard))) == 0;
+  }
+
+  /** The cores of the machine of some nodes, if one of them has told. */
+  OptionalInt machineCores(IntPredicate nodes) {
+    return members.values().stream()
+        .filter(member -> member.machineCores > 0 && nodes.test(member.node))
+        .mapToInt(member -> member.machineCores)
+        .max();
+  }
+
+  /** The live data that a list copy's node has room for. */
+  long listRoom(int shard, int copy) {
+    return new ListBudget(copy(shard, copy).member.heapBytes).roomBytes();
   }
 
   long freeDisk(int shard, int copy) {

@@ -14,6 +14,7 @@ import feedshift.core.Dc;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
+import feedshift.core.PlanApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
@@ -202,6 +203,10 @@ final class Leader {
 
   private Status status(Cut visible) {
     return controller.status(visible, now(), host.wallMillis());
+  }
+
+  PlanApi.Plan forecast(PlanApi.Query query) {
+    return controller.forecast(query, now());
   }
 
   ControlApi.AuditPage audit(ControlApi.AuditQuery query) {

@@ -3,6 +3,8 @@ package feedshift.control;
 import feedshift.control.Shard.Check;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.stream.IntStream;
 
 /**
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
  * <pre>
  * IDLE          -> CHECKING      * start
  * CHECKING      -> BACKFILLING   {@link Preflight} passes; the row nodes become holders
+ * BACKFILLING   -> BACKFILLING   the fetch is nearly over; the cut to verify is named
  * BACKFILLING   -> VERIFYING     two row copies are live, and no other is worth waiting for
  * VERIFYING     -> READY         the digests agree
  * VERIFYING     -> FAILED        they do not
@@ -44,12 +47,16 @@ final class Move {
   /** Lets reads that began in the old epoch end before its copies are freed. */
   private static final long LINGER_MILLIS = 300;
 
+  /** Near the end of a replay's fetch, which is half of its progress. */
+  private static final double PROGRESS_TO_NAME_CUT = 0.35;
+
   private final Fleet fleet;
   private final CutTimes times;
   private final Verifier verifier;
   private final Preflight preflight;
   private final Brake brake;
   private final Trial trial;
+  private final BitSet namesCut = new BitSet();
   private long nextCut;
   private long visibleCut;
 
@@ -70,11 +77,40 @@ final class Move {
     preflight.beginRound(wished, lagMillis);
     nextCut = ledger.newest().number() + 1;
     visibleCut = visible;
+    chooseShardsToDigestEarly(wished);
     rollbackLacksRoom =
         IntStream.range(0, wished.length)
             .filter(number ->
                 wished[number].wish().goal() == Goal.LIST && wished[number].isOnRowStore())
             .anyMatch(number -> (Shard.LIST & fleet.lackingRoom(number)) != 0);
+  }
+
+  /**
+   * List nodes digest slowly, so they get their cut while the row copies are built. Those stop at
+   * it in their catch-up. Shards that replay together get the same cut, or their catch-ups would
+   * part.
+   */
+  private void chooseShardsToDigestEarly(Shard[] shards) {
+    namesCut.clear();
+    DoubleSummaryStatistics all = new DoubleSummaryStatistics();
+    for (int number = 0; number < shards.length; number++) {
+      Shard shard = shards[number];
+      if (shard.phase() == Phase.BACKFILLING
+          && !shard.wish().paused()
+          && shard.check().cut() == 0) {
+        DoubleSummaryStatistics copies =
+            fleet.progress(number, Shard.ROWS & shard.holders() & fleet.reporting(number));
+        if (copies.getCount() > 0
+            && copies.getMin() > 0
+            && (Shard.LIST & fleet.built(number)) != 0) {
+          namesCut.set(number);
+          all.combine(copies);
+        }
+      }
+    }
+    if (all.getAverage() < PROGRESS_TO_NAME_CUT) {
+      namesCut.clear();
+    }
   }
 
   /** Whether the shard's list copy could take over again at once. */
@@ -99,6 +135,10 @@ final class Move {
         || shard.phase() == Phase.ROLLING_BACK
         || isHeldOnRowStore) {
       return rollBack(number, shard);
+    }
+    long late = verifier.agreeingLate(number, shard, surelyLive(number, shard));
+    if (late != 0) {
+      return NextStep.to(shard.with(shard.check().withVerified(verified | late)));
     }
     if (shard.isHeldByPause()) {
       return NextStep.to(shard);
@@ -133,9 +173,12 @@ final class Move {
 
   private NextStep backfill(int number, Shard shard) {
     NextStep wait = verifier.awaitRows(number, shard);
-    return wait == null
-        ? NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)))
-        : new NextStep(shard, preflight.shortages(number, wait.waitsFor()), wait.isBlocked());
+    if (wait == null) {
+      Check check = shard.check();
+      return NextStep.to(shard.in(Phase.VERIFYING).with(check.wanted() ? check : check.at(0)));
+    }
+    Shard next = namesCut.get(number) ? shard.with(shard.check().at(nextCut + 1)) : shard;
+    return new NextStep(next, preflight.shortages(number, wait.waitsFor()), wait.isBlocked());
   }
 
   private NextStep cutOver(int number, Shard shard) {
@@ -261,8 +304,10 @@ final class Move {
     return shard.holders() & fleet.live(number) & fleet.following(number, shard.version());
   }
 
+  /** Whether a live copy needs a verification, since it has missed the last one for good. */
   private boolean hasUnverifiedCopy(int number, Shard shard) {
-    return (Shard.ROWS & surelyLive(number, shard) & ~shard.check().verified()) != 0;
+    long digesting = shard.late() & fleet.digesting(number, shard.check().cut());
+    return (Shard.ROWS & surelyLive(number, shard) & ~shard.check().verified() & ~digesting) != 0;
   }
 
   private boolean oldEpochIsOver(Shard shard) {

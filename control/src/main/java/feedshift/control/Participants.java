@@ -15,14 +15,15 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>A dead node is left out, and so is one that has no room to catch up.
  *   <li>Before a cutover, slow row copies are left out once the others can carry the load. They get
- *       a little time first, since a second verification would be work for copies that serve.
+ *       some time first, since the others would have half as many reads again.
  *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
  *       other.
  * </ul>
  */
 final class Participants {
   private static final long LEAST_PATIENCE_MILLIS = 3000;
-  private static final int REPLAY_TIME_PER_PATIENCE = 10;
+  private static final long USUAL_PATIENCE_MILLIS = 20_000;
+  private static final int REPLAY_TIME_PER_PATIENCE = 3;
 
   /** After this silence no list copy is expected, and any row copies that agree end the outage. */
   private static final long ABANDONED_MILLIS = 30_000;
@@ -41,9 +42,13 @@ final class Participants {
     }
 
     /** Whether the rest have had their part of the time that the first ones took. */
-    boolean isOver(long now, int divisor) {
-      return now >= enoughSince
-          && now - enoughSince >= Math.max(LEAST_PATIENCE_MILLIS, (enoughSince - began) / divisor);
+    boolean isOver(long now) {
+      long took = enoughSince - began;
+      long patience =
+          Math.max(
+              took / REPLAY_TIME_PER_PATIENCE,
+              Math.clamp(took, LEAST_PATIENCE_MILLIS, USUAL_PATIENCE_MILLIS));
+      return now >= enoughSince && now - enoughSince >= patience;
     }
   }
 
@@ -64,8 +69,10 @@ final class Participants {
 
   private void time(Map<Integer, Race> races, int number, boolean isOn, long done) {
     if (isOn) {
+      // Digests begin in the replay, so their race is as long as both.
+      Race replay = replays.get(number);
       races
-          .computeIfAbsent(number, _ -> new Race(fleet.now()))
+          .computeIfAbsent(number, _ -> new Race(replay == null ? fleet.now() : replay.began))
           .note(Long.bitCount(done) >= fleet.enough(number, Shard.ROWS), fleet.now());
     } else {
       races.remove(number);
@@ -105,15 +112,15 @@ final class Participants {
   private long prompt(int number, Shard shard, long rows) {
     // A shard that is held at ready verifies again for each latecomer, and must then wait for it.
     boolean isHurried = shard.wish().wantsRow() || (shard.check().verified() & Shard.ROWS) == 0;
-    if (isHurried && isOver(digests, number, 1)) {
+    if (isHurried && isOver(digests, number)) {
       return rows & digested(number, shard);
     }
-    return isOver(replays, number, REPLAY_TIME_PER_PATIENCE) ? live(number, shard) : rows;
+    return isOver(replays, number) ? live(number, shard) : rows;
   }
 
-  private boolean isOver(Map<Integer, Race> races, int number, int divisor) {
+  private boolean isOver(Map<Integer, Race> races, int number) {
     Race race = races.get(number);
-    return race != null && race.isOver(fleet.now(), divisor);
+    return race != null && race.isOver(fleet.now());
   }
 
   /**

@@ -52,14 +52,18 @@ final class RowStoreWatch {
   }
 
   Verdict endPeriod() {
-    list.endPeriod(false);
-    row.endPeriod(false);
+    list.endPeriod();
+    row.endPeriod();
     lightPeriods = list.recentCount() + row.recentCount() < LEAST_CALLS ? lightPeriods + 1 : 0;
     Verdict verdict = judge();
     rowCalls = 0;
     stalledRowCalls = 0;
     outcomes = Outcomes.NONE;
     return verdict;
+  }
+
+  double callsPerSecond() {
+    return list.recentCount() + row.recentCount();
   }
 
   /** A call that takes longer is much slower than the list store's were when last seen. */

@@ -160,6 +160,11 @@ public record Shard(
     return rowsAreRead() ? held & ROWS & ~check.verified() : 0;
   }
 
+  /** The row copies that the last verification passed without. */
+  long late() {
+    return check.passedCut() > 0 ? held & ROWS & ~check.verified() : 0;
+  }
+
   boolean rowsAreRead() {
     return isOnRowStore() || phase == Phase.ROLLING_BACK || phase == Phase.RETREATING;
   }

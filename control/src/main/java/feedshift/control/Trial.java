@@ -15,19 +15,27 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proves a shard's row copies with shadow reads before it cuts over. They get an eighth of its
- * reads as soon as they are live, which has their code compiled. The share rises to all once enough
- * of their nodes have no replay, cache fill or digest left, and those must then answer quickly.
+ * Proves a shard's row copies with shadow reads before it cuts over. A node gets an eighth of its
+ * reads once it has no replay, cache fill or digest left, which has its code compiled. The share
+ * rises to all once enough nodes are that far, and those must then answer quickly.
  *
  * <p>Nothing here is recorded, so a new leader has the copies proven again.
  */
 final class Trial {
-  /** The share doubles in each period, and the gateways take one more to hear of it. */
-  private static final int RAMP_PERIODS = 4;
+  /** Under a heavy load the compiler needs this long at each of three doublings of the share. */
+  private static final int STEP_PERIODS = (int) Brake.periodsIn(2000);
+
+  private static final int RAMP_PERIODS = 3 * STEP_PERIODS;
+
+  /** Even code that is not compiled keeps up with fewer, so the share doubles in each period. */
+  private static final int HEAVY_CALLS_PER_SECOND = 1000;
+
+  /** The gateways take this long to hear of the full share. */
+  private static final int NOTICE_PERIODS = 2;
 
   private static final long WINDOW_PERIODS = Brake.periodsIn(1500);
   static final double LEAST_SECONDS =
-      (RAMP_PERIODS + WINDOW_PERIODS) * BackgroundPace.PERIOD.toMillis() / 1e3;
+      (RAMP_PERIODS + NOTICE_PERIODS + WINDOW_PERIODS) * BackgroundPace.PERIOD.toMillis() / 1e3;
   private static final long PERIODS_TO_GIVE_UP = Brake.periodsIn(30_000);
 
   /** Shards that were sent back had passed a trial, so their next one is longer. */
@@ -57,6 +65,7 @@ final class Trial {
   private final int[] triedPeriods;
 
   private boolean isIdle;
+  private boolean areOthersComing;
 
   Trial(Fleet fleet, int shards) {
     this.fleet = fleet;
@@ -79,14 +88,24 @@ final class Trial {
    * @param slowMicros a shadow call that takes longer is slow
    * @param isIdle whether there are too few reads to load a store
    */
-  void endPeriod(Ledger ledger, IntPredicate isBlocked, long slowMicros, boolean isIdle) {
+  void endPeriod(
+      Ledger ledger,
+      IntPredicate isBlocked,
+      long slowMicros,
+      boolean isIdle,
+      double callsPerSecond) {
     this.isIdle = isIdle;
     busy.clear();
+    areOthersComing = false;
     for (int number = 0; number < loadedPeriods.length; number++) {
       Shard shard = ledger.shard(number);
       for (int row : fleet.nodes(number, shard.holders() & Shard.ROWS)) {
         node(row);
       }
+      areOthersComing |=
+          (shard.phase() == Phase.BACKFILLING || shard.phase() == Phase.VERIFYING)
+              && !shard.wish().paused()
+              && !isBlocked.test(number);
       for (int row : fleet.nodes(number, working(number, shard, isBlocked.test(number)))) {
         busy.set(row);
       }
@@ -100,9 +119,17 @@ final class Trial {
               && !shard.wish().paused()
               && Long.bitCount(liveRows(number, shard) & ~busyCopies(number))
                   >= Verifier.LEAST_ROW_COPIES;
-      loadedPeriods[number] = isLoaded ? loadedPeriods[number] + 1 : 0;
+      boolean skipsAStep =
+          callsPerSecond < HEAVY_CALLS_PER_SECOND && loadedPeriods[number] < RAMP_PERIODS;
+      loadedPeriods[number] =
+          !isLoaded
+              ? 0
+              : skipsAStep
+                  ? Math.min(RAMP_PERIODS, loadedPeriods[number] + STEP_PERIODS)
+                  : loadedPeriods[number] + 1;
       boolean isDue = shard.phase() == Phase.READY && shard.wish().wantsRow();
-      triedPeriods[number] = isDue ? triedPeriods[number] + (isLoaded ? 1 : 0) : 0;
+      triedPeriods[number] =
+          isDue ? triedPeriods[number] + (isLoaded && !areOthersComing ? 1 : 0) : 0;
     }
   }
 
@@ -115,7 +142,7 @@ final class Trial {
     boolean willDigest =
         !isBlocked && (shard.phase() == Phase.BACKFILLING || shard.check().wanted());
     long done = willDigest ? fleet.digested(number, shard.check().cut()) : fleet.built(number);
-    return rows & ~done;
+    return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
   private static void weigh(Node node, boolean isBusy, int lastQuickBucket) {
@@ -147,10 +174,15 @@ final class Trial {
     if (Long.bitCount(copies & ~stillBusy) < needed) {
       return "cutover waits for the replays and digests on " + fleet.names(number, stillBusy);
     }
-    if (loadedPeriods[number] < RAMP_PERIODS + WINDOW_PERIODS + retreats * PERIODS_PER_RETREAT) {
+    if (loadedPeriods[number]
+        < RAMP_PERIODS + NOTICE_PERIODS - 1 + WINDOW_PERIODS + retreats * PERIODS_PER_RETREAT) {
       return retreats == 0
           ? "trying the row copies with shadow reads"
           : "trying the row copies again with shadow reads, since shards were sent back";
+    }
+    // A page that needs both stores is slower than with either, and their digests would go on.
+    if (areOthersComing) {
+      return "cutover waits for the other shards to be verified";
     }
     long unfit = copies & ~fitCopies(number);
     return Long.bitCount(copies & ~unfit) >= needed
@@ -174,12 +206,13 @@ final class Trial {
       return null;
     }
     long avoided = avoided(number, shard, live);
-    long shadowed = shard.isOnRowStore() ? avoided | (live & shard.barred()) : live;
+    long shadowed =
+        (shard.isOnRowStore() ? avoided | (live & shard.barred()) : live) & ~busyCopies(number);
     int eighths =
         shard.isOnRowStore()
-            ? ((shadowed & busyCopies(number)) == 0 ? 8 : 1)
-            : 1 << Math.min(loadedPeriods[number], RAMP_PERIODS - 1);
-    return shadowed == 0
+            ? 8
+            : 1 << (Math.min(loadedPeriods[number], RAMP_PERIODS) / STEP_PERIODS);
+    return (shadowed | avoided) == 0
         ? null
         : new Shadowing(fleet.nodes(number, shadowed), eighths, fleet.nodes(number, avoided));
   }

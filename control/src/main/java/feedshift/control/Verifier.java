@@ -5,6 +5,8 @@ import feedshift.control.Shard.Phase;
 import feedshift.core.ControlApi.CopyReport;
 import feedshift.core.StoreApi;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -24,6 +26,9 @@ final class Verifier {
   private final Fleet fleet;
   private final Inspector inspector;
   private final Participants participants;
+
+  /** By shard, a report with the digest that last passed. A new leader verifies again instead. */
+  private final Map<Integer, CopyReport> passed = new HashMap<>();
 
   Verifier(Fleet fleet, Inspector inspector) {
     this.fleet = fleet;
@@ -99,6 +104,20 @@ final class Verifier {
         : judge(number, shard, copies, digests);
   }
 
+  /** Those of some late copies whose digest is the one that passed without them. */
+  long agreeingLate(int number, Shard shard, long copies) {
+    CopyReport common = passed.get(number);
+    if (common == null || common.digestCut() != shard.check().passedCut()) {
+      return 0;
+    }
+    return Shard.each(copies & shard.late() & fleet.digested(number, common.digestCut()))
+        .filter(copy ->
+            Arrays.equals(
+                Objects.requireNonNull(fleet.report(number, copy)).digest(), common.digest()))
+        .mapToLong(copy -> 1L << copy)
+        .sum();
+  }
+
   private NextStep judge(
       int number, Shard shard, long copies, NavigableMap<Integer, CopyReport> digests) {
     CopyReport common = digests.firstEntry().getValue();
@@ -111,9 +130,10 @@ final class Verifier {
     long odd = copies & ~agreed;
     if (odd == 0) {
       int verified = shard.check().verified() | Shard.recorded(agreed);
-      Shard passed =
+      passed.put(number, common);
+      Shard agreeing =
           shard.with(new Check(false, shard.check().cut(), verified, common.entries(), ""));
-      return NextStep.to(shard.isOnRowStore() ? passed : passed.in(Phase.READY));
+      return NextStep.to(shard.isOnRowStore() ? agreeing : agreeing.in(Phase.READY));
     }
     int oddCopy = Long.numberOfTrailingZeros(odd);
     long cut = shard.check().cut();

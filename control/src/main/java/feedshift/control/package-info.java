@@ -14,6 +14,7 @@
  *       transition. {@link Preflight}, {@link feedshift.control.flow.FlowControl}, {@link
  *       Verifier}, {@link Trial} and {@link Brake} guard it, and {@link Participants} says which
  *       copies it waits for.
+ *   <li>Planning: the {@link Forecast} models the work that is left, and {@link TimeLeft} times it.
  *   <li>Placement: the {@link Balancer} chooses a shard's {@link Seats}, and {@link Relocation}
  *       brings its copies there.
  * </ul>

@@ -19,7 +19,11 @@ final class FakeStore {
   private static final long REPLAY_MILLIS = 1000;
 
   private static final class Copy {
-    long builtAt;
+    /** The replay that is left, in milliseconds at full pace. */
+    double unbuilt = Double.NaN;
+
+    double undigested;
+    long stopsAt;
     long applied = -1;
     long digestCut;
     long[] digest = {};
@@ -34,6 +38,11 @@ final class FakeStore {
   long heapBytes = Long.MAX_VALUE;
   long replayMillis = REPLAY_MILLIS;
   boolean holdsDigests;
+  int digests;
+  double pace = 1;
+
+  /** What one digest takes. They run in turn. */
+  long digestMillis;
 
   /** The shard whose copy does not fit, or -1. */
   int lackingShard = -1;
@@ -45,6 +54,7 @@ final class FakeStore {
   private final TreeMap<Integer, Copy> copies = new TreeMap<>();
   private Plan plan = new Plan(-1, List.of());
   private long knownCut = -1;
+  private long obeyedAt;
 
   FakeStore(int node) {
     this(node, node == Layouts.LIST);
@@ -67,7 +77,9 @@ final class FakeStore {
         .values()
         .forEach(copy -> {
           copy.applied = -1;
-          copy.builtAt = now + replayMillis;
+          copy.stopsAt = 0;
+          copy.unbuilt = replayMillis;
+          obeyedAt = now;
         });
   }
 
@@ -91,8 +103,8 @@ final class FakeStore {
             new CopyReport(
                 shard,
                 shard == lackingShard ? -1 : copy.applied,
-                0.5,
-                holdsDigests ? 0 : copy.digestCut,
+                1 - copy.unbuilt / replayMillis,
+                holdsDigests || copy.undigested > 0 ? -copy.digestCut : copy.digestCut,
                 copy.digest,
                 77,
                 copyBytes,
@@ -100,7 +112,7 @@ final class FakeStore {
                 new byte[] {(byte) sources, (byte) sources},
                 shard == lackingShard ? "memory is short" : "",
                 expectedBytes)));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null);
+    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null, 0);
   }
 
   void obey(StoreOrders orders, long now) {
@@ -112,6 +124,12 @@ final class FakeStore {
       assertThat(orders.cuts().getFirst().number()).isEqualTo(last - orders.cuts().size() + 1);
       knownCut = Math.max(knownCut, last);
     }
+    double work = (now - obeyedAt) * pace;
+    obeyedAt = now;
+    copies.values().stream()
+        .filter(copy -> copy.undigested > 0)
+        .findFirst()
+        .ifPresent(copy -> copy.undigested -= work);
     for (int shard = 0; shard < plan.shards().size(); shard++) {
       ShardPlan wanted = plan.shards().get(shard);
       if (Arrays.stream(wanted.holders()).noneMatch(holder -> holder == node)) {
@@ -119,20 +137,30 @@ final class FakeStore {
         continue;
       }
       Copy copy = copies.computeIfAbsent(shard, _ -> new Copy());
-      copy.vouched |= copy.digest.length > 0 && copy.digestCut == wanted.passedCut();
-      if (copy.builtAt == 0 || wanted.paused()) {
-        copy.builtAt = now + replayMillis;
+      long digestCut = wanted.digestCutOf(node);
+      copy.vouched |=
+          copy.digest.length > 0
+              && copy.digestCut == wanted.passedCut()
+              && digestCut != copy.digestCut;
+      if (digestCut > knownCut - 2 && !Double.isNaN(copy.unbuilt)) {
+        copy.stopsAt = digestCut;
       }
-      if (copy.applied >= 0 || now >= copy.builtAt) {
-        advance(copy, wanted.verifyCut());
+      copy.unbuilt =
+          Double.isNaN(copy.unbuilt) || wanted.paused()
+              ? replayMillis
+              : Math.max(0, copy.unbuilt - work);
+      if (copy.applied >= 0 || copy.unbuilt == 0) {
+        advance(copy, digestCut);
       }
     }
   }
 
   private void advance(Copy copy, long verifyCut) {
     if (verifyCut > 0 && verifyCut <= knownCut && copy.digestCut != verifyCut) {
-      boolean held = copy.applied >= 0 && copy.applied < verifyCut;
+      boolean held = copy.applied < verifyCut && (copy.applied >= 0 || copy.stopsAt == verifyCut);
       copy.digestCut = verifyCut;
+      copy.undigested = digestMillis;
+      digests++;
       copy.digest = held ? new long[] {verifyCut, copy.damaged ? 1 : 0} : new long[0];
     }
     copy.applied = knownCut;

@@ -315,7 +315,7 @@ class MoveTest {
     bench.frozen.add(ROW_C);
     bench.command(Action.START);
     assertThat(bench.runUntil(ShardState.READY)).isLessThan(4000);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3500);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(8500);
     bench.frozen.clear();
     bench.runUntil(() -> bench.ledger.shard(0).check().verified() == 0b1111);
   }
@@ -332,7 +332,10 @@ class MoveTest {
 
   @Test
   void copyThatRestartsDuringVerificationGetsANewCut() {
-    Bench verifying = benchIn(ShardState.VERIFYING);
+    Bench verifying = new Bench();
+    verifying.store(LIST).holdsDigests = true;
+    verifying.command(Action.START, false);
+    verifying.runUntil(ShardState.VERIFYING);
     verifying.runUntil(() -> verifying.ledger.shard(0).check().cut() > 0);
     verifying.restart(LIST);
     assertThat(verifying.runUntil(ShardState.READY)).isGreaterThan(1000);

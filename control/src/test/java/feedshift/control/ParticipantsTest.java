@@ -21,9 +21,45 @@ class ParticipantsTest {
   void aSlowReplayDoesNotHoldTheMoveAndIsNotReadUntilVerified() {
     bench.store(ROW_C).replayMillis = SLOW_MILLIS;
     bench.command(Action.START);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(SLOW_MILLIS / 2);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(12_500);
     assertThat(bench.controller.plan().shards().getFirst().barred()).containsExactly(ROW_C);
     bench.runUntil(() -> bench.shard(0).live().length == 4);
+  }
+
+  @Test
+  void aLongMoveIsDigestedOnceThoughACopyIsLate() {
+    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).replayMillis = 30_000);
+    bench.store(ROW_C).replayMillis = 80_000;
+    bench.store(LIST).digestMillis = 1500;
+    bench.command(Action.START);
+    assertThat(bench.runUntil(() -> bench.allAre(ShardState.READY), 60_000))
+        .isBetween(50_000L, 51_000L);
+    bench.runUntil(
+        () -> bench.shard(0).live().length == 4 && bench.allAre(ShardState.MOVED), 40_000);
+    assertThat(bench.ledger.shard(0).check().verified()).isEqualTo(0b1111);
+    assertThat(bench.stores.values()).allMatch(store -> store.digests == Layouts.SHARDS);
+  }
+
+  @Test
+  void aLateCopyThatDiffersIsNeverRead() {
+    bench.store(ROW_C).replayMillis = SLOW_MILLIS;
+    bench.command(Action.START);
+    bench.store(ROW_C).damage(0);
+    bench.runUntil(ShardState.MOVED);
+    bench.runUntil(() -> {
+      assertThat(bench.shard(0).live()).doesNotContain(ROW_C);
+      return bench.shard(0).mismatch().contains("row-7");
+    });
+  }
+
+  @Test
+  void aNewLeaderVerifiesALateCopyAfresh() {
+    bench.store(ROW_C).replayMillis = SLOW_MILLIS;
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.controller = bench.newLeader();
+    bench.runUntil(() -> bench.shard(0).live().length == 4);
+    assertThat(bench.store(ROW_A).digests).isEqualTo(2 * Layouts.SHARDS);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,8 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TrialTest {
   private final Bench bench = new Bench();
 
-  @Test
-  void theShareIsSmallDuringAHoldAndRisesBeforeTheCutover() {
+  @ParameterizedTest
+  @CsvSource({"20, 2500", "100, 7750"})
+  void theShareIsSmallDuringAHoldAndRisesBeforeTheCutover(int callsPerStep, long millis) {
+    bench.callsPerStep = callsPerStep;
     hold();
     bench.run(5000);
     assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B, ROW_C);
@@ -40,7 +43,7 @@ class TrialTest {
           return bench.shardsOnRowStore() > 0;
         });
     assertThat(eighths).containsExactly(1, 2, 4, 8);
-    assertThat(took).isBetween(2000L, 3000L);
+    assertThat(took).isBetween(millis - 500, millis + 500);
     bench.runUntil(ShardState.MOVED);
     assertThat(bench.shard(0).shadowing()).isNull();
   }
@@ -49,9 +52,9 @@ class TrialTest {
   void theTrialRunsWhileTheListCopyIsStillDigested() {
     bench.store(LIST).holdsDigests = true;
     bench.command(Action.START);
-    bench.run(6000);
+    bench.run(11_000);
     bench.store(LIST).holdsDigests = false;
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(400);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(600);
   }
 
   @ParameterizedTest
@@ -115,21 +118,29 @@ class TrialTest {
     bench.command(Action.START);
     bench.runUntil(ShardState.READY);
     assertThat(shadowing().avoided()).containsExactly(ROW_C);
-    assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B, ROW_C);
+    assertThat(shadowing().nodes()).containsExactly(ROW_A, ROW_B);
   }
 
   @Test
   void noShardCutsOverOntoNodesThatStillDigestAnother() {
     bench.commands(new Command(Action.START, new int[] {0}, false, true, "test", 0));
     bench.runUntil(() -> bench.shard(0).state() == ShardState.READY);
+    List.of(ROW_B, ROW_C).forEach(node -> bench.store(node).holdsDigests = true);
     bench.command(Action.START);
     bench.runUntil(() -> bench.shard(1).state() == ShardState.VERIFYING);
-    List.of(ROW_B, ROW_C).forEach(node -> bench.store(node).holdsDigests = true);
     bench.command(Action.CUTOVER);
     bench.run(40_000);
     assertThat(bench.shard(0).detail()).contains("digests on row-6, row-7");
     List.of(ROW_B, ROW_C).forEach(node -> bench.store(node).holdsDigests = false);
-    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(2000L, 3500L);
+    assertThat(bench.runUntil(ShardState.MOVED)).isBetween(7000L, 8500L);
+  }
+
+  @Test
+  void theShardsCutOverTogether() {
+    bench.store(LIST).digestMillis = 3000;
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0);
+    assertThat(bench.shardsOnRowStore()).isEqualTo(Layouts.SHARDS);
   }
 
   @Test
@@ -139,7 +150,7 @@ class TrialTest {
     bench.rowCallMicros = 100_000;
     hold();
     bench.command(Action.CUTOVER);
-    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3500);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(8500);
   }
 
   @Test
@@ -154,7 +165,7 @@ class TrialTest {
           bench.rowCallMicros = 2000 + random.nextInt(2000, 50_000);
           return bench.allAre(ShardState.MOVED);
         });
-    assertThat(took).isLessThan(3500);
+    assertThat(took).isLessThan(8500);
     bench.run(20_000);
     assertThat(bench.ledger.newest().epochs()).containsOnly(2);
   }

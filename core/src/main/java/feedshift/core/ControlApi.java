@@ -73,6 +73,7 @@ public final class ControlApi {
    * @param heapBytes the most heap that it may use; for a list node, all of its {@link ListBudget}
    * @param lineage the history that its copies are of; see {@link DcState#requireLineage}
    * @param pace what has lately held its background work back the most
+   * @param machineCores those of its machine, which other nodes may share, or 0
    */
   public record StoreReport(
       long knownCut,
@@ -81,14 +82,16 @@ public final class ControlApi {
       long freeDiskBytes,
       long heapBytes,
       long lineage,
-      FlowApi.@Nullable Pace pace) {}
+      FlowApi.@Nullable Pace pace,
+      int machineCores) {}
 
   /**
    * One copy of a shard.
    *
    * @param appliedCut the newest cut that it can serve, or -1 while it replays
    * @param progress how much of its replay is done, from 0 to 1
-   * @param digestCut the plan's {@code verifyCut} once the copy has dealt with it, else 0
+   * @param digestCut the plan's {@code verifyCut} once the copy has dealt with it, its negative
+   *     while the digest is under way, and else 0
    * @param digest its content's digest at that cut; empty if it did not hold that cut
    * @param entries its home-feed entries, counted with the digest
    * @param bytes a row copy's memory and disk, or a list copy's live data
@@ -145,6 +148,7 @@ public final class ControlApi {
    * @param paused row copies that are still replaying make no progress
    * @param verifyCut if above 0, every copy pins this cut and reports its digest
    * @param passedCut if above 0, the verification at this cut has passed the copies that remain
+   * @param late the holders that it went without, which may still digest that cut
    */
   public record ShardPlan(
       int[] holders,
@@ -152,7 +156,28 @@ public final class ControlApi {
       boolean rowsAreRead,
       boolean paused,
       long verifyCut,
-      long passedCut) {}
+      long passedCut,
+      int[] late) {
+    public ShardPlan(
+        int[] holders,
+        int[] barred,
+        boolean rowsAreRead,
+        boolean paused,
+        long verifyCut,
+        long passedCut) {
+      this(holders, barred, rowsAreRead, paused, verifyCut, passedCut, new int[0]);
+    }
+
+    /** The cut that a node's copy is to stop at and digest, or 0. */
+    public long digestCutOf(int node) {
+      for (int one : late) {
+        if (one == node) {
+          return passedCut;
+        }
+      }
+      return verifyCut;
+    }
+  }
 
   /** A gateway reports its latencies and gets the state of the data center. */
   public static final Method<GatewayReport, Status> STATUS =
@@ -358,6 +383,7 @@ public final class ControlApi {
    * @param wallMillis the leader's clock, or 0 from a release that does not tell it
    * @param lists null from a release that does not tell it
    * @param limitPercent the operator's limit on the pace, or 0 from a release that has none
+   * @param secondsLeft until the shards that are under way come to rest, or 0 if that is not known
    */
   public record Status(
       long version,
@@ -374,7 +400,8 @@ public final class ControlApi {
       List<AuditEntry> audit,
       long wallMillis,
       @Nullable ListUsage lists,
-      int limitPercent) {}
+      int limitPercent,
+      double secondsLeft) {}
 
   /**
    * How full the fullest list node is, as a share of its room.

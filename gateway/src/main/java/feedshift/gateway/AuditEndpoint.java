@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.AuditPage;
 import feedshift.core.ControlApi.AuditQuery;
@@ -16,7 +17,8 @@ record AuditEndpoint(GatewayNode node, Loop loop) {
 
   void page(Exchange exchange, Parameters parameters) {
     node.status()
-        .audit(
+        .ask(
+            ControlApi.AUDIT,
             new AuditQuery(
                 parameters.integer("before", 0, Long.MAX_VALUE, -1),
                 (int) parameters.integer("limit", 1, MAX_LIMIT, USUAL_LIMIT)),

@@ -204,6 +204,13 @@ public final class Gateway {
         "/v1/admin/migration/limit",
         Kind.ADMIN,
         call -> migration.limit(call.exchange, Access.sender(call.token, call.exchange.request())));
+    PlanEndpoint plan = new PlanEndpoint(node, loop);
+    add(
+        "GET",
+        "/v1/admin/plan",
+        Kind.ADMIN,
+        PlanEndpoint.PARAMETERS,
+        call -> plan.plan(call.exchange, call.parameters));
     AuditEndpoint audit = new AuditEndpoint(node, loop);
     add(
         "GET",

@@ -169,6 +169,9 @@ final class MigrationEndpoint {
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
     json.name("pace").decimal(status.pace()).name("pace_held_by").string(status.paceHeldBy());
     json.name("limit_percent").number(status.limitPercent() > 0 ? status.limitPercent() : 100);
+    if (status.secondsLeft() > 0) {
+      json.name("seconds_left").decimal(status.secondsLeft());
+    }
     json.name("lag_ms").number(status.lagMillis());
     json.name("visible_cut").number(status.visible().number());
     json.name("visible_events").number(status.visible().events());

@@ -1,8 +1,6 @@
 package feedshift.gateway;
 
 import feedshift.core.ControlApi;
-import feedshift.core.ControlApi.AuditPage;
-import feedshift.core.ControlApi.AuditQuery;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Dc;
 import feedshift.core.FlowApi;
@@ -114,16 +112,20 @@ final class StatusBoard {
             refusal -> caller.execute(() -> onDone.accept(refusal))));
   }
 
-  /** Reads a page of the audit trail, and calls back on the caller's loop. */
-  void audit(
-      AuditQuery query, Loop caller, Consumer<AuditPage> onPage, Consumer<Refused> onRefusal) {
+  /** Asks the leader something that changes nothing, and calls back on the caller's loop. */
+  <Q, R> void ask(
+      Method<Q, R> method,
+      Q query,
+      Loop caller,
+      Consumer<R> onAnswer,
+      Consumer<Refused> onRefusal) {
     loop.execute(() ->
         callLeader(
-            ControlApi.AUDIT,
+            method,
             query,
             COMMAND_TIMEOUT,
             host.nanoTime() + STATUS_PATIENCE.toNanos(),
-            page -> caller.execute(() -> onPage.accept(page)),
+            answer -> caller.execute(() -> onAnswer.accept(answer)),
             refusal -> caller.execute(() -> onRefusal.accept(refusal))));
   }
 

@@ -149,6 +149,18 @@ class AdminTest {
   }
 
   @Test
+  void aPlanIsAskedOfControlAndGivesNoCommand() {
+    var plan = sim.get("/v1/admin/plan?shards=1,3").json();
+    assertThat(plan.get("shards").toString()).isEqualTo("[1,3]");
+    assertThat(plan.get("seconds").asDouble()).isEqualTo(15);
+    assertThat(plan.at("/peaks/0/resource").asString()).isEqualTo("memory");
+    assertThat(cluster.commands).isEmpty();
+    for (String shards : new String[] {"4", "", "1,", "-1", "one", "99999999999"}) {
+      assertThat(sim.get("/v1/admin/plan?shards=" + shards).status()).isEqualTo(400);
+    }
+  }
+
+  @Test
   void anAuditEntryShowsItsFlags() {
     var start =
         new ControlApi.Command(

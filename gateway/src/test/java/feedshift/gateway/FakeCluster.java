@@ -10,6 +10,7 @@ import feedshift.core.FlowApi;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Outcome;
 import feedshift.core.NodeApi;
+import feedshift.core.PlanApi;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
@@ -96,6 +97,15 @@ final class FakeCluster {
   void serveOn(Host host) {
     int node = host.node();
     serve(host, ControlApi.VISIBLE, query -> visible(node, query));
+    serve(
+        host,
+        PlanApi.PLAN,
+        query ->
+            new PlanApi.Plan(
+                query.shards(),
+                new PlanApi.Stages(5, 4, 3, 2, 1),
+                List.of(new PlanApi.Peak(Fixtures.LIST, 7, 9)),
+                -1));
     serve(host, ControlApi.STATUS, _ -> status(node));
     serve(
         host,
@@ -205,7 +215,8 @@ final class FakeCluster {
         List.of(),
         0,
         null,
-        100);
+        100,
+        0);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -208,7 +208,7 @@ class RefillTest {
     var raise =
         new ControlApi.VisibleQuery(
             0, new Cut(5_000_000, first.positions(), first.epochs()), other);
-    var report = new ControlApi.StoreReport(-1, -1, List.of(), 0, 0, other, null);
+    var report = new ControlApi.StoreReport(-1, -1, List.of(), 0, 0, other, null, 0);
 
     assertThat(
             List.<ThrowingCallable>of(

@@ -2,7 +2,10 @@ package feedshift.store;
 
 import feedshift.core.Cut;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,7 @@ final class CutHistory {
 
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final ArrayDeque<Raise> raises = new ArrayDeque<>();
+  private final Map<Integer, Cut> toVerify = new HashMap<>();
   private long visible;
   private long oldestReadable;
 
@@ -30,6 +34,18 @@ final class CutHistory {
       oldestReadable = raises.removeFirst().cut();
     }
     cuts.headMap(Math.min(oldestReadable, newestNumber())).clear();
+  }
+
+  /** Keeps the cut that a shard is to digest, or none for 0. A replay may reach it much later. */
+  void keepToVerify(int shard, long number) {
+    toVerify.compute(
+        shard,
+        (_, kept) ->
+            kept != null && kept.number() == number ? kept : number > 0 ? cuts.get(number) : null);
+  }
+
+  @Nullable Cut toVerify(int shard) {
+    return toVerify.get(shard);
   }
 
   @Nullable Cut newest() {
@@ -50,6 +66,16 @@ final class CutHistory {
    */
   @Nullable Cut next(Copy copy, long verifyCut) {
     long applied = copy.appliedCut();
+    Cut kept = toVerify.get(copy.shard);
+    if (kept != null && kept.number() > applied && holds(kept, copy.positions)) {
+      // A replay's first step is never the one to that cut, so a digest covers a catch-up too.
+      boolean isCatchingUp =
+          Arrays.stream(copy.positions).sum() > 0
+              && !Arrays.equals(copy.positions, kept.positions());
+      if (applied < 0 ? isCatchingUp : kept.number() <= visible) {
+        return kept;
+      }
+    }
     long first =
         Math.max(
             applied + 1,

@@ -1,6 +1,7 @@
 package feedshift.store;
 
 import feedshift.core.ControlApi;
+import feedshift.core.Cut;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.core.StoreApi;
@@ -12,6 +13,7 @@ import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.Sums;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +38,7 @@ final class Digester {
   private final Host host;
   private final Loop loop;
   private final Layout layout;
+  private final CutHistory cuts;
   private final LogClient log;
   private final Throttle throttle;
   private final boolean isList;
@@ -47,10 +50,16 @@ final class Digester {
   private final BitSet inspected = new BitSet();
 
   Digester(
-      StoreNode node, LogClient log, Throttle throttle, Step.Owner failures, Runnable onDigest) {
+      StoreNode node,
+      CutHistory cuts,
+      LogClient log,
+      Throttle throttle,
+      Step.Owner failures,
+      Runnable onDigest) {
     host = node.host();
     loop = node.loop();
     layout = node.layout();
+    this.cuts = cuts;
     this.log = log;
     // A list copy frees nothing while it is pinned, so a slow digest would harm its reads the more.
     isList = node.role() == Role.LIST;
@@ -71,17 +80,21 @@ final class Digester {
     checks
         .values()
         .removeIf(check -> {
-          if (check.isDigested() && plans.apply(check.copy.shard).passedCut() == check.cut) {
-            onPassed.accept(check.copy);
-          }
-          if (check.copy.isClosed() || plans.apply(check.copy.shard).verifyCut() != check.cut) {
+          ControlApi.ShardPlan plan = plans.apply(check.copy.shard);
+          if (check.copy.isClosed() || plan.digestCutOf(host.node()) != check.cut) {
+            if (check.isDigested() && plan.passedCut() == check.cut) {
+              onPassed.accept(check.copy);
+            }
             check.drop();
           }
           return check.isDropped;
         });
     for (Copy copy : copies) {
-      long cut = plans.apply(copy.shard).verifyCut();
-      if (cut > 0 && copy.appliedCut() >= cut && !checks.containsKey(copy.shard)) {
+      long cut = plans.apply(copy.shard).digestCutOf(host.node());
+      cuts.keepToVerify(copy.shard, cut);
+      if (cut > 0
+          && !checks.containsKey(copy.shard)
+          && (copy.appliedCut() >= cut || isReplayedToItsCut(copy))) {
         checks.put(copy.shard, new Check(copy, cut));
       }
     }
@@ -89,12 +102,22 @@ final class Digester {
       releasePins();
     }
     for (Check check : checks.values()) {
+      // A digest beside a catch-up would take its cores, while the log runs away from it.
       if (!check.isStarted
+          && check.copy.appliedCut() >= 0
           && checks.values().stream().filter(any -> any.isReading).count()
               < mostAtOnce(plans, copies)) {
         check.start();
       }
     }
+  }
+
+  private boolean isReplayedToItsCut(Copy copy) {
+    Cut cut = cuts.toVerify(copy.shard);
+    return cut != null
+        && copy.step == null
+        && copy.appliedCut() < 0
+        && Arrays.equals(copy.positions, cut.positions());
   }
 
   /**
@@ -138,7 +161,7 @@ final class Digester {
           copy.shard,
           copy.appliedCut(),
           progress,
-          0,
+          check == null ? 0 : -check.cut,
           NO_DIGEST,
           0,
           copy.bytes(),
@@ -194,7 +217,11 @@ final class Digester {
       List<Version> window = copy.window();
       int index = Copy.indexOf(window, cut);
       positions = index < 0 ? copy.positions : window.get(index).cut().positions();
-      snapshot = index < 0 ? null : copy.store.pin(window.get(index).storeVersion());
+      if (index >= 0) {
+        snapshot = copy.store.pin(window.get(index).storeVersion());
+      } else if (window.isEmpty()) {
+        snapshot = copy.store.pin(copy.store.version());
+      }
     }
 
     boolean isDigested() {

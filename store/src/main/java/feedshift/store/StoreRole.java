@@ -82,7 +82,7 @@ public final class StoreRole {
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle, reserve));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
-    digester = new Digester(node, advancer.log(), throttle, advancer, this::report);
+    digester = new Digester(node, cuts, advancer.log(), throttle, advancer, this::report);
     vouching = new Vouching(host);
     forecast = new ListForecast(node);
     memoryBytes =
@@ -216,7 +216,8 @@ public final class StoreRole {
             freeDiskBytes,
             memoryBytes,
             watch.lineage(),
-            throttle.lowest()),
+            throttle.lowest(),
+            host.machineCores()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           // A node that trails has no time to wait for its turn.

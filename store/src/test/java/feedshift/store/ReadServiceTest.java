@@ -12,6 +12,7 @@ import feedshift.core.Role;
 import feedshift.core.StoreApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.simhost.SimWorld;
 import feedshift.views.feeds.ChangedFeeds;
 import java.util.BitSet;
@@ -43,6 +44,17 @@ class ReadServiceTest {
     assertThatThrownBy(() -> feedAt(10)).hasMessageContaining("not verified");
     reads.bar(new BitSet());
     assertThat(feedAt(10).entries()).isEmpty();
+  }
+
+  @Test
+  void aShadowReadPassesNoFenceAndOpensNone() {
+    publish(10);
+    reads.bar(BitSet.valueOf(new long[] {1}));
+    var elsewhere =
+        new StoreApi.FeedQuery(99, 2, FeedKind.HOME, 7, new StoreApi.Stretch(null, 10), List.of());
+    var shadows = new StoreApi.Shadows(new int[] {0}, List.of(elsewhere), List.of(), List.of());
+    assertThat(world.call(1, 0, StoreApi.SHADOW, shadows)).isEqualTo(Method.NONE);
+    assertThatThrownBy(() -> feedAt(10)).hasMessageContaining("not verified");
   }
 
   private void publish(long... cuts) {

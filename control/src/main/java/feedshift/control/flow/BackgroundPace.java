@@ -74,8 +74,8 @@ public final class BackgroundPace {
     if (++slowestAge >= HEEDED_PERIODS) {
       slowest = Pace.FULL;
     }
-    pages.endPeriod(false);
-    acks.endPeriod(false);
+    pages.endPeriod();
+    acks.endPeriod();
   }
 
   /** Takes effect at once. Until the period's end, new work would fill the machine. */

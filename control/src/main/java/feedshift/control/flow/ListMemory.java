@@ -20,6 +20,7 @@ public final class ListMemory {
   private static final int HURRY_PERIODS = 480;
 
   private static final int TREND_PERIODS = 60;
+  private static final double NEVER_SECONDS = 1e8;
 
   /** The other side's word stands through a short partition, whose backlog it will have to take. */
   private static final long HEEDED_MILLIS = 60_000;
@@ -149,6 +150,17 @@ public final class ListMemory {
   /** The same for all copies, among the nodes that keep one of a moved shard. */
   public double keptFullness() {
     return keptFullness;
+  }
+
+  /** By what part of itself the fullest node's data has lately grown in a second. */
+  public double growthPerSecond() {
+    return fullness == 0 ? 0 : trendPerPeriod / fullness * 1000 / BackgroundPace.PERIOD.toMillis();
+  }
+
+  /** At that growth, or -1 if there is none. */
+  public double secondsToFull() {
+    double seconds = Math.max(0, 1 / fullness - 1) / growthPerSecond();
+    return fullness >= 1 ? 0 : seconds < NEVER_SECONDS ? seconds : -1;
   }
 
   /** Whether a move must hurry to end before writes are refused. */

@@ -2,7 +2,7 @@
 
 export const PAGE_LIMIT_MS = 30;
 const STALE_MS = 4000;
-const RATE_WINDOW_MS = 20_000;
+const RECENT_MS = 20_000;
 
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
 const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
@@ -28,8 +28,8 @@ export class DataCenter {
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
     this.#heardAt = now - status.age_ms;
-    this.#recent = this.#recent.filter((sample) => now - sample.at < RATE_WINDOW_MS);
-    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, ...this.work });
+    this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
+    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms });
   }
 
   takeHistory({ now, step_ms, samples }) {
@@ -77,25 +77,13 @@ export class DataCenter {
     const { shards } = this.status;
     const returning = inState(shards, "rolling_back");
     if (returning.length > 0) {
-      return { activity: "rolling back", replaying: returning.length, progress: mean(returning) };
+      return { activity: "rolling back", progress: mean(returning) };
     }
     const started = shards.filter((shard) => shard.state !== "idle");
-    if (started.length === 0) return { activity: "not started", replaying: 0, progress: 0 };
+    if (started.length === 0) return { activity: "not started", progress: 0 };
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
     const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
-    return { activity: activityOf(started, replaying) + scope, replaying, progress: mean(started) };
-  }
-
-  /** Seconds until the replay ends at its recent rate, or null if it has none. */
-  get secondsLeft() {
-    const last = this.#recent.at(-1);
-    if (!last?.replaying) return null;
-    const before = this.#recent.findLastIndex(
-      (sample) => sample.activity !== last.activity || sample.progress > last.progress,
-    );
-    const first = this.#recent[before + 1];
-    const gained = last.progress - first.progress;
-    return gained > 0 ? ((1 - last.progress) * (last.at - first.at)) / gained / 1000 : null;
+    return { activity: activityOf(started, replaying) + scope, progress: mean(started) };
   }
 }
 

@@ -46,14 +46,13 @@ export class Panel {
   }
 
   #renderProgress() {
-    const { work, secondsLeft, status } = this.#dc;
+    const { work, status } = this.#dc;
     const onRows = status.shards.filter((shard) => shard.serving === "row").length;
-    const estimate = secondsLeft === null ? "estimating the time left" : `about ${duration(secondsLeft)} left`;
     this.#write({
       serving: `${onRows} of ${status.shards.length} shards on the row store`,
       percent: percent(work.progress),
       activity: work.activity,
-      timeLeft: work.replaying ? estimate : "",
+      timeLeft: status.seconds_left ? `about ${duration(status.seconds_left)} left` : "",
     });
     this.#parts.progress.style.width = percent(work.progress);
   }

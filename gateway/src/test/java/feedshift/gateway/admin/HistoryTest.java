@@ -91,7 +91,8 @@ class HistoryTest {
               List.of(),
               0,
               null,
-              100),
+              100,
+              0),
           now);
     }
   }

@@ -44,7 +44,7 @@ final class ChaosRun implements AutoCloseable {
     nodes = new Nodes(cluster, recorder);
     clients = new Clients(recorder, random.nextLong());
     operator = new Operator(recorder, random.split(), quiet);
-    saboteur = new Saboteur(cluster, nodes, recorder, random.split(), log, clients);
+    saboteur = new Saboteur(cluster, nodes, recorder, random.split(), log, clients, operator);
   }
 
   /** A run that cannot go on still gives its history so far. */

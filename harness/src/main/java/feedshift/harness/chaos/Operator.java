@@ -57,11 +57,38 @@ final class Operator {
               .filter(_ -> picks.nextBoolean())
               .toList();
       List<Integer> chosen = random.nextBoolean() ? some : List.of();
-      for (String verb : PLANS.get(random.nextInt(PLANS.size()))) {
-        dcs.forEach(dc -> command(dc, verb, chosen));
-        Threads.sleep(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2000)));
-      }
+      carryOut(PLANS.get(random.nextInt(PLANS.size())), dcs, chosen);
     }
+  }
+
+  private synchronized void carryOut(List<String> plan, List<Integer> dcs, List<Integer> shards) {
+    for (String verb : plan) {
+      dcs.forEach(dc -> command(dc, verb, shards));
+      Threads.sleep(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2000)));
+    }
+  }
+
+  /**
+   * Begins a move afresh between two plans, and returns as soon as a shard reaches a state, or has
+   * passed it unseen.
+   */
+  synchronized void moveUntil(int dc, String state) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!command(dc, "rollback", List.of())
+        || !isAnyIn(dc, Set.of("idle"))
+        || isAnyIn(dc, Set.of("rolling_back"))) {
+      waitOrFail(deadline, "a rollback did not complete");
+    }
+    while (!command(dc, "start", List.of())) {
+      waitOrFail(deadline, "start is refused");
+    }
+    while (!isAnyIn(dc, Set.copyOf(List.of(state, "moved")))) {
+      waitOrFail(deadline, "no shard became " + state);
+    }
+  }
+
+  private boolean isAnyIn(int dc, Set<String> states) {
+    return shards(dc).stream().anyMatch(shard -> states.contains(shard.path("state").asString()));
   }
 
   /** Gives a command for all shards until all are in one of the given states. */

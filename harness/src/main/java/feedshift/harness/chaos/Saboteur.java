@@ -30,6 +30,8 @@ final class Saboteur {
   enum Kind {
     KILL,
     FREEZE,
+    KILL_IN_FETCH,
+    KILL_IN_CUTOVER,
     KILL_GROUP,
     FREEZE_GROUP,
     WIPE,
@@ -57,6 +59,7 @@ final class Saboteur {
   private final SplittableRandom random;
   private final Consumer<String> log;
   private final Clients clients;
+  private final Operator operator;
   private final List<String> crashes = new ArrayList<>();
 
   /** The nodes whose disks have an old copy. */
@@ -70,13 +73,15 @@ final class Saboteur {
       Recorder recorder,
       SplittableRandom random,
       Consumer<String> log,
-      Clients clients) {
+      Clients clients,
+      Operator operator) {
     this.cluster = cluster;
     this.nodes = nodes;
     this.recorder = recorder;
     this.random = random;
     this.log = log;
     this.clients = clients;
+    this.operator = operator;
   }
 
   /** Goes through the kinds in shuffled rounds, with calm spells in which only shards move. */
@@ -116,6 +121,8 @@ final class Saboteur {
     List<ClusterFile.Node> one = List.of(any(group));
     switch (kind) {
       case KILL -> restart(kind, one, () -> keepCopy(one.getFirst()));
+      case KILL_IN_FETCH -> killRowNodeWhile(kind, dc, "backfilling");
+      case KILL_IN_CUTOVER -> killRowNodeWhile(kind, dc, random.nextBoolean() ? "ready" : "moved");
       case KILL_GROUP -> restart(kind, group, () -> keepCopy(one.getFirst()));
       case FREEZE -> freeze(kind, one);
       case FREEZE_GROUP -> freeze(kind, group);
@@ -176,6 +183,11 @@ final class Saboteur {
             pause(0, 2000);
           });
     }
+  }
+
+  private void killRowNodeWhile(Kind kind, String dc, String state) throws IOException {
+    operator.moveUntil(Call.DATA_CENTERS.indexOf(dc), state);
+    restart(kind, List.of(any(group(dc, "row"))), () -> {});
   }
 
   /** Each kind meets every role before it meets one again. */

@@ -1,0 +1,256 @@
+package feedshift.control;
+
+import feedshift.control.Shard.Phase;
+import feedshift.control.flow.ListMemory;
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.PlanApi;
+import feedshift.core.PlanApi.Peak;
+import feedshift.core.PlanApi.Stages;
+import feedshift.core.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Models the work that a move has left, in seconds at the default pace under live traffic. Each
+ * stage takes as long as its slowest node. Sizes are the list copies', and the rates are from the
+ * runs in journal/forecast.md.
+ */
+final class Forecast {
+  private static final double FETCH_BYTES_PER_SECOND = 250e6;
+  private static final double LOG_EVENTS_PER_CORE_SECOND = 1.25e6;
+  private static final double BUILD_BYTES_PER_CORE_SECOND = 120e6;
+  private static final double LIST_DIGEST_BYTES_PER_SECOND = 350e6;
+  private static final double ROW_DIGEST_BYTES_PER_CORE_SECOND = 650e6;
+
+  /** What is saved during the fetch and the build takes this part of their time to replay. */
+  private static final double CATCH_UP_SHARE = 0.1;
+
+  /** The part of a machine that answers requests which is left for the move. */
+  private static final double SPARE_SHARE = 1.0 / 3;
+
+  /** New processes compile their code first, however little data there is. */
+  private static final double COLD_SECONDS = 6;
+
+  private static final double PEAK_OVER_FINAL = 1.5;
+
+  /** A copy's progress at the end of its fetch. */
+  private static final double FETCHED = 0.5;
+
+  private final Layout layout;
+  private final Dc dc;
+  private final Fleet fleet;
+  private Map<String, List<ClusterConfig.Node>> machines = Map.of();
+
+  Forecast(Layout layout, Dc dc, Fleet fleet) {
+    this.layout = layout;
+    this.dc = dc;
+    this.fleet = fleet;
+  }
+
+  /** Whether a shard is on its way to a store, and nothing that an operator said holds it. */
+  static boolean isUnderWay(Shard shard) {
+    return switch (shard.phase()) {
+      case CLEARING, CHECKING, BACKFILLING, VERIFYING -> !shard.wish().paused();
+      case READY -> shard.wish().wantsRow() && !shard.wish().paused();
+      case ROLLING_BACK, RETREATING -> true;
+      case IDLE, MOVED, FINISHED, FAILED -> false;
+    };
+  }
+
+  /** Plans as if some shards were started now, with no hold or pause. */
+  PlanApi.Plan plan(Ledger ledger, int[] chosen, ListMemory lists) {
+    List<Shard> shards = new ArrayList<>(ledger.shards());
+    for (int number : chosen) {
+      Shard shard = shards.get(number);
+      if (!shard.isOnRowStore()) {
+        boolean isNew =
+            List.of(Phase.IDLE, Phase.FAILED, Phase.ROLLING_BACK).contains(shard.phase());
+        shards.set(
+            number,
+            shard
+                .in(isNew ? Phase.CHECKING : shard.phase())
+                .with(new Shard.Wish(Shard.Goal.ROW, false, true)));
+      }
+    }
+    Stages stages = left(shards, ledger);
+    return new PlanApi.Plan(
+        IntStream.range(0, shards.size())
+            .filter(
+                n -> isUnderWay(shards.get(n)) && shards.get(n).wish().goal() != Shard.Goal.LIST)
+            .toArray(),
+        stages,
+        peaks(shards, 1 + lists.growthPerSecond() * stages.total()),
+        lists.secondsToFull());
+  }
+
+  private List<Peak> peaks(List<Shard> shards, double growth) {
+    Map<Integer, Peak> peaks = new TreeMap<>();
+    for (int number = 0; number < shards.size(); number++) {
+      long copies =
+          (replaying(number, shards.get(number)) | (Shard.LIST & shards.get(number).holders()))
+              & fleet.reporting(number);
+      for (int copy : Shard.each(copies).toArray()) {
+        boolean isList = (Shard.LIST >> copy & 1) != 0;
+        double bytes = growth * size(number);
+        Peak peak =
+            isList
+                ? new Peak(fleet.node(number, copy), (long) bytes, fleet.listRoom(number, copy))
+                : new Peak(
+                    fleet.node(number, copy),
+                    (long) (PEAK_OVER_FINAL * bytes) - fleet.bytes(number, copy),
+                    fleet.freeDisk(number, copy));
+        peaks.merge(
+            peak.node(),
+            peak,
+            (one, other) ->
+                new Peak(one.node(), one.peakBytes() + other.peakBytes(), one.roomBytes()));
+      }
+    }
+    return List.copyOf(peaks.values());
+  }
+
+  /** What is left for the shards that are under way, by the ledger's size and limit. */
+  Stages left(List<Shard> shards, Ledger ledger) {
+    int[] moving =
+        IntStream.range(0, shards.size()).filter(n -> isUnderWay(shards.get(n))).toArray();
+    if (moving.length == 0) {
+      return new Stages(0, 0, 0, 0, 0);
+    }
+    machines =
+        layout.config().nodes().stream().collect(Collectors.groupingBy(ClusterConfig.Node::host));
+    Map<Integer, Double> replayed = new HashMap<>();
+    Map<Integer, Double> undigested = new HashMap<>();
+    double total = 0;
+    double unfetched = 0;
+    double unbuilt = 0;
+    for (int number : moving) {
+      Shard shard = shards.get(number);
+      double bytes = Math.max(1, size(number));
+      long replaying = replaying(number, shard);
+      if (replaying != 0) {
+        addTo(replayed, number, replaying, bytes);
+        double progress =
+            shard.phase() == Phase.BACKFILLING || shard.phase() == Phase.ROLLING_BACK
+                ? fleet.progress(number, replaying).getAverage()
+                : 0;
+        total += bytes;
+        unfetched += bytes * Math.max(0, 1 - progress / FETCHED);
+        unbuilt += bytes * Math.min(1, (1 - progress) / (1 - FETCHED));
+      }
+      addTo(undigested, number, undigested(number, shard), bytes);
+    }
+    double fetch =
+        COLD_SECONDS
+            + Math.max(
+                scanSeconds(ledger.newest().events()),
+                longest(replayed, (_, bytes) -> bytes / FETCH_BYTES_PER_SECOND));
+    double build =
+        longest(replayed, (node, bytes) -> bytes / BUILD_BYTES_PER_CORE_SECOND / cores(node));
+    fetch *= 100.0 / ledger.limitPercent();
+    build *= 100.0 / ledger.limitPercent();
+    boolean isCatchingUp =
+        Arrays.stream(moving).anyMatch(n -> (replaying(n, shards.get(n)) & ~fleet.live(n)) != 0);
+    boolean cutsOver = Arrays.stream(moving).anyMatch(n -> shards.get(n).wish().wantsRow());
+    double buildLeft = total == 0 ? 0 : build * unbuilt / total;
+    double catchUp = isCatchingUp ? CATCH_UP_SHARE * (fetch + build) : 0;
+    return new Stages(
+        total == 0 ? 0 : fetch * unfetched / total,
+        buildLeft,
+        catchUp,
+        // List nodes digest while the row copies are built and catch up.
+        Math.max(
+            longest(undigested, (node, bytes) -> isList(node) ? 0 : digestSeconds(node, bytes)),
+            longest(undigested, this::digestSeconds) - buildLeft - catchUp),
+        cutsOver ? Trial.LEAST_SECONDS : 0);
+  }
+
+  /** The copies that a shard's replay is for. */
+  private long replaying(int number, Shard shard) {
+    long store =
+        switch (shard.phase()) {
+          case CLEARING, CHECKING, BACKFILLING -> Shard.ROWS;
+          case ROLLING_BACK -> Shard.LIST;
+          default -> 0;
+        };
+    return store & fleet.all(number) & fleet.reachable(number);
+  }
+
+  private long undigested(int number, Shard shard) {
+    return switch (shard.phase()) {
+      case CLEARING, CHECKING, BACKFILLING, VERIFYING ->
+          fleet.all(number)
+              & fleet.reachable(number)
+              & ~fleet.digested(number, shard.check().cut());
+      default -> 0;
+    };
+  }
+
+  /** A list copy that is being rebuilt is as large as the row copies. */
+  private long size(int number) {
+    long lists = Shard.LIST & fleet.built(number);
+    return Shard.each(lists != 0 ? lists : fleet.placed(number))
+        .mapToLong(copy -> fleet.bytes(number, copy))
+        .max()
+        .orElse(0);
+  }
+
+  private void addTo(Map<Integer, Double> byNode, int number, long copies, double bytes) {
+    Arrays.stream(fleet.nodes(number, copies))
+        .forEach(node -> byNode.merge(node, bytes, Double::sum));
+  }
+
+  private static double longest(
+      Map<Integer, Double> bytes, ToDoubleBiFunction<Integer, Double> seconds) {
+    return bytes.entrySet().stream()
+        .mapToDouble(node -> seconds.applyAsDouble(node.getKey(), node.getValue()))
+        .max()
+        .orElse(0);
+  }
+
+  private double scanSeconds(long events) {
+    return events
+        / LOG_EVENTS_PER_CORE_SECOND
+        / Math.max(
+            SPARE_SHARE, Arrays.stream(layout.nodes(dc, Role.LOG)).mapToDouble(this::cores).sum());
+  }
+
+  private boolean isList(int node) {
+    return layout.node(node).roles().contains(Role.LIST);
+  }
+
+  private double digestSeconds(int node, double bytes) {
+    return isList(node)
+        ? bytes / LIST_DIGEST_BYTES_PER_SECOND / Math.min(1, cores(node))
+        : bytes / ROW_DIGEST_BYTES_PER_CORE_SECOND / cores(node);
+  }
+
+  /**
+   * The cores that a node has for the move. Those of one role on one machine, of either data
+   * center, work at the same time.
+   */
+  private double cores(int number) {
+    ClusterConfig.Node node = layout.node(number);
+    List<ClusterConfig.Node> neighbours = machines.getOrDefault(node.host(), List.of(node));
+    int own = Math.max(1, node.cores());
+    if (neighbours.size() == 1) {
+      return node.roles().equals(List.of(Role.ROW)) ? own : own * SPARE_SHARE;
+    }
+    IntPredicate isHere = other -> layout.node(other).host().equals(node.host());
+    int machine =
+        fleet
+            .machineCores(isHere)
+            .orElse(neighbours.stream().mapToInt(ClusterConfig.Node::cores).sum());
+    long alike = neighbours.stream().filter(other -> other.roles().equals(node.roles())).count();
+    return Math.min(own, Math.max(1, machine) * SPARE_SHARE / alike);
+  }
+}

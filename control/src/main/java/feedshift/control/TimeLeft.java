@@ -1,0 +1,58 @@
+package feedshift.control;
+
+import feedshift.control.flow.BackgroundPace;
+
+/**
+ * Turns the {@link Forecast}'s work into a steady time left, by the speed at which that work has
+ * lately been done. Times are in seconds.
+ */
+final class TimeLeft {
+  private static final double PERIOD = BackgroundPace.PERIOD.toMillis() / 1e3;
+
+  /** Until the move has been watched for this part of its length, the model's speed counts more. */
+  private static final double PRIOR_SHARE = 0.05;
+
+  /** The speed is that of about the last half of the move, and of no less than this. */
+  private static final double LEAST_MEMORY = 10;
+
+  /** The figure takes a tenth of the time so far to follow a change, and at most this. */
+  private static final double LONGEST_SMOOTHING = 10;
+
+  private int limitPercent;
+  private double work;
+  private double prior;
+  private double elapsed;
+  private double recentWork;
+  private double recentTime;
+  private double shown;
+
+  /** Takes the work that is left after a period, or 0 if none is under way. */
+  void endPeriod(double left, int limitPercent) {
+    // Another limit, or shards that are started or resumed meanwhile, make it another move.
+    if (work == 0 || left == 0 || limitPercent != this.limitPercent || left > 1.25 * work + 1) {
+      prior = Math.max(1, PRIOR_SHARE * left);
+      elapsed = 0;
+      recentWork = 0;
+      recentTime = 0;
+      shown = left;
+    } else {
+      elapsed += PERIOD;
+      double kept = 1 - PERIOD / Math.max(LEAST_MEMORY, elapsed / 2);
+      recentWork = Math.max(0, kept * recentWork + work - left);
+      recentTime = kept * recentTime + PERIOD;
+      double expected = left * (recentTime + prior) / (recentWork + prior);
+      shown = Math.max(0, shown - PERIOD);
+      shown +=
+          (expected - shown)
+              * PERIOD
+              / Math.clamp(Math.min(elapsed, expected) / 10, 1, LONGEST_SMOOTHING);
+    }
+    work = left;
+    this.limitPercent = limitPercent;
+  }
+
+  /** 0 if nothing is under way. */
+  double seconds() {
+    return shown;
+  }
+}

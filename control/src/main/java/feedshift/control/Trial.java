@@ -52,6 +52,7 @@ final class Trial {
     final ArrayDeque<Period> window = new ArrayDeque<>();
 
     boolean isFit;
+    long calmPeriods;
   }
 
   private final Fleet fleet;
@@ -154,6 +155,7 @@ final class Trial {
           bucket > lastQuickBucket || bucket == ShadowTally.BUCKETS - 1 ? node.counts[bucket] : 0;
       node.counts[bucket] = 0;
     }
+    node.calmPeriods = isBusy ? 0 : node.calmPeriods + 1;
     node.window.add(new Period(calls, slow));
     while (node.window.size() > (isBusy ? 0 : WINDOW_PERIODS)) {
       node.window.remove();
@@ -185,6 +187,13 @@ final class Trial {
       return "cutover waits for the other shards to be verified";
     }
     long unfit = copies & ~fitCopies(number);
+    long warming =
+        unfit
+            & ~stillBusy
+            & fleet.on(number, row -> node(row).calmPeriods < RAMP_PERIODS + WINDOW_PERIODS);
+    if (warming != 0) {
+      return "trying the row copies on " + fleet.names(number, warming) + " with shadow reads";
+    }
     return Long.bitCount(copies & ~unfit) >= needed
         ? ""
         : "cutover is held, because shadow reads are much slower than the list store on "

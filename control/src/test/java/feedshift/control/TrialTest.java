@@ -136,6 +136,16 @@ class TrialTest {
   }
 
   @Test
+  void aThirdCopyThatHasJustEndedItsDigestsIsTriedToo() {
+    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> bench.store(node).replayMillis = 15_000);
+    bench.store(ROW_C).digestMillis = 1500;
+    bench.command(Action.START);
+    bench.runUntil(() -> bench.shardsOnRowStore() > 0, 40_000);
+    assertThat(bench.ledger.shards()).allMatch(shard -> shard.check().verified() == 0b1111);
+    assertThat(bench.shard(0).shadowing()).isNull();
+  }
+
+  @Test
   void theShardsCutOverTogether() {
     bench.store(LIST).digestMillis = 3000;
     bench.command(Action.START);

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>feedshift-system-tests</artifactId>
   <description>Tests of the packaged product, on real processes, through its command and HTTP</description>
+  <properties>
+    <!-- Runs two clusters at once, which nearly halves the time. A small machine has room for one, so bin/test turns it on from 16 cores. -->
+    <side.by.side>false</side.by.side>
+  </properties>
   <dependencies>
     <!-- Only orders the build: none of the system's classes is on the tests' class path. -->
     <dependency>
@@ -91,6 +95,11 @@
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>
+            <junit.jupiter.execution.parallel.enabled>${side.by.side}</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
+            <junit.jupiter.execution.parallel.config.strategy>fixed</junit.jupiter.execution.parallel.config.strategy>
+            <junit.jupiter.execution.parallel.config.fixed.parallelism>2</junit.jupiter.execution.parallel.config.fixed.parallelism>
+            <junit.jupiter.execution.parallel.config.fixed.max-pool-size>2</junit.jupiter.execution.parallel.config.fixed.max-pool-size>
             <feedshift.root>${project.basedir}/..</feedshift.root>
             <feedshift.version>${project.version}</feedshift.version>
           </systemPropertyVariables>

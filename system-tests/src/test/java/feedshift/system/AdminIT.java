@@ -8,10 +8,9 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class AdminIT {
   private final Cluster cluster;
   private final Gateway admin;

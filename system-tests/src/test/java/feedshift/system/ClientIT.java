@@ -21,9 +21,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class ClientIT {
   private static final Instant TIME = Instant.ofEpochMilli(Events.TIME + 123);
 

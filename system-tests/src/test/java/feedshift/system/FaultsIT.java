@@ -13,10 +13,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.node.ObjectNode;
 
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class FaultsIT {
   private static final Pattern LEADS_A_PARTITION =
       Pattern.compile("(?m)^feedshift_log_leading\\S* [1-9]");

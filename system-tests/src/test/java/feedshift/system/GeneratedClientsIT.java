@@ -7,11 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Clients that openapi-generator makes from a gateway's document, with its default settings. */
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class GeneratedClientsIT {
   private static final Path MODULE = Shell.ROOT.resolve("system-tests");
   private static final Path APPS = MODULE.resolve("src/test/apps");

@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class MoveIT {
   private final Cluster cluster;
   private final Town town = new Town();

@@ -21,7 +21,7 @@ final class SharedCluster implements ParameterResolver {
 
   /** Stops it until a test asks for it, since a small machine has room for one cluster. */
   static void makeRoom() {
-    if (isUp) {
+    if (isUp && !Boolean.getBoolean("junit.jupiter.execution.parallel.enabled")) {
       CLUSTER.down();
       isUp = false;
     }

@@ -10,11 +10,10 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of docs/tutorial.md, and compares what they print with what it shows. */
-@ExtendWith(SharedCluster.class)
+@UsesSharedCluster
 class TutorialIT {
   private static final Pattern BLOCK = Pattern.compile("```(sh|text)\n(.*?)```", Pattern.DOTALL);
   private static final String MARK = "@@ next block @@\n";

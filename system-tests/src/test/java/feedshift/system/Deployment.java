@@ -19,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,10 @@ final class Deployment implements AutoCloseable {
   static final String MACHINE = "host=" + HOST + " memory=1";
 
   private static final int PORTS = 16;
+
+  /** No block is tried twice, since another test's nodes may be down for the moment. */
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger(17_000);
+
   private static final int HTTP_OFFSET = 1000;
   private static final int METRICS_OFFSET = 2000;
 
@@ -60,7 +65,8 @@ final class Deployment implements AutoCloseable {
                 .map(name -> name + " " + name.replaceAll("\\d", "") + " 1 " + MACHINE)
                 .toList());
     int port =
-        IntStream.iterate(17_000, first -> first < 18_000, first -> first + PORTS)
+        IntStream.generate(() -> NEXT_PORT.getAndAdd(PORTS))
+            .takeWhile(first -> first < 18_000)
             .filter(Deployment::isFreeFrom)
             .findFirst()
             .orElseThrow();

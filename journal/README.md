@@ -68,6 +68,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [mock-moves](mock-moves.md) | until 0.2.0: an idle row node moved made-up data, so that the real move met compiled code |
 | [transport](transport.md) | few system calls and thread wake-ups for each message |
 | [packets](packets.md) | a busy loop lets its calls share packets |
+| [page-tail](page-tail.md) | where a page's time goes on separate machines |
+| [compiler-stalls](compiler-stalls.md) | escape analysis is off on store nodes |
 | [stalled-links](stalled-links.md) | a stalled link is gone around, through another gateway |
 | [upgrades](upgrades.md) | records carry their lengths, so that neighbouring releases work together |
 | [tls](tls.md) | mutual TLS by default, and what it costs |

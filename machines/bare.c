@@ -5,8 +5,8 @@
 //
 // The environment has each role's addresses (GATEWAY, STORE, LOG, CONTROL), the first PORT, the
 // Unix time (BEGIN, SECONDS), a load machine's share of the full rates (RATE), the copies of the
-// content (TEAMS), the nodes of each copy (CONTENT), and the store's injected latency (DELAY_US).
-// A load machine prints a histogram for each second, in tenths of a millisecond.
+// content (TEAMS), the nodes of each (CONTENT), the FEED_COPIES, and the store's injected latency
+// (DELAY_US). A load machine prints a histogram for each second, in tenths of a millisecond.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -82,7 +82,7 @@ typedef struct {
 } Timers;
 
 static Role role;
-static int self, first_port, teams, content_nodes, seconds, poller, connection_count;
+static int self, first_port, teams, feed_copies, content_nodes, seconds, poller, connection_count;
 static double begin, rate, delay, now;
 static Pool pools[LOAD];
 static Connection *connections[4 * MOST_NODES];
@@ -184,7 +184,7 @@ static void ask(Op *op, Stage stage, bool is_hedge) {
     }
   }
   if (!is_hedge && stage == OWN_WRITES) start_timer(&log_hedges, LOG_HEDGE, op, stage);
-  if (!is_hedge && stage != OWN_WRITES && teams > 1) {
+  if (!is_hedge && stage != OWN_WRITES && (stage == ROW ? feed_copies : teams) > 1) {
     start_timer(&store_hedges, STORE_HEDGE, op, stage);
   }
 }
@@ -435,6 +435,7 @@ int main(int argc, char **argv) {
   begin = atof(setting("BEGIN"));
   seconds = atoi(setting("SECONDS"));
   rate = atof(setting("RATE"));
+  feed_copies = atoi(setting("FEED_COPIES"));
   teams = atoi(setting("TEAMS"));
   content_nodes = fmin(atoi(setting("CONTENT")), 8);
   delay = atof(setting("DELAY_US")) / 1e6;

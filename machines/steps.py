@@ -82,7 +82,9 @@ def play_bare(
     part: Part, node: Node, role: str, store: str, begin: float
 ) -> subprocess.Popen[bytes]:
     cluster, stores = part.kit.cluster, part.kit.having(store, node.dc)
-    teams = cluster["row_copies"] if store == "row" else 1
+    copies = cluster["row_copies"] if store == "row" else 1
+    with_content = sum(other.has_content for other in stores)
+    teams = max(copies, with_content // (cluster.get("content_shards") or with_content))
     settings = {
         "BEGIN": begin,
         # A late player of the other store must not take this one's connections.
@@ -90,7 +92,8 @@ def play_bare(
         "SECONDS": BARE_SECONDS,
         "RATE": part.rate / len(part.kit.having("load", node.dc)),
         "TEAMS": teams,
-        "CONTENT": max(1, sum(other.has_content for other in stores) // teams),
+        "CONTENT": max(1, with_content // teams),
+        "FEED_COPIES": copies,
         "DELAY_US": cluster[f"{store}_latency_micros"],
     }
     for peer in ("gateway", "log", "control", store):

@@ -22,6 +22,7 @@ final class ShardPlanner {
 
   private static final double ROW_SHARE_FOR_CONTENT = 0.3;
   private static final int LEAST_OWN_TEAMS = 3;
+  private static final int LEAST_FOR_TWO_LIST_TEAMS = 10;
 
   /** Every feed shard looks up every post's followers, so more would only cost. */
   private static final int SHARDS_PER_CORE = 2;
@@ -79,7 +80,8 @@ final class ShardPlanner {
         if (hasOwnTeams) {
           long teams = Math.round(share * nodes.size() / contentShards);
           withContent = Math.min(teams, Layout.MOST_COPIES) * contentShards;
-        } else if (nodes.size() < (copies + 1) * TEAM) {
+        } else if (nodes.size() < (copies + 1) * TEAM
+            && !hasTwoListTeams(store, nodes.size(), contentShards)) {
           int width = Math.ceilDiv(nodes.size(), copies);
           withContent = (long) copies * contentWidth(store, width, contentShards);
         }
@@ -92,6 +94,14 @@ final class ShardPlanner {
       }
     }
     return result;
+  }
+
+  /**
+   * Whether a list store is large enough for a second copy of the content. That takes a fifth of
+   * its room, but halves each node's calls and lets a gather go around a slow one.
+   */
+  private static boolean hasTwoListTeams(Role store, int nodes, int contentShards) {
+    return store == Role.LIST && nodes >= Math.max(2 * contentShards, LEAST_FOR_TWO_LIST_TEAMS);
   }
 
   /**

@@ -5,6 +5,7 @@ import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.ListBudget;
 import feedshift.core.Role;
+import feedshift.core.RowFootprint;
 import feedshift.core.Sharding;
 import java.util.HashMap;
 import java.util.List;
@@ -19,11 +20,6 @@ import java.util.stream.Collectors;
 final class FullScale {
   private static final double ENTRIES = 2e9;
 
-  /** One row copy. */
-  private static final double FEEDS_GIB = 47;
-
-  private static final double CONTENT_GIB = 13;
-
   /** The list store's live data, as {@code bench node} measures it. */
   private static final double LIST_FEEDS_GIB = 54.1;
 
@@ -33,11 +29,10 @@ final class FullScale {
   /** The list store must also hold ten minutes of traffic, in which the move is made. */
   private static final double LIST_GROWTH = 1.21;
 
-  /** A backfill's scratch files lie beside the copy. */
-  private static final double PEAK_DISK_PER_DATA = 1.6;
+  /** Three copies, with room to grow and to merge. */
+  private static final double ROW_DISK_GIB = 288;
 
   private static final double LOG_DISK_GIB = 200;
-  private static final int ROW_COPIES = 3;
 
   private FullScale() {}
 
@@ -52,7 +47,7 @@ final class FullScale {
           case LIST ->
               listGib(new ListBudget((long) Heaps.forList(machine) << 20))
                   / (LIST_GROWTH * (LIST_FEEDS_GIB + LIST_CONTENT_GIB));
-          case ROW -> rowGib(machine) / (ROW_COPIES * (FEEDS_GIB + CONTENT_GIB));
+          case ROW -> machine.diskGb() / ROW_DISK_GIB;
           case LOG -> machine.diskGb() / LOG_DISK_GIB;
           case GATEWAY, CONTROL, HUB -> Double.MAX_VALUE;
         };
@@ -66,7 +61,7 @@ final class FullScale {
       for (int shard = 0; shard < layout.shards(); shard++) {
         for (int node :
             store == Role.LIST ? layout.listNodes(dc, shard) : layout.rowNodes(dc, shard)) {
-          held.merge(node, size(store, layout.sharding(), shard), Double::sum);
+          held.merge(node, size(layout.sharding(), shard), Double::sum);
         }
       }
     }
@@ -75,11 +70,12 @@ final class FullScale {
     return held.entrySet().stream()
         .mapToDouble(load -> {
           ClusterConfig.Node node = layout.node(load.getKey());
-          double room =
-              store == Role.LIST
-                  ? listGib(ListBudget.of(node))
-                  : rowGib(Objects.requireNonNull(byName.get(node.name())));
-          return ENTRIES * room / load.getValue();
+          if (store == Role.LIST) {
+            return ENTRIES * listGib(ListBudget.of(node)) / load.getValue();
+          }
+          double peak =
+              RowFootprint.peakBytes(load.getValue(), LIST_FEEDS_GIB + LIST_CONTENT_GIB, 1);
+          return ENTRIES * Objects.requireNonNull(byName.get(node.name())).diskGb() / peak;
         })
         .min()
         .orElseThrow();
@@ -100,16 +96,10 @@ final class FullScale {
     return (double) budget.roomBytes() / (1 << 30);
   }
 
-  private static double rowGib(Machine machine) {
-    return machine.diskGb() / PEAK_DISK_PER_DATA;
-  }
-
-  /** How many GiB one copy of a shard takes. */
-  private static double size(Role store, Sharding sharding, int shard) {
-    double feeds = store == Role.LIST ? LIST_FEEDS_GIB : FEEDS_GIB;
-    double content = store == Role.LIST ? LIST_CONTENT_GIB : CONTENT_GIB;
+  /** How many GiB a shard's list copy takes. */
+  private static double size(Sharding sharding, int shard) {
     int withContent = sharding.isSplit() ? sharding.contentShards() : sharding.count();
-    return (sharding.holdsFeeds(shard) ? feeds / sharding.feedShards() : 0)
-        + (sharding.holdsContent(shard) ? content / withContent : 0);
+    return (sharding.holdsFeeds(shard) ? LIST_FEEDS_GIB / sharding.feedShards() : 0)
+        + (sharding.holdsContent(shard) ? LIST_CONTENT_GIB / withContent : 0);
   }
 }

@@ -167,7 +167,7 @@ final class Move {
     boolean passes = preflight.passes(number);
     return new NextStep(
         passes ? shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)) : shard,
-        preflight.shortages(number, ""),
+        preflight.shortages(number),
         !passes);
   }
 

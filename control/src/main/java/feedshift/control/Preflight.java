@@ -1,6 +1,7 @@
 package feedshift.control;
 
 import feedshift.control.Shard.Phase;
+import feedshift.core.RowFootprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,31 +12,24 @@ import java.util.Map;
  * these can pass, so a start waits and is never refused.
  */
 final class Preflight {
-  private static final double ROW_BYTES_PER_LIST_BYTE = 1.0;
-  private static final double PEAK_OVER_FINAL = 1.5;
+  /** A move of 200 s adds a fifteenth at full scale, so this leaves room for a slow one. */
+  private static final double GROWTH = 1.2;
 
   private static final long HIGH_LAG_MILLIS = 2000;
 
   /** A list store that never catches up is a reason to move, so this wait has an end. */
   private static final long LONGEST_LAG_WAIT_MILLIS = 10_000;
 
-  /** A row node's part in the backfills: what they will come to, and what is there already. */
-  private record Share(double finalBytes, double heldBytes) {
+  /** A row node's part in the backfills: their list copies, and what its own already hold. */
+  private record Share(double listBytes, double heldBytes) {
     Share plus(Share other) {
-      return new Share(finalBytes + other.finalBytes, heldBytes + other.heldBytes);
-    }
-
-    long toFinish() {
-      return Math.max(Fleet.LEAST_FREE_DISK, (long) (finalBytes - heldBytes));
-    }
-
-    long toPeak() {
-      return Math.max(toFinish(), (long) (PEAK_OVER_FINAL * finalBytes - heldBytes));
+      return new Share(listBytes + other.listBytes, heldBytes + other.heldBytes);
     }
   }
 
   private final Fleet fleet;
   private final Map<Integer, Share> shares = new HashMap<>();
+  private long allListBytes;
   private long lagMillis;
   private long checkingSince = -1;
 
@@ -46,6 +40,7 @@ final class Preflight {
   void beginRound(Shard[] shards, long lag) {
     lagMillis = lag;
     shares.clear();
+    allListBytes = 0;
     boolean checking = false;
     for (int number = 0; number < shards.length; number++) {
       Phase phase = shards[number].phase();
@@ -53,6 +48,7 @@ final class Preflight {
       if (phase == Phase.CHECKING || phase == Phase.BACKFILLING) {
         addShares(number);
       }
+      allListBytes += listBytes(number);
     }
     if (!checking) {
       checkingSince = -1;
@@ -62,33 +58,37 @@ final class Preflight {
   }
 
   /**
-   * Whether a shard's backfill may begin. Sizes are estimates, so only a disk too small for the
-   * finished copies holds it up. Missing replicas are waited for later, before verification.
+   * Whether a shard's backfill may begin. Missing replicas are waited for later, before
+   * verification.
    */
   boolean passes(int number) {
     return (lagMillis <= HIGH_LAG_MILLIS || fleet.now() - checkingSince >= LONGEST_LAG_WAIT_MILLIS)
         && Shard.each(reportingRows(number))
-            .allMatch(copy -> fleet.freeDisk(number, copy) >= share(number, copy).toFinish());
+            .allMatch(copy -> fleet.freeDisk(number, copy) >= needed(number, copy));
   }
 
-  /** What is short for a starting shard, and then what else it waits for. */
+  /** What is short for a shard that has yet to begin. */
+  String shortages(int number) {
+    return shortages(number, false, "");
+  }
+
+  /** What is short for a shard that has begun, and then what else it waits for. */
   String shortages(int number, String waitsFor) {
+    return shortages(number, true, waitsFor);
+  }
+
+  private String shortages(int number, boolean hasBegun, String waitsFor) {
     List<String> found = new ArrayList<>();
-    Shard.each(reportingRows(number))
-        .forEach(copy -> {
-          Share share = share(number, copy);
-          long free = fleet.freeDisk(number, copy);
-          if (free < share.toPeak()) {
-            found.add(
-                "disk is %s on %s: %d MiB free, for about %d MiB more, and %d MiB at the peak"
-                    .formatted(
-                        free < share.toFinish() ? "short" : "tight",
-                        fleet.names(number, 1L << copy),
-                        free >> 20,
-                        share.toFinish() >> 20,
-                        share.toPeak() >> 20));
-          }
-        });
+    for (int copy : Shard.each(reportingRows(number)).toArray()) {
+      long free = fleet.freeDisk(number, copy);
+      // A backfill's own scratch files have taken a part of what it needs.
+      if (free < (hasBegun ? Fleet.LEAST_FREE_DISK : needed(number, copy))) {
+        found.add(
+            "disk is short on %s: %d MiB free, for about %d MiB more at the peak"
+                .formatted(
+                    fleet.names(number, 1L << copy), free >> 20, needed(number, copy) >> 20));
+      }
+    }
     long silent = fleet.all(number) & ~fleet.reporting(number);
     if (silent != 0) {
       found.add("replicas are short: no word from " + fleet.names(number, silent));
@@ -102,19 +102,21 @@ final class Preflight {
     return String.join("; ", found);
   }
 
+  private long listBytes(int number) {
+    return Shard.each(fleet.all(number) & Shard.LIST)
+        .mapToLong(copy -> fleet.bytes(number, copy))
+        .max()
+        .orElseThrow();
+  }
+
   private void addShares(int number) {
-    long listBytes =
-        Shard.each(fleet.all(number) & Shard.LIST)
-            .mapToLong(copy -> fleet.bytes(number, copy))
-            .max()
-            .orElseThrow();
     Shard.each(fleet.all(number) & Shard.ROWS)
         .forEach(copy -> {
           int node = fleet.node(number, copy);
 
           shares.merge(
               node,
-              new Share(ROW_BYTES_PER_LIST_BYTE * listBytes, (double) fleet.bytes(number, copy)),
+              new Share((double) listBytes(number), (double) fleet.bytes(number, copy)),
               Share::plus);
         });
   }
@@ -123,7 +125,9 @@ final class Preflight {
     return fleet.all(number) & Shard.ROWS & fleet.reporting(number);
   }
 
-  private Share share(int number, int copy) {
-    return shares.getOrDefault(fleet.node(number, copy), new Share(0, 0));
+  private long needed(int number, int copy) {
+    Share share = shares.getOrDefault(fleet.node(number, copy), new Share(0, 0));
+    double peak = RowFootprint.peakBytes(share.listBytes, (double) allListBytes, GROWTH);
+    return Math.max(Fleet.LEAST_FREE_DISK, (long) (peak - share.heldBytes));
   }
 }

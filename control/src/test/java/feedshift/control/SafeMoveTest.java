@@ -40,13 +40,12 @@ class SafeMoveTest {
     startAfterReports();
     bench.run(3000);
     assertThat(bench.shard(0).detail())
-        .isEqualTo(
-            "disk is short on row-6: 10000 MiB free, for about 10040 MiB more, and 15060 MiB at the peak");
+        .isEqualTo("disk is short on row-6: 10000 MiB free, for about 10120 MiB more at the peak");
     assertThat(bench.store(ROW_B).holds(0)).isFalse();
 
     bench.store(ROW_B).freeDisk = 11_000 * MIB;
     bench.runUntil(() -> bench.store(ROW_B).holds(0));
-    assertThat(bench.shard(0).detail()).contains("disk is tight on row-6");
+    assertThat(bench.shard(0).detail()).doesNotContain("disk");
     bench.runUntil(ShardState.MOVED);
   }
 

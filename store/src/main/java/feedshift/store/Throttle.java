@@ -23,6 +23,8 @@ final class Throttle {
   /** What all the views of one throttle share. */
   private static final class Shared {
     final Headroom headroom;
+    final DiskPace disk = new DiskPace();
+    volatile long workedAt;
     volatile double limit = 1;
     volatile double leastPace;
     volatile boolean mindsMachines;
@@ -32,6 +34,7 @@ final class Throttle {
 
     Shared(Host host) {
       headroom = new Headroom(host::nanoTime, host::cpuTimes);
+      workedAt = host.nanoTime() - REPORTED_NANOS;
     }
   }
 
@@ -47,6 +50,11 @@ final class Throttle {
     this.host = host;
     this.shared = shared;
     this.leastLimit = leastLimit;
+  }
+
+  /** Has the work follow the disk's sync time too, because a log shares the machine. */
+  void watchDisk() {
+    SyncProbe.start(host, shared.disk, () -> host.nanoTime() - shared.workedAt < REPORTED_NANOS);
   }
 
   /** A view in which the operator's limit has a floor. A busy machine still slows the work. */
@@ -65,7 +73,7 @@ final class Throttle {
     if (!shared.mindsMachines) {
       return limit() < 1 ? new PaceBounds(limit(), limit()) : null;
     }
-    return new PaceBounds(shared.leastPace, limit());
+    return new PaceBounds(shared.leastPace, Math.min(limit(), roomOnDisk()));
   }
 
   /**
@@ -137,6 +145,13 @@ final class Throttle {
     }
     double room = Math.max(shared.headroom.pace(), shared.leastPace);
     note(new Pace(room, host.node(), Pace.PROCESSORS));
-    return Math.min(limit(), room);
+    return Math.min(limit(), Math.min(room, roomOnDisk()));
+  }
+
+  private double roomOnDisk() {
+    shared.workedAt = host.nanoTime();
+    double room = Math.max(shared.disk.pace(), shared.leastPace);
+    note(new Pace(room, host.node(), Pace.DISK));
+    return room;
   }
 }

@@ -46,14 +46,12 @@ final class Costs {
   }
 
   /**
-   * What a whole node receives in a move. In the smaller circle of relays, it fetches its turn of
-   * the chunks for the whole circle, and gets its own part of the others from its peers.
+   * What a whole node receives in a move. In its circle of relays, it fetches its turn of the
+   * chunks for the whole circle, and gets its own part of the others from its peers.
    */
   private static double bytesIn(NodeRun run, List<NodeRun> all) {
     List<NodeRun> alike = all.stream().filter(it -> takesFeeds(it) == takesFeeds(run)).toList();
-    int teams = run.release.config().rowCopies();
-    int circle =
-        Math.max(1, alike.stream().mapToInt(it -> it.part.nodes()).sum() * (teams / 2) / teams);
+    int circle = Math.max(1, alike.stream().mapToInt(it -> it.part.nodes()).sum());
     double relayed = run.headerBytes + total(alike, it -> it.sliceBytes);
     double own = run.headerBytes + run.sliceBytes / run.part.share();
     return (relayed + (circle - 1) * own) / circle;

@@ -30,6 +30,8 @@ The first run on separate machines had 0.27 of the full data. The log's pace set
 - **Ack p99 still rose, from about 55 ms to between 85 and 100.** Idle time was not the whole cause. A chunk left as a burst of 3 MB, which by arithmetic holds the machine's one outgoing queue for 15 ms.
   Paced chunks now leave in slices of 96 KiB, a millisecond apart. Slices also keep the network thread's turns short, which a thread of its own for these connections would have done only with a change to the handshake.
 
+On busy hosts a machine lost up to 1.6 of 4 cores, which leaves no idle time at any pace. A store node on its own machine therefore stays at 0.35 or more, and its list digests at 0.7, as in 0.3.0.
+
 A move that hurries, because the list store is about to fill, first ran flat out. Flat out, pages got 503 during the fetch. It now only raises every floor to a half.
 
 ## A shared disk

@@ -29,14 +29,15 @@ final class LogReserve {
 
   LogReserve(Host host, Layout layout) {
     disk = host.disk();
-    hasLog = hasLog(host, layout);
+    String machine = layout.node(host.node()).host();
+    hasLog =
+        layout.config().nodes().stream()
+            .anyMatch(node -> node.host().equals(machine) && node.roles().contains(Role.LOG));
   }
 
   /** Whether a log node runs on this machine. */
-  static boolean hasLog(Host host, Layout layout) {
-    String machine = layout.node(host.node()).host();
-    return layout.config().nodes().stream()
-        .anyMatch(node -> node.host().equals(machine) && node.roles().contains(Role.LOG));
+  boolean hasLog() {
+    return hasLog;
   }
 
   /** Names the shards whose copies here serve nothing. The set must not change afterwards. */

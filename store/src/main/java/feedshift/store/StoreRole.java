@@ -78,7 +78,11 @@ public final class StoreRole {
         .forEach(loop::keepWarm);
     watch = DcWatch.start(host, loop, layout);
     throttle = new Throttle(host);
+    throttle.setHasOwnMachine(hasOwnMachine);
     reserve = new LogReserve(host, layout);
+    if (role == Role.ROW && reserve.hasLog()) {
+      throttle.watchDisk();
+    }
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle, reserve));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);

@@ -20,6 +20,12 @@ final class Throttle {
   /** For how long a pace that held some work is reported. */
   private static final long REPORTED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * On a node's own machine the work is a few threads of low priority. A host that steals the idle
+   * time must not stretch it tenfold.
+   */
+  private static final double FLOOR_ON_OWN_MACHINE = 0.35;
+
   /** What all the views of one throttle share. */
   private static final class Shared {
     final Headroom headroom;
@@ -29,6 +35,7 @@ final class Throttle {
     volatile double leastPace;
     volatile boolean mindsMachines;
     volatile boolean isHarmless;
+    volatile boolean hasOwnMachine;
     Pace lowest = Pace.FULL;
     long lowestAt;
 
@@ -57,9 +64,13 @@ final class Throttle {
     SyncProbe.start(host, shared.disk, () -> host.nanoTime() - shared.workedAt < REPORTED_NANOS);
   }
 
-  /** A view in which the operator's limit has a floor. A busy machine still slows the work. */
+  /** A view in which the pace has a floor. A busy machine that is shared still slows the work. */
   Throttle atLeast(double limit) {
     return new Throttle(host, shared, limit);
+  }
+
+  void setHasOwnMachine(boolean hasOwnMachine) {
+    shared.hasOwnMachine = hasOwnMachine;
   }
 
   void setPace(double limit, double leastPace, boolean mindsMachines) {
@@ -143,7 +154,8 @@ final class Throttle {
     if (!shared.mindsMachines || shared.isHarmless) {
       return limit();
     }
-    double room = Math.max(shared.headroom.pace(), shared.leastPace);
+    double floor = shared.hasOwnMachine ? Math.max(FLOOR_ON_OWN_MACHINE, leastLimit) : 0;
+    double room = Math.max(shared.headroom.pace(), Math.max(floor, shared.leastPace));
     note(new Pace(room, host.node(), Pace.PROCESSORS));
     return Math.min(limit(), Math.min(room, roomOnDisk()));
   }

@@ -64,9 +64,9 @@ final class Controller {
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     target = new VisibleTarget(ledger, fleet, times);
-    forecast = new Forecast(layout, dc, fleet);
     stageLog = new StageLog(ledger.shards(), now);
     trial = new Trial(fleet, layout.shards());
+    forecast = new Forecast(layout, dc, fleet, trial);
     brake = new Brake(ledger.probation());
     move = new Move(fleet, times, inspector, brake, trial);
     relocation = new Relocation(fleet);
@@ -264,7 +264,8 @@ final class Controller {
     boolean isKnown =
         fleet.hasHeardAll() && IntStream.range(0, isBlocked.length).noneMatch(n -> isBlocked[n]);
     timeLeft.endPeriod(
-        isKnown ? forecast.left(ledger.shards(), ledger).total() : 0, ledger.limitPercent());
+        isKnown ? forecast.left(ledger.shards(), ledger) : PlanApi.Stages.NONE,
+        ledger.limitPercent());
   }
 
   PlanApi.Plan forecast(PlanApi.Query query, long now) {

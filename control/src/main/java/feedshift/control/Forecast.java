@@ -26,20 +26,20 @@ import java.util.stream.IntStream;
  * runs in journal/forecast.md.
  */
 final class Forecast {
-  private static final double FETCH_BYTES_PER_SECOND = 250e6;
-  private static final double LOG_EVENTS_PER_CORE_SECOND = 1.25e6;
-  private static final double BUILD_BYTES_PER_CORE_SECOND = 120e6;
-  private static final double LIST_DIGEST_BYTES_PER_SECOND = 350e6;
-  private static final double ROW_DIGEST_BYTES_PER_CORE_SECOND = 650e6;
+  private static final double FETCH_BYTES_PER_SECOND = 220e6;
+  private static final double LOG_EVENTS_PER_CORE_SECOND = 1.1e6;
+  private static final double BUILD_BYTES_PER_CORE_SECOND = 80e6;
+  private static final double LIST_DIGEST_BYTES_PER_SECOND = 85e6;
+  private static final double ROW_DIGEST_BYTES_PER_CORE_SECOND = 230e6;
 
   /** What is saved during the fetch and the build takes this part of their time to replay. */
-  private static final double CATCH_UP_SHARE = 0.1;
+  private static final double CATCH_UP_SHARE = 0.2;
 
   /** The part of a machine that answers requests which is left for the move. */
   private static final double SPARE_SHARE = 1.0 / 3;
 
-  /** New processes compile their code first, however little data there is. */
-  private static final double COLD_SECONDS = 6;
+  /** New processes compile the code of each stage first, however little data there is. */
+  private static final double COLD_SECONDS = 2;
 
   private static final double PEAK_OVER_FINAL = 1.5;
 
@@ -49,12 +49,14 @@ final class Forecast {
   private final Layout layout;
   private final Dc dc;
   private final Fleet fleet;
+  private final Trial trial;
   private Map<String, List<ClusterConfig.Node>> machines = Map.of();
 
-  Forecast(Layout layout, Dc dc, Fleet fleet) {
+  Forecast(Layout layout, Dc dc, Fleet fleet, Trial trial) {
     this.layout = layout;
     this.dc = dc;
     this.fleet = fleet;
+    this.trial = trial;
   }
 
   /** Whether a shard is on its way to a store, and nothing that an operator said holds it. */
@@ -124,7 +126,7 @@ final class Forecast {
     int[] moving =
         IntStream.range(0, shards.size()).filter(n -> isUnderWay(shards.get(n))).toArray();
     if (moving.length == 0) {
-      return new Stages(0, 0, 0, 0, 0);
+      return Stages.NONE;
     }
     machines =
         layout.config().nodes().stream().collect(Collectors.groupingBy(ClusterConfig.Node::host));
@@ -155,14 +157,15 @@ final class Forecast {
                 scanSeconds(ledger.newest().events()),
                 longest(replayed, (_, bytes) -> bytes / FETCH_BYTES_PER_SECOND));
     double build =
-        longest(replayed, (node, bytes) -> bytes / BUILD_BYTES_PER_CORE_SECOND / cores(node));
+        COLD_SECONDS
+            + longest(replayed, (node, bytes) -> bytes / BUILD_BYTES_PER_CORE_SECOND / cores(node));
     fetch *= 100.0 / ledger.limitPercent();
     build *= 100.0 / ledger.limitPercent();
-    boolean isCatchingUp =
-        Arrays.stream(moving).anyMatch(n -> (replaying(n, shards.get(n)) & ~fleet.live(n)) != 0);
-    boolean cutsOver = Arrays.stream(moving).anyMatch(n -> shards.get(n).wish().wantsRow());
     double buildLeft = total == 0 ? 0 : build * unbuilt / total;
-    double catchUp = isCatchingUp ? CATCH_UP_SHARE * (fetch + build) : 0;
+    double catchUp =
+        total == 0
+            ? 0
+            : CATCH_UP_SHARE * (fetch + build) * Math.min(1, unbuilt / total / CATCH_UP_SHARE);
     return new Stages(
         total == 0 ? 0 : fetch * unfetched / total,
         buildLeft,
@@ -171,7 +174,11 @@ final class Forecast {
         Math.max(
             longest(undigested, (node, bytes) -> isList(node) ? 0 : digestSeconds(node, bytes)),
             longest(undigested, this::digestSeconds) - buildLeft - catchUp),
-        cutsOver ? Trial.LEAST_SECONDS : 0);
+        Arrays.stream(moving)
+            .filter(n -> shards.get(n).wish().wantsRow())
+            .mapToDouble(trial::secondsLeft)
+            .max()
+            .orElse(0));
   }
 
   /** The copies that a shard's replay is for. */

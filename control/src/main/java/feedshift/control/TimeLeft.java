@@ -1,6 +1,7 @@
 package feedshift.control;
 
 import feedshift.control.flow.BackgroundPace;
+import feedshift.core.PlanApi.Stages;
 
 /**
  * Turns the {@link Forecast}'s work into a steady time left, by the speed at which that work has
@@ -19,6 +20,7 @@ final class TimeLeft {
   private static final double LONGEST_SMOOTHING = 10;
 
   private int limitPercent;
+  private double trial;
   private double work;
   private double prior;
   private double elapsed;
@@ -26,8 +28,11 @@ final class TimeLeft {
   private double recentTime;
   private double shown;
 
-  /** Takes the work that is left after a period, or 0 if none is under way. */
-  void endPeriod(double left, int limitPercent) {
+  /** Takes the work that is left after a period. */
+  void endPeriod(Stages stages, int limitPercent) {
+    // A trial takes as long on any machine.
+    trial = stages.cutOver();
+    double left = stages.total() - trial;
     // Another limit, or shards that are started or resumed meanwhile, make it another move.
     if (work == 0 || left == 0 || limitPercent != this.limitPercent || left > 1.25 * work + 1) {
       prior = Math.max(1, PRIOR_SHARE * left);
@@ -40,7 +45,13 @@ final class TimeLeft {
       double kept = 1 - PERIOD / Math.max(LEAST_MEMORY, elapsed / 2);
       recentWork = Math.max(0, kept * recentWork + work - left);
       recentTime = kept * recentTime + PERIOD;
-      double expected = left * (recentTime + prior) / (recentWork + prior);
+      double slowness = (recentTime + prior) / (recentWork + prior);
+      // Later stages run on other nodes and resources, so they share only a part of it.
+      double current =
+          stages.fetch() > 0
+              ? stages.fetch()
+              : stages.build() > 0 ? stages.build() + stages.catchUp() : left;
+      double expected = current * slowness + (left - current) * Math.sqrt(slowness);
       shown = Math.max(0, shown - PERIOD);
       shown +=
           (expected - shown)
@@ -53,6 +64,6 @@ final class TimeLeft {
 
   /** 0 if nothing is under way. */
   double seconds() {
-    return shown;
+    return shown + trial;
   }
 }

@@ -34,8 +34,8 @@ final class Trial {
   private static final int NOTICE_PERIODS = 2;
 
   private static final long WINDOW_PERIODS = Brake.periodsIn(1500);
-  static final double LEAST_SECONDS =
-      (RAMP_PERIODS + NOTICE_PERIODS + WINDOW_PERIODS) * BackgroundPace.PERIOD.toMillis() / 1e3;
+  private static final long PASSING_PERIODS = RAMP_PERIODS + NOTICE_PERIODS - 1 + WINDOW_PERIODS;
+  private static final long PERIODS_TO_RELENT = Brake.periodsIn(12_000);
   private static final long PERIODS_TO_GIVE_UP = Brake.periodsIn(30_000);
 
   /** Shards that were sent back had passed a trial, so their next one is longer. */
@@ -43,7 +43,10 @@ final class Trial {
 
   private static final double MOST_SLOW_SHARE = 0.1;
 
-  private record Period(long calls, long slow) {}
+  /** A call that takes longer has stalled, unless the list store's are nearly as slow. */
+  private static final long STALLED_MICROS = 240_000;
+
+  private record Period(long calls, long slow, long stalled) {}
 
   private static final class Node {
     final long[] counts = new long[ShadowTally.BUCKETS];
@@ -52,6 +55,7 @@ final class Trial {
     final ArrayDeque<Period> window = new ArrayDeque<>();
 
     boolean isFit;
+    boolean isBearable;
     long calmPeriods;
   }
 
@@ -66,6 +70,7 @@ final class Trial {
   private final int[] triedPeriods;
 
   private boolean isIdle;
+  private int stepsPerPeriod = 1;
   private boolean areOthersComing;
 
   Trial(Fleet fleet, int shards) {
@@ -111,27 +116,42 @@ final class Trial {
         busy.set(row);
       }
     }
-    nodes.forEach((row, node) -> weigh(node, busy.get(row), ShadowTally.bucketOf(slowMicros)));
+    nodes.forEach((row, node) -> weigh(node, busy.get(row), slowMicros));
+    stepsPerPeriod = callsPerSecond < HEAVY_CALLS_PER_SECOND ? STEP_PERIODS : 1;
     for (int number = 0; number < loadedPeriods.length; number++) {
       Shard shard = ledger.shard(number);
+      long calm =
+          shard.holders()
+              & Shard.ROWS
+              & fleet.built(number)
+              & fleet.reachable(number)
+              & ~busyCopies(number);
       boolean isLoaded =
           (shard.phase() == Phase.VERIFYING || shard.phase() == Phase.READY)
               && shard.wish().wantsRow()
               && !shard.wish().paused()
-              && Long.bitCount(liveRows(number, shard) & ~busyCopies(number))
-                  >= Verifier.LEAST_ROW_COPIES;
-      boolean skipsAStep =
-          callsPerSecond < HEAVY_CALLS_PER_SECOND && loadedPeriods[number] < RAMP_PERIODS;
-      loadedPeriods[number] =
-          !isLoaded
-              ? 0
-              : skipsAStep
-                  ? Math.min(RAMP_PERIODS, loadedPeriods[number] + STEP_PERIODS)
-                  : loadedPeriods[number] + 1;
+              && Long.bitCount(calm) >= Verifier.LEAST_ROW_COPIES;
+      boolean keepsUp = Long.bitCount(calm & fleet.live(number)) >= Verifier.LEAST_ROW_COPIES;
+      loadedPeriods[number] = isLoaded ? next(loadedPeriods[number], keepsUp) : 0;
       boolean isDue = shard.phase() == Phase.READY && shard.wish().wantsRow();
       triedPeriods[number] =
-          isDue ? triedPeriods[number] + (isLoaded && !areOthersComing ? 1 : 0) : 0;
+          isDue ? triedPeriods[number] + (isLoaded && keepsUp && !areOthersComing ? 1 : 0) : 0;
     }
+  }
+
+  /** Copies that have trailed for a moment begin their time at the full share again. */
+  private int next(int loaded, boolean keepsUp) {
+    if (!keepsUp) {
+      return Math.min(loaded, RAMP_PERIODS);
+    }
+    return loaded < RAMP_PERIODS ? Math.min(RAMP_PERIODS, loaded + stepsPerPeriod) : loaded + 1;
+  }
+
+  /** What is left of a shard's trial, if it passes. */
+  double secondsLeft(int number) {
+    int ramp = Math.ceilDiv(Math.max(0, RAMP_PERIODS - loadedPeriods[number]), stepsPerPeriod);
+    long full = PASSING_PERIODS - Math.max(RAMP_PERIODS, loadedPeriods[number]);
+    return (isIdle ? 1 : ramp + Math.max(1, full)) * BackgroundPace.PERIOD.toMillis() / 1e3;
   }
 
   /** The row copies that have background work under way, or are about to digest. */
@@ -146,24 +166,29 @@ final class Trial {
     return rows & (~done | (shard.late() & fleet.digesting(number, shard.check().cut())));
   }
 
-  private static void weigh(Node node, boolean isBusy, int lastQuickBucket) {
-    long calls = 0;
-    long slow = 0;
-    for (int bucket = 0; bucket < node.counts.length; bucket++) {
-      calls += node.counts[bucket];
-      slow +=
-          bucket > lastQuickBucket || bucket == ShadowTally.BUCKETS - 1 ? node.counts[bucket] : 0;
-      node.counts[bucket] = 0;
-    }
+  private static void weigh(Node node, boolean isBusy, long slowMicros) {
+    node.window.add(
+        new Period(
+            Arrays.stream(node.counts).sum(),
+            slowerThan(node.counts, slowMicros),
+            slowerThan(node.counts, Math.max(slowMicros, STALLED_MICROS))));
+    Arrays.fill(node.counts, 0);
     node.calmPeriods = isBusy ? 0 : node.calmPeriods + 1;
-    node.window.add(new Period(calls, slow));
-    while (node.window.size() > (isBusy ? 0 : WINDOW_PERIODS)) {
+    while (node.window.size() > Math.min(node.calmPeriods, WINDOW_PERIODS)) {
       node.window.remove();
     }
-    node.isFit =
-        node.window.size() == WINDOW_PERIODS
-            && node.window.stream().mapToLong(Period::slow).sum()
-                <= MOST_SLOW_SHARE * node.window.stream().mapToLong(Period::calls).sum();
+    long calls = node.window.stream().mapToLong(Period::calls).sum();
+    long slow = node.window.stream().mapToLong(Period::slow).sum();
+    long stalled = node.window.stream().mapToLong(Period::stalled).sum();
+    boolean isSeen = node.window.size() == WINDOW_PERIODS;
+    node.isFit = isSeen && slow <= MOST_SLOW_SHARE * calls;
+    node.isBearable = isSeen && 2 * slow <= calls && stalled <= MOST_SLOW_SHARE * calls;
+  }
+
+  private static long slowerThan(long[] counts, long micros) {
+    return Arrays.stream(counts)
+        .skip(Math.min(ShadowTally.bucketOf(micros) + 1, counts.length - 1))
+        .sum();
   }
 
   /** Why a ready shard with these verified, live copies may not cut over yet, or empty. */
@@ -176,8 +201,7 @@ final class Trial {
     if (Long.bitCount(copies & ~stillBusy) < needed) {
       return "cutover waits for the replays and digests on " + fleet.names(number, stillBusy);
     }
-    if (loadedPeriods[number]
-        < RAMP_PERIODS + NOTICE_PERIODS - 1 + WINDOW_PERIODS + retreats * PERIODS_PER_RETREAT) {
+    if (loadedPeriods[number] < PASSING_PERIODS + retreats * PERIODS_PER_RETREAT) {
       return retreats == 0
           ? "trying the row copies with shadow reads"
           : "trying the row copies again with shadow reads, since shards were sent back";
@@ -186,7 +210,10 @@ final class Trial {
     if (areOthersComing) {
       return "cutover waits for the other shards to be verified";
     }
-    long unfit = copies & ~fitCopies(number);
+    // On machines that stall now and then, no trial would ever be clean.
+    boolean relents = triedPeriods[number] >= PERIODS_TO_RELENT;
+    long unfit =
+        copies & ~(relents ? fleet.on(number, row -> node(row).isBearable) : fitCopies(number));
     long warming =
         unfit
             & ~stillBusy

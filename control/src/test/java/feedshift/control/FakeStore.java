@@ -41,6 +41,9 @@ final class FakeStore {
   int digests;
   double pace = 1;
 
+  /** The part of a replay's time that its first half of progress takes. */
+  double fetchShare = 0.5;
+
   /** What one digest takes. They run in turn. */
   long digestMillis;
 
@@ -103,7 +106,7 @@ final class FakeStore {
             new CopyReport(
                 shard,
                 shard == lackingShard ? -1 : copy.applied,
-                1 - copy.unbuilt / replayMillis,
+                progress(1 - copy.unbuilt / replayMillis),
                 holdsDigests || copy.undigested > 0 ? -copy.digestCut : copy.digestCut,
                 copy.digest,
                 77,
@@ -113,6 +116,10 @@ final class FakeStore {
                 shard == lackingShard ? "memory is short" : "",
                 expectedBytes)));
     return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null, 0);
+  }
+
+  private double progress(double time) {
+    return time < fetchShare ? time / fetchShare / 2 : 1 - (1 - time) / (1 - fetchShare) / 2;
   }
 
   void obey(StoreOrders orders, long now) {

@@ -100,6 +100,18 @@ class TrialTest {
   }
 
   @Test
+  void machinesThatOftenStallBrieflyOnlyDelayTheCutovers() {
+    hold();
+    bench.command(Action.CUTOVER);
+    long took =
+        bench.runUntil(() -> {
+          bench.rowCallMicros = bench.now % 200 == 0 ? 100_000 : 5000;
+          return bench.allAre(ShardState.MOVED);
+        });
+    assertThat(took).isBetween(11_000L, 13_000L);
+  }
+
+  @Test
   void oneSlowNodeIsAvoidedUntilItsShadowReadsAreQuick() {
     bench.slow.add(ROW_C);
     bench.command(Action.START);

@@ -22,6 +22,8 @@ public final class PlanApi {
 
   /** The seconds that each stage takes. */
   public record Stages(double fetch, double build, double catchUp, double verify, double cutOver) {
+    public static final Stages NONE = new Stages(0, 0, 0, 0, 0);
+
     public double total() {
       return fetch + build + catchUp + verify + cutOver;
     }

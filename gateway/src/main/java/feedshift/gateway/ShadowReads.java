@@ -25,7 +25,8 @@ final class ShadowReads {
   /** A batch holds a row node's network thread for about 2 ms at most. */
   private static final int MOST_IN_BATCH = 16;
 
-  private static final int MOST_OPEN_PER_NODE = 4;
+  /** Enough for a stall of a few hundred milliseconds. */
+  private static final int MOST_OPEN_PER_NODE = 10;
 
   /**
    * Shards whose shadows go to the same nodes.

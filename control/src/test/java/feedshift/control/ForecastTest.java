@@ -1,0 +1,121 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.LIST;
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.ShardState;
+import feedshift.core.PlanApi;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The plan of a move, and its time left. */
+class ForecastTest {
+  private static final List<Integer> ROW_NODES = List.of(ROW_A, ROW_B, ROW_C);
+
+  private final Bench bench = new Bench();
+
+  ForecastTest() {
+    bench.store(LIST).copyBytes = 1L << 29;
+    bench.run(500);
+  }
+
+  @Test
+  void aPlanChangesNothingAndGrowsWithItsShards() {
+    long version = bench.ledger.planVersion();
+    PlanApi.Plan all = plan(Layouts.allShards());
+    PlanApi.Plan half = plan(0, 1, 2, 3);
+    bench.run(1000);
+    assertThat(bench.ledger.planVersion()).isEqualTo(version);
+    assertThat(bench.status().secondsLeft()).isZero();
+    assertThat(half.shards()).containsExactly(0, 1, 2, 3);
+    assertThat(all.stages().build()).isGreaterThan(1.5 * half.stages().build());
+    assertThat(all.stages().verify()).isGreaterThan(1.5 * half.stages().verify());
+    assertThat(all.peaks())
+        .filteredOn(peak -> ROW_NODES.contains(peak.node()))
+        .hasSize(3)
+        .allMatch(peak -> peak.peakBytes() > 4L << 30);
+  }
+
+  @Test
+  void nothingIsLeftOfAMoveThatIsOverOrHeld() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.run(500);
+    assertThat(bench.status().secondsLeft()).isZero();
+    assertThat(plan(0).stages().total()).isEqualTo(7.75);
+    bench.command(Action.CUTOVER);
+    bench.runUntil(ShardState.MOVED);
+    assertThat(plan(Layouts.allShards()).shards()).isEmpty();
+  }
+
+  /** The stores' pace swings or changes for good, and their fetch may be out of proportion. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, 1",
+    "0.4, 0.4, 1, 1",
+    "2, 2, 1, 1",
+    "1, 0.2, 10, 1",
+    "1, 0.1, 5, 1",
+    "1, 0.6, 0, 1",
+    "0.6, 1, 0, 1",
+    "1, 1, 1, 2",
+    "1, 0.5, 5, 0.6"
+  })
+  void theTimeLeftIsWithinAFactorOfTwoFromTheFirstFifthOn(
+      double one, double other, int swingSeconds, double fetchFactor) {
+    PlanApi.Stages model = plan(Layouts.allShards()).stages();
+    double total = model.total();
+    LongToDoubleFunction pace =
+        millis ->
+            (swingSeconds == 0 ? millis < 500 * total : millis / 1000 / swingSeconds % 2 == 0)
+                ? one
+                : other;
+    bench
+        .stores
+        .values()
+        .forEach(store -> {
+          store.replayMillis = (long) (1000 * (model.fetch() + model.build() + model.catchUp()));
+          store.fetchShare =
+              fetchFactor * model.fetch() / (model.fetch() + model.build() + model.catchUp());
+          store.digestMillis = (long) (1000 * model.verify() / Layouts.SHARDS);
+        });
+    long start = bench.now;
+    bench.command(Action.START);
+    Map<Long, Double> shown = new TreeMap<>();
+    long took =
+        bench.runUntil(
+            () -> {
+              bench
+                  .stores
+                  .values()
+                  .forEach(store -> store.pace = pace.applyAsDouble(bench.now - start));
+              shown.put(bench.now - start, bench.status().secondsLeft());
+              return bench.allAre(ShardState.MOVED);
+            },
+            (long) (5000 * total));
+    double before = Double.MAX_VALUE;
+    for (var moment : shown.entrySet()) {
+      double left = (took - moment.getKey()) / 1e3;
+      if (moment.getKey() >= took / 5 && left >= 5) {
+        assertThat(moment.getValue())
+            .as("at %d of %d ms", moment.getKey(), took)
+            .isBetween(left / 2, 2 * left)
+            .isLessThan(1.05 * before);
+        before = moment.getValue();
+      }
+    }
+  }
+
+  private PlanApi.Plan plan(int... shards) {
+    return bench.controller.forecast(new PlanApi.Query(shards), bench.now);
+  }
+}

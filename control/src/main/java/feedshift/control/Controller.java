@@ -403,7 +403,7 @@ final class Controller {
         isBlocked[number],
         shard.check().wanted(),
         shard.check().passedCut(),
-        trial.shadowing(number, shard, brake.probation().isOn()));
+        null);
   }
 
   private double progress(int number, Shard shard) {

@@ -51,6 +51,7 @@ public final class StoreRole {
   private final Advancer advancer;
   private final Digester digester;
   private final ReadService reads;
+  private final Rehearsal rehearsal;
   private final Vouching vouching;
   private final ListForecast forecast;
   private final long memoryBytes;
@@ -92,6 +93,7 @@ public final class StoreRole {
     memoryBytes =
         role == Role.LIST ? ListStorage.budget(host, layout).nodeBytes() : host.heapBytes();
     reads = new ReadService(node, copies);
+    rehearsal = new Rehearsal(node, reads, throttle);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -168,6 +170,9 @@ public final class StoreRole {
       boolean isOnStandby =
           wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role);
       throttle.setHarmless(isOnStandby && hasOwnMachine);
+      if (isOnStandby) {
+        rehearsal.consider(copies.all());
+      }
     }
     isReady =
         plan != null

@@ -403,7 +403,7 @@ final class Controller {
         isBlocked[number],
         shard.check().wanted(),
         shard.check().passedCut(),
-        null);
+        trial.shadowing(number, shard, brake.probation().isOn()));
   }
 
   private double progress(int number, Shard shard) {

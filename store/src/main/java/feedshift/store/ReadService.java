@@ -4,7 +4,6 @@ import feedshift.core.Cut;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
 import feedshift.core.StoreApi;
-import feedshift.engine.ColdRead;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -71,26 +70,6 @@ final class ReadService {
         read.attempt().getAsBoolean()
             || (host.nanoTime() - read.deadline() > 0
                 && read.answer().completeExceptionally(OpenShards.NOT_YET)));
-  }
-
-  /** Reads for nobody. It may wait for the disk. */
-  void rehearse(StoreApi.FeedQuery query) {
-    rehearse(StoreApi.FEED, query, own -> feed(own, ReadBudget.unlimited(), Fence.NONE));
-  }
-
-  void rehearse(StoreApi.GatherQuery query) {
-    rehearse(StoreApi.GATHER, query, own -> gather(own, Fence.NONE));
-  }
-
-  private static <Q, R> void rehearse(Method<Q, R> method, Q query, Function<Q, R> read) {
-    Q own = method.request().decode(method.request().encode(query));
-    R answer;
-    try {
-      answer = ColdRead.fromMemory(() -> read.apply(own));
-    } catch (ColdRead _) {
-      answer = read.apply(own);
-    }
-    method.answer().encode(answer);
   }
 
   @SuppressWarnings("ReferenceEquality") // NOT_YET is a marker

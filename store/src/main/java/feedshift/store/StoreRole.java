@@ -51,7 +51,6 @@ public final class StoreRole {
   private final Advancer advancer;
   private final Digester digester;
   private final ReadService reads;
-  private final Rehearsal rehearsal;
   private final Vouching vouching;
   private final ListForecast forecast;
   private final long memoryBytes;
@@ -93,7 +92,6 @@ public final class StoreRole {
     memoryBytes =
         role == Role.LIST ? ListStorage.budget(host, layout).nodeBytes() : host.heapBytes();
     reads = new ReadService(node, copies);
-    rehearsal = new Rehearsal(node, reads, throttle);
     registerGauge(
         layout,
         "feedshift_store_applied_cut",
@@ -170,9 +168,6 @@ public final class StoreRole {
       boolean isOnStandby =
           wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role);
       throttle.setHarmless(isOnStandby && hasOwnMachine);
-      if (isOnStandby) {
-        rehearsal.consider(copies.all());
-      }
     }
     isReady =
         plan != null

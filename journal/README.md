@@ -22,7 +22,10 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | entry | decision |
 | --- | --- |
 | [cuts-and-epochs](cuts-and-epochs.md) | one record at a time makes cuts and changes stores |
-| [cutover-guard](cutover-guard.md) | waves wait for their evidence, and control sends shards back by itself |
+| [cutover-guard](cutover-guard.md) | control sends shards back by itself. Its waves are replaced by shadow reads |
+| [shadow-reads](shadow-reads.md) | row copies carry a shard's reads as shadows before they get it |
+| [early-digests](early-digests.md) | the cut to verify is named during the fetch, and a late copy is compared with the digest that passed |
+| [forecast](forecast.md) | one model of the work left gives the plan and the time left |
 | [leader-memory](leader-memory.md) | what a leader knows is recorded, heard again, or a timer that may restart |
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |
 | [split-shards](split-shards.md) | content has at most eight shards of its own, so a page's calls are bounded |

@@ -1,5 +1,7 @@
 # Guarding the cutover
 
+Current for the retreat. Its waves are replaced by [shadow-reads](shadow-reads.md).
+
 In the [third full-scale run](full-scale-runs.md) the east gave all 45 shards to a row store that could not carry
 them, and pages took over 4 s until the run ended. The guard had five holes:
 

@@ -16,9 +16,11 @@ store node has reported, or has been silent for the 3 s that make it count as de
 | --- | --- | --- | --- | --- |
 | whether the last cutover is on probation | `Brake` | pages; the way back | sent nothing back, and finished at once | recorded in `Probation`, with the cutover itself |
 | retreats so far; whether the next takes all shards | `Brake` | an end to tries that harm pages | counted from 0, so the move never stopped | recorded |
-| the rest after a retreat, and gentle steps | `Waves` | pages | went on at once, in doubling waves | follow from the recorded retreats |
+| more caution after a retreat | `Trial` | pages | went on at once | the trial's length follows from the recorded retreats |
 | the probation's minute; calm, slow and harmful periods | `Brake` | as above | | timers |
-| shards that are proven | `Waves` | pages | proved them again | the same |
+| copies that are proven, or avoided | `Trial` | pages | proved them again | the same |
+| the digest that passed | `Verifier` | a late copy is not read unverified | had none | has all copies compared again |
+| the move's speed | `TimeLeft` | | had none | measures it again |
 | the list store's latency, to compare with | `RowStoreWatch` | against needless retreats | | lost once the list store has no traffic. Stalls then count against the row store, which errs toward the way back |
 | whether the row copies are in an outage | `Controller` | against needless retreats | took copies that had not reported for gone, and excused the row store until they were live, which overloaded ones never are | heard again |
 | free disk and sizes of copies | `Fleet` | room for a backfill | passed a start that waited for disk, since no node had reported any lack | heard again |

@@ -6,7 +6,7 @@ shards stayed in `verifying` for about 50 s after all others had moved, failing 
 ## Slow copies
 
 A store is sized to lose a third of its copies, so two thirds are enough to cut over. Going on at once would be worse than waiting, though. The last copy is usually seconds
-behind, and its own verification would then be work for copies that serve. So it gets 3 s, or a tenth of the replay's time if that is longer. A slow digest gets as long again as the others took.
+behind, and its own verification would then be work for copies that serve. So it gets some time first; [early-digests](early-digests.md) says how much.
 These figures were chosen, not measured.
 
 ## A lost list copy

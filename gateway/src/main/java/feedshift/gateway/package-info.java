@@ -12,7 +12,7 @@
  *   <li>A read: a {@link Read} makes a {@link ReadAttempt} at its {@link Query}. That takes a cut
  *       from {@link VisibleCuts}, checks its {@link Freshness}, and lays the viewer's {@link
  *       Overlay} over it. An {@link Answer}, such as {@link PageAnswer}, names the keys whose
- *       {@link Values} a {@link Gather} fetches.
+ *       {@link Values} a {@link Gather} fetches. {@link ShadowReads} repeats reads in a move.
  *   <li>Limits: {@link HttpConnections} bounds what connections hold, {@link ReadAdmission} the
  *       reads at work, and {@link LargeGathers} large pages. {@link BulkWriter} paces imports.
  *   <li>Whom to ask: {@link StoreRoutes} gives a shard's {@link Route}, {@link Replicas} ranks its

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Role;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,31 @@ class ShadowReadsTest {
           s.cluster.start(victim);
           s.operator.verify(EAST);
           assertThat(s.operator.shard(EAST, 0).get("epoch").asInt()).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void aCopyThatFallsBehindIsComparedWithTheDigestThatPassed() {
+    Scenario.play(
+        1,
+        256 << 10,
+        s -> {
+          s.app.save(
+              EAST, App.each(0, 5000, id -> s.app.review(Scenario.CROWD + id % 50, id, "old")));
+          s.runMillis(1000);
+          s.operator.command(EAST, "start");
+          awaitShard(s, shard -> shard.get("verifying").asBoolean());
+          assertThat(s.operator.shard(EAST, 0).get("state").asString()).isEqualTo("backfilling");
+          Arrays.stream(s.east(Role.LOG)).forEach(log -> s.world.cut(log, s.east(Role.ROW)[2]));
+          s.operator.awaitAll(EAST, "moved");
+          assertThat(s.operator.shard(EAST, 0).get("live").values()).hasSize(3);
+          s.world.heal();
+          s.operator.await(
+              EAST,
+              shards -> shards.valueStream().allMatch(shard -> shard.get("live").size() == 4));
+          assertThat(s.cluster.diary.text().lines())
+              .filteredOn(line -> line.contains("digest") && line.contains("MiB"))
+              .hasSize(4 * s.cluster.layout.shards());
         });
   }
 

@@ -13,17 +13,22 @@ final class Compactor {
   /** The least that a removal and its entry take. */
   private static final int VOID_BYTES = 26;
 
-  /** The parts of a store that void entries and gaps may take. */
-  private static final int BUSY_VOID_PART = 32;
+  /**
+   * The parts of a store that void entries and gaps may take. A sweep may rewrite all of it, so a
+   * busy store waits until that wins much, however short its pages are.
+   */
+  private static final int BUSY_VOID_PART = 20;
 
-  private static final int EAGER_VOID_PART = 512;
+  private static final int IDLE_VOID_PART = 512;
   private static final int BUSY_GAP_PART = 8;
 
   /** The newest pages are never full. */
   private static final int MOST_SPARSE_PAGES = 2;
 
   /** Work counts bytes. A call may do this much, or this part of the store. */
-  private static final long LEAST_WORK = 2 << 20;
+  private static final long LEAST_WORK = 512 << 10;
+
+  private static final long LEAST_IDLE_WORK = 2 << 20;
 
   private static final int WORK_PART = 1024;
 
@@ -99,16 +104,16 @@ final class Compactor {
     credit =
         Math.min(credit, 0)
             + Math.max(
-                LEAST_WORK,
+                isIdle ? LEAST_IDLE_WORK : LEAST_WORK,
                 allocator.heldBytes() / (blocks.pages.isShort() ? SHORT_WORK_PART : WORK_PART));
     joinMarked();
     // Neither job may starve the other.
-    sweep(isEager, hasGaps(isEager) ? credit / 2 : 0);
+    sweep(isIdle, hasGaps(isEager) ? credit / 2 : 0);
     emptySparsePages(isEager);
   }
 
-  private boolean hasVoids(boolean isEager) {
-    return voidBytes() > allocator.takenBytes() / (isEager ? EAGER_VOID_PART : BUSY_VOID_PART);
+  private boolean hasVoids(boolean isIdle) {
+    return voidBytes() > allocator.takenBytes() / (isIdle ? IDLE_VOID_PART : BUSY_VOID_PART);
   }
 
   private boolean hasGaps(boolean isEager) {
@@ -126,12 +131,13 @@ final class Compactor {
     }
   }
 
-  private void sweep(boolean isEager, long creditLeft) {
+  private void sweep(boolean isIdle, long creditLeft) {
     isSweepDue |= hasVoids(false);
-    if (sweptTables == tables.length && (isSweepDue || hasVoids(isEager))) {
+    if (sweptTables == tables.length && (isSweepDue || hasVoids(isIdle))) {
       sweptTables = 0;
     }
-    while ((isEager || isSweepDue)
+    while ((isIdle || isSweepDue)
+        && allocator.spareBytes() > blocks.pieceBytes
         && credit > Math.max(0, creditLeft)
         && sweptTables < tables.length) {
       Index index = tables[sweptTables];

@@ -133,6 +133,36 @@ class ListRoomTest {
     assertThat(nextId * shared / 300).isBetween((1 + shared) / 2 - 0.05, (1 + shared) / 2 + 0.05);
   }
 
+  /** A rebuilt copy is smaller than one that grew, but the other side must still take it all. */
+  @Test
+  void aRebuildWhilePartedGivesNoMoreRoomAndNeedsNoReferences() {
+    follow(200);
+    world.runFor(Duration.ofSeconds(1));
+    for (int round = 0; round < 30; round++) {
+      assertTaken(photos(20));
+      world.runFor(Duration.ofMillis(200));
+    }
+    world.runFor(Duration.ofSeconds(6));
+    cluster.cutLink();
+    while (write(photos(5)) == 200) {
+      world.runFor(Duration.ofMillis(200));
+    }
+    world.runFor(Duration.ofSeconds(6));
+    double before = listStore().path("fullness").asDouble();
+
+    cluster.kill(cluster.nodes(EAST, Role.LIST));
+    cluster.start(cluster.nodes(EAST, Role.LIST));
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(listStore().path("fullness").asDouble()).isGreaterThan(before - 0.005);
+    assertThat(
+            App.each(
+                0,
+                shape.shards(),
+                shard -> operator.shard(EAST, (int) shard).get("detail").asString()))
+        .containsOnly("");
+  }
+
   private void follow(int followers) {
     app.save(EAST, App.each(0, followers, i -> app.follow(FIRST_FOLLOWER + i, 0, AUTHOR)));
   }

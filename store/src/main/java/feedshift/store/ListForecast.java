@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,13 @@ final class ListForecast {
   private final SmallFile<Sizes> file;
   private final long[] whole;
   private final long[] shared;
+
+  /**
+   * What a rebuild while parted has saved here, as with references, and so not on the other side.
+   */
+  private final long[] rebuildSavings;
+
+  private final @Nullable Copy[] measured;
   private Sizes saved;
 
   ListForecast(StoreNode node) {
@@ -44,6 +52,8 @@ final class ListForecast {
     } catch (DamagedData e) {
       LOG.warn("The list copies' sizes are learned anew, because {}", e.getMessage());
     }
+    rebuildSavings = new long[node.layout().shards()];
+    measured = new Copy[node.layout().shards()];
     whole = Arrays.copyOf(saved.whole, node.layout().shards());
     shared = Arrays.copyOf(saved.shared, node.layout().shards());
   }
@@ -54,11 +64,18 @@ final class ListForecast {
       if (Role.servingIn(newest.epochs()[shard]) != Role.LIST) {
         whole[shard] = 0;
         shared[shard] = 0;
+        measured[shard] = null;
       }
     }
     for (Copy copy : copies) {
       if (copy.appliedCut() >= 0 && Role.servingIn(newest.epochs()[copy.shard]) == Role.LIST) {
-        whole[copy.shard] = Math.max(1, copy.bytes());
+        if (isInTouch) {
+          rebuildSavings[copy.shard] = 0;
+        } else if (measured[copy.shard] != copy) {
+          rebuildSavings[copy.shard] = Math.max(0, whole[copy.shard] - copy.bytes());
+        }
+        measured[copy.shard] = copy;
+        whole[copy.shard] = Math.max(1, copy.bytes() + rebuildSavings[copy.shard]);
         if (isInTouch || shared[copy.shard] == 0) {
           shared[copy.shard] = whole[copy.shard];
         }

@@ -8,6 +8,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.views.feeds.FanOutLimits;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -73,9 +74,10 @@ final class ListRoom implements Room {
         budget.roomBytes()
             + budget.reserveBytes() / 2
             - serving.stream().mapToLong(Copy::bytes).sum();
+    // Those that the step has built already are in the sum above.
     long growing =
         serving.stream()
-            .filter(other -> other.isLive == copy.isLive)
+            .filter(other -> Arrays.equals(other.positions, copy.positions))
             .filter(other -> node.layout().sharding().holdsFeeds(other.shard))
             .count();
     return limits.within(

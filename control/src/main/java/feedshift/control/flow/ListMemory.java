@@ -127,7 +127,7 @@ public final class ListMemory {
         .formatted(
             node.name,
             dc,
-            node.bytes < node.budget.roomBytes() && !node.lacksRoom
+            node.bytes < node.budget.roomBytes() - node.budget.reserveBytes() / 8 && !node.lacksRoom
                 ? ", which keeps room for what the other data center has saved meanwhile"
                 : "",
             isOverfull ? "no event is taken" : "only deletes and unfollows are taken");

@@ -23,7 +23,7 @@ final class PartitionFetch {
     /** Whether it takes no more chunks. */
     boolean hasEnough();
 
-    /** True if the step is paused, and will run {@code retry} later. */
+    /** True if the step must wait, and will run {@code retry} later. */
     boolean holds(Runnable retry);
 
     void fetched();
@@ -79,12 +79,12 @@ final class PartitionFetch {
       isBusy = true;
       asked.clear();
       owner.fetched();
-    } else if (first != null && first.changes != null) {
-      keep(first.changes);
     } else if (owner.holds(this::start)) {
       isBusy = true;
     } else if (first == null) {
       ask(reached);
+    } else if (first.changes != null) {
+      keep(first.changes);
     }
   }
 
@@ -107,9 +107,6 @@ final class PartitionFetch {
     }
     long ahead = Math.min(mostAhead, mostBytesAhead / chunkBytes);
     while (asked.size() < ahead && !starts.isEmpty() && !starts.getFirst().equals(end)) {
-      if (owner.hasEnough() || owner.holds(() -> {})) {
-        break;
-      }
       ask(starts.remove());
     }
     owner.keep(partition, changes, this::start);

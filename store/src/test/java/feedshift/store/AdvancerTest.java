@@ -51,6 +51,8 @@ class AdvancerTest {
   private long eventsRead;
   private Duration logDelay = Duration.ZERO;
   private double pace = 1;
+  private boolean isHarmless;
+  private long chunkEvents = Integer.MAX_VALUE;
   private int heapMb = 256;
   private Copies copies;
   private CutHistory cuts;
@@ -160,6 +162,22 @@ class AdvancerTest {
   }
 
   @Test
+  void aDiskThatOthersFillForAWhileCostsNoneOfTheFetch() {
+    isHarmless = true;
+    chunkEvents = 200;
+    logDelay = Duration.ofMillis(100);
+    boot(Role.ROW, 0, 5000, 1);
+    world.runFor(Duration.ofMillis(1250));
+    assertThat(world.disk(STORE).usedBytes()).isGreaterThan(10_000);
+    world.disk(STORE).setCapacity(world.disk(STORE).usedBytes());
+    world.runFor(Duration.ofSeconds(30));
+
+    world.disk(STORE).setCapacity(1L << 40);
+    world.runUntil(() -> copies.get(0).appliedCut() == 1, Duration.ofMinutes(1));
+    assertThat(eventsRead).isEqualTo(5000);
+  }
+
+  @Test
   void aRowReplayOnATightDiskWaitsAndThenWritesEveryEntry() {
     world.setMachine(2, 64 << 20);
     run(Role.ROW, 0, 20_000);
@@ -228,6 +246,7 @@ class AdvancerTest {
     Loop loop = host.newLoop("store");
     Throttle throttle = new Throttle(host);
     throttle.setPace(pace, 0, false);
+    throttle.setHarmless(isHarmless);
     copies =
         new Copies(
             loop,
@@ -251,13 +270,14 @@ class AdvancerTest {
 
   private LogApi.Changes changes(LogApi.ChangesQuery query) {
     replayStarts.add(query.from().east());
+    var end = new LogApi.Place(Math.min(query.to().east(), query.from().east() + chunkEvents), 0);
     ChangeWriter writer =
         new ChangeWriter(
             Sharding.unsplit(SHARDS),
             new PostDirectory(new RunsSnapshot(List.of())),
             query.from(),
-            query.to());
-    for (long offset = query.from().east(); offset < query.to().east(); offset++) {
+            end);
+    for (long offset = query.from().east(); offset < end.east(); offset++) {
       ByteWriter bytes = new ByteWriter();
       new Event(
               offset % USERS,
@@ -275,7 +295,7 @@ class AdvancerTest {
     }
     ChangeSet changes = writer.finish();
     return new LogApi.Changes(
-        query.to(),
+        end,
         changes.headers(),
         Arrays.stream(query.shards()).mapToObj(shard -> changes.shards()[shard]).toList(),
         List.of(),

@@ -27,6 +27,9 @@ class MoveIT {
   @Test
   void everyStepOfTheCommandKeepsTheAnswers() {
     town.writeAndCheck(cluster.east());
+    assertThat(cluster.command("migrate", "plan").succeeded().out())
+        .contains("west: " + Cluster.SHARDS + " shards would move in about", "row disk peaks at");
+    assertThat(cluster.admin("east").get("/v1/admin/plan?shards=1").ok().path("shards")).hasSize(1);
     step("ready", "start", "--no-cutover");
     step("ready", "verify");
     step("moved", "cutover");

@@ -180,6 +180,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                 100 * json.path("pace").asDouble(1)));
     String heldBy = json.path("pace_held_by").asString("");
     out.append(heldBy.isEmpty() ? "" : " (held by " + heldBy + ")").append('\n');
+    int limit = json.path("limit_percent").asInt(100);
+    if (limit < 100) {
+      out.append("  an operator has limited the pace of backfills to %d%%%n".formatted(limit));
+    }
     if (isStale()) {
       out.append(
           "  this is %d s OLD, since control does not answer%n"

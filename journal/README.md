@@ -40,6 +40,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [references](references.md) | past a budget, a step refers to an author's posts and does not copy them |
 | [post-directory](post-directory.md) | until 0.2.0: a feed entry was four bytes, which indexed a directory on every store node |
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
+| [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
 | [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |

@@ -1,5 +1,7 @@
 # The list store: chains of unchanging blocks
 
+Current for the chains. The arrays and "One limit" are replaced by [list-budget](list-budget.md).
+
 ## The problem
 
 The list store must answer at any of the last few seconds of cuts, and hold one version still for a digest. At full scale a

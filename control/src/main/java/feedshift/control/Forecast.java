@@ -9,6 +9,7 @@ import feedshift.core.PlanApi;
 import feedshift.core.PlanApi.Peak;
 import feedshift.core.PlanApi.Stages;
 import feedshift.core.Role;
+import feedshift.core.RowFootprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,8 +41,6 @@ final class Forecast {
 
   /** New processes compile the code of each stage first, however little data there is. */
   private static final double COLD_SECONDS = 2;
-
-  private static final double PEAK_OVER_FINAL = 1.5;
 
   /** A copy's progress at the end of its fetch. */
   private static final double FETCHED = 0.5;
@@ -97,28 +96,30 @@ final class Forecast {
 
   private List<Peak> peaks(List<Shard> shards, double growth) {
     Map<Integer, Peak> peaks = new TreeMap<>();
+    double all = IntStream.range(0, shards.size()).mapToDouble(this::size).sum();
+    Map<Integer, Double> own = new HashMap<>();
     for (int number = 0; number < shards.size(); number++) {
       long copies =
           (replaying(number, shards.get(number)) | (Shard.LIST & shards.get(number).holders()))
               & fleet.reporting(number);
+      addTo(own, number, copies & Shard.ROWS, (double) size(number));
       for (int copy : Shard.each(copies).toArray()) {
-        boolean isList = (Shard.LIST >> copy & 1) != 0;
-        double bytes = growth * size(number);
+        int node = fleet.node(number, copy);
         Peak peak =
-            isList
-                ? new Peak(fleet.node(number, copy), (long) bytes, fleet.listRoom(number, copy))
-                : new Peak(
-                    fleet.node(number, copy),
-                    (long) (PEAK_OVER_FINAL * bytes) - fleet.bytes(number, copy),
-                    fleet.freeDisk(number, copy));
-        peaks.merge(
-            peak.node(),
-            peak,
-            (one, other) ->
-                new Peak(one.node(), one.peakBytes() + other.peakBytes(), one.roomBytes()));
+            (Shard.LIST >> copy & 1) != 0
+                ? new Peak(node, (long) (growth * size(number)), fleet.listRoom(number, copy))
+                : new Peak(node, -fleet.bytes(number, copy), fleet.freeDisk(number, copy));
+        peaks.merge(node, peak, (one, other) -> plus(one, other.peakBytes()));
       }
     }
+    own.forEach((node, bytes) ->
+        peaks.computeIfPresent(
+            node, (_, held) -> plus(held, (long) RowFootprint.peakBytes(bytes, all, growth))));
     return List.copyOf(peaks.values());
+  }
+
+  private static Peak plus(Peak peak, long bytes) {
+    return new Peak(peak.node(), peak.peakBytes() + bytes, peak.roomBytes());
   }
 
   /** What is left for the shards that are under way, by the ledger's size and limit. */

@@ -158,15 +158,15 @@ class FlowControlTest {
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
     long free = east.flow.paceBulk(held).nanosPerUnit()[0];
 
-    fill(1.01, false);
+    fill(1.07, false);
     assertThat(Stream.of(EventType.values()).filter(east.flow.writeGate()::hasRoomFor))
         .containsExactlyInAnyOrder(EventType.DELETE, EventType.UNFOLLOW);
     assertThat(east.flow.paceBulk(held).nanosPerUnit()[0]).isEqualTo(free);
 
-    fill(1.06, false);
+    fill(1.1, false);
     assertThat(EventType.values()).noneMatch(east.flow.writeGate()::hasRoomFor);
 
-    fill(1.06, true);
+    fill(1.1, true);
     assertThat(east.flow.writeGate().hasRoomFor(EventType.DELETE)).isTrue();
     assertThat(east.flow.writeGate().hasRoomFor(EventType.LIKE)).isFalse();
   }

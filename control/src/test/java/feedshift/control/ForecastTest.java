@@ -42,7 +42,7 @@ class ForecastTest {
     assertThat(all.peaks())
         .filteredOn(peak -> ROW_NODES.contains(peak.node()))
         .hasSize(3)
-        .allMatch(peak -> peak.peakBytes() > 4L << 30);
+        .allMatch(peak -> peak.peakBytes() >> 20 == 4018);
   }
 
   @Test

@@ -34,8 +34,11 @@ public record ListBudget(long nodeBytes) {
     return budgetBytes() - reserveBytes();
   }
 
-  /** Deletes take memory too if their posts have not arrived, so they get a part of the reserve. */
+  /**
+   * Deletes take memory too if their posts have not arrived. Their limit lies past the half of the
+   * reserve that writes on their way may fill, or a full store could not be emptied.
+   */
   public long roomForDeletesBytes() {
-    return roomBytes() + reserveBytes() / 3;
+    return roomBytes() + reserveBytes() * 5 / 8;
   }
 }

@@ -56,6 +56,15 @@ final class CutHistory {
     return cuts.isEmpty() ? -1 : cuts.lastKey();
   }
 
+  /** The same with a shorter grace. A read that is later than that takes a newer cut. */
+  long oldestReadable(long graceNanos, long nanoTime) {
+    long cut = oldestReadable;
+    for (Raise raise : raises) {
+      cut = nanoTime - raise.nanoTime() > graceNanos ? raise.cut() : cut;
+    }
+    return cut;
+  }
+
   long oldestReadable() {
     return oldestReadable;
   }

@@ -35,7 +35,11 @@ final class ListRoom implements Room {
   /** Reads of an old cut fail by then anyway, so its versions need no longer be kept. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long COMPACTION_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long COMPACTION_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A full store can make one reserve of garbage in the time that old versions are kept. */
+  private static final long PRESSED_GRACE_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long IDLE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long REST_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -66,6 +70,9 @@ final class ListRoom implements Room {
 
   @Override
   public FanOutLimits limit(Copy copy, FanOutLimits limits) {
+    if (lists(copy).pages().isPressed()) {
+      letGo(copy);
+    }
     if (!serves(copy)) {
       return limits;
     }
@@ -128,9 +135,7 @@ final class ListRoom implements Room {
     copy.stalledAt = copy.isStalled ? copy.stalledAt : now;
     if (lack instanceof Lacking || lists(copy).isBroken()) {
       giveUp(copy);
-    } else if (lists(copy).pages().hasGarbage()
-        && copy.isLive
-        && now - copy.stalledAt < 2 * PATIENCE_NANOS) {
+    } else if (mayFreeMore(copy) && copy.isLive && now - copy.stalledAt < 2 * PATIENCE_NANOS) {
       if (now - copy.stalledAt > PATIENCE_NANOS) {
         copies.all().forEach(Copy::shedVersions);
       }
@@ -146,6 +151,11 @@ final class ListRoom implements Room {
     } else {
       giveUp(copy);
     }
+  }
+
+  private boolean mayFreeMore(Copy copy) {
+    return lists(copy).pages().hasGarbage()
+        || copies.all().stream().anyMatch(any -> !lists(any).isSettled());
   }
 
   private void giveUp(Copy copy) {
@@ -191,7 +201,7 @@ final class ListRoom implements Room {
       return;
     }
     settling = unsettled;
-    unsettled.forEach(copy -> copy.letGo(cuts.oldestReadable()));
+    unsettled.forEach(this::letGo);
     node.loop()
         .offload(
             host.workers(),
@@ -205,6 +215,13 @@ final class ListRoom implements Room {
               onDone.run();
             },
             host::crash);
+  }
+
+  private void letGo(Copy copy) {
+    copy.letGo(
+        lists(copy).pages().isPressed()
+            ? cuts.oldestReadable(PRESSED_GRACE_NANOS, host.nanoTime())
+            : cuts.oldestReadable());
   }
 
   /** Whether this store serves the copy's shard in a cut that may be read, now or soon. */

@@ -125,7 +125,9 @@ public final class FeedAdvance implements AutoCloseable {
     long events = followEvents + posts.changes().size() / sharding.feedShards();
     long budget = limits.baseEntries() + events * limits.entriesPerEvent();
     long entries = Math.min(budget, outbox.cost.costAt(limits.mostPerAuthor()));
-    if (entries > Math.max(0, entriesIn(limits.roomBytes(), partEnd))) {
+    // Removals soon free more than they take, so they are no reason to write references.
+    long removals = (long) (outbox.changed * posts.changes().hiddenShare);
+    if (entries - removals > Math.max(0, entriesIn(limits.roomBytes(), partEnd))) {
       limits.onNoRoom().run();
       // A store that is left full would refuse writes.
       budget = Math.min(budget, entriesIn(limits.roomBytes() / 2, partEnd));
@@ -156,11 +158,13 @@ public final class FeedAdvance implements AutoCloseable {
     final EntryBudget cost = new EntryBudget();
     final Deliveries shared = new Deliveries(posts, space.part(16));
     final Deliveries userPosts = new Deliveries(posts, space.part(16));
+    long changed;
     Deliveries home = new Deliveries(posts, space.part(2));
 
     @Override
     public void changes(long user, long slot, long count) {
       home.addChanges(user, slot);
+      changed += count;
       cost.add(count);
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * scratch file, so each slot carries a small check. Safe on any thread.
  */
 public final class PostTable implements AutoCloseable {
-  public static final PostTable EMPTY = new PostTable(MemorySegment.ofArray(new byte[0]), null);
+  public static final PostTable EMPTY = new PostTable(MemorySegment.ofArray(new byte[0]), null, 0);
 
   /** Stands for an author who has no head here. */
   static final long NO_SLOT = -1;
@@ -39,7 +39,11 @@ public final class PostTable implements AutoCloseable {
   private final MemorySegment slots;
   private final @Nullable ScratchFile file;
 
-  PostTable(MemorySegment slots, @Nullable ScratchFile file) {
+  /** The part of its headers that take posts out of feeds. */
+  final double hiddenShare;
+
+  PostTable(MemorySegment slots, @Nullable ScratchFile file, double hiddenShare) {
+    this.hiddenShare = hiddenShare;
     this.slots = slots;
     this.file = file;
   }

@@ -24,6 +24,7 @@ public final class PostTableBuilder implements AutoCloseable {
   private final Workspace space;
   private final RecordSorter sorter;
   private long headers;
+  private long hiddenHeaders;
   private @Nullable ScratchFile file;
 
   public PostTableBuilder(Workspace space) {
@@ -34,6 +35,7 @@ public final class PostTableBuilder implements AutoCloseable {
   public synchronized void add(byte[] list) {
     Header header = new Header();
     for (ByteReader in = new ByteReader(list); header.next(in); headers++) {
+      hiddenHeaders += header.kind == Header.Kind.HIDDEN ? 1 : 0;
       sorter
           .add(header.author, FeedKey.END_OF_TIME - header.time)
           .set(HIGHEST_ID_FIRST, Long.MAX_VALUE - header.id)
@@ -73,10 +75,12 @@ public final class PostTableBuilder implements AutoCloseable {
       }
     }
     sorter.close();
+    double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
     if (file == null || file.blocks() == 0) {
-      return new PostTable(MemorySegment.ofArray(table.array()).asSlice(0, table.size()), null);
+      return new PostTable(
+          MemorySegment.ofArray(table.array()).asSlice(0, table.size()), null, hiddenShare);
     }
-    PostTable mapped = new PostTable(file.map(), file);
+    PostTable mapped = new PostTable(file.map(), file, hiddenShare);
     file = null;
     return mapped;
   }

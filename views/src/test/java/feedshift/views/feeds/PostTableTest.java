@@ -56,6 +56,6 @@ class PostTableTest {
   }
 
   private static Header read(byte[] table, long slot) {
-    return new PostTable(MemorySegment.ofArray(table), null).read(slot, new Header());
+    return new PostTable(MemorySegment.ofArray(table), null, 0).read(slot, new Header());
   }
 }

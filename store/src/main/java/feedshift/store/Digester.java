@@ -44,7 +44,11 @@ final class Digester {
   private final boolean isList;
   private final Step.Owner failures;
   private final Runnable onDigest;
-  private final Map<Integer, Check> checks = new TreeMap<>();
+
+  /**
+   * Content shards have the highest numbers. They go first, as their pins hold the most garbage.
+   */
+  private final Map<Integer, Check> checks = new TreeMap<>(Comparator.reverseOrder());
 
   /** The shards that have had a mismatch, whose next one is worth keeping a pin for. */
   private final BitSet inspected = new BitSet();

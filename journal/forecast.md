@@ -9,14 +9,17 @@ The live page of 0.3.0 drew a line through the last 20 s of the replay's progres
 `Forecast` takes each stage as long as its slowest node, from the list copies' bytes, the log's events and the nodes' cores. A machine that answers requests
 has a third of its cores for the move, which the nodes of one role on it share.
 
-| rate | value | from a run on separate machines at a quarter of the data |
+| rate | value | from a run at full scale on separate machines, with 16.4 GB of list bytes for each row node |
 | --- | --- | --- |
-| fetch, for a row node | 220 MB/s of list bytes | the limit of its link |
-| the log's scan | 1.1M events a core-second | 200M events in 27 s, on a third of 33 cores, in new processes |
-| build | 80 MB a core-second | 3.3 GB in 14 to 19 s on 3 cores |
-| catch-up | a fifth of the fetch and the build | 6 s on most nodes, and over 17 on those that the compiler held up |
-| list digest | 85 MB/s | 580 MiB in 8 s |
-| row digest | 230 MB a core-second | 530 MiB in 2 to 4 s |
+| fetch, for a row node | 220 MB/s of list bytes | it was not the limit |
+| the log's scan | 0.85M events a core-second | 790M events in 87 s, on a third of 33 cores |
+| build | 55 MB a core-second | 54 to 113 s on 3 cores. The slowest node counts |
+| catch-up | 15% of the fetch and the build | 13 s on a typical node, which this overstates |
+| list digest | 100 MB/s | 2,415 MiB in 24 s on a busy node |
+| row digest | 230 MB a core-second | 22 s on a slow node |
+
+By arithmetic these give about 245 s for that run, whose sides took 243 and 312 s. They were fitted to it, so that is no test. The earlier rates, from a run at a quarter of the data, give 218 s.
+On one machine that other work kept at a load of 100, those gave 15 s for a move of 43 s: the model assumes that the machines are the cluster's own.
 
 ## The time left
 
@@ -25,6 +28,7 @@ It is the model's work that is left, at the speed of about the last half of the 
 | tried | result |
 | --- | --- |
 | One speed for all that is left | A slow fetch doubled the estimate of the build, which runs on other nodes. Later stages now get the square root of the slowness |
+| The copies' mean progress | It read 0.99 at 218 s of a move of 312 s, which waited for its slowest node. Each stage now goes by that node |
 | The trial as part of the work | On a crowded machine the figure rose to 40 s in a move's last seconds. The trial now counts down by itself |
 
 `ForecastTest` holds the figure within a factor of two from the first fifth on, under paces that swing by up to ten times or change for good by two fifths. No estimate can foresee a

@@ -28,13 +28,13 @@ import java.util.stream.IntStream;
  */
 final class Forecast {
   private static final double FETCH_BYTES_PER_SECOND = 220e6;
-  private static final double LOG_EVENTS_PER_CORE_SECOND = 1.1e6;
-  private static final double BUILD_BYTES_PER_CORE_SECOND = 80e6;
-  private static final double LIST_DIGEST_BYTES_PER_SECOND = 85e6;
+  private static final double LOG_EVENTS_PER_CORE_SECOND = 0.85e6;
+  private static final double BUILD_BYTES_PER_CORE_SECOND = 55e6;
+  private static final double LIST_DIGEST_BYTES_PER_SECOND = 100e6;
   private static final double ROW_DIGEST_BYTES_PER_CORE_SECOND = 230e6;
 
   /** What is saved during the fetch and the build takes this part of their time to replay. */
-  private static final double CATCH_UP_SHARE = 0.2;
+  private static final double CATCH_UP_SHARE = 0.15;
 
   /** The part of a machine that answers requests which is left for the move. */
   private static final double SPARE_SHARE = 1.0 / 3;
@@ -133,22 +133,18 @@ final class Forecast {
         layout.config().nodes().stream().collect(Collectors.groupingBy(ClusterConfig.Node::host));
     Map<Integer, Double> replayed = new HashMap<>();
     Map<Integer, Double> undigested = new HashMap<>();
-    double total = 0;
-    double unfetched = 0;
-    double unbuilt = 0;
+    Map<Integer, Double> unfetched = new HashMap<>();
+    Map<Integer, Double> unbuilt = new HashMap<>();
     for (int number : moving) {
       Shard shard = shards.get(number);
       double bytes = Math.max(1, size(number));
-      long replaying = replaying(number, shard);
-      if (replaying != 0) {
-        addTo(replayed, number, replaying, bytes);
-        double progress =
-            shard.phase() == Phase.BACKFILLING || shard.phase() == Phase.ROLLING_BACK
-                ? fleet.progress(number, replaying).getAverage()
-                : 0;
-        total += bytes;
-        unfetched += bytes * Math.max(0, 1 - progress / FETCHED);
-        unbuilt += bytes * Math.min(1, (1 - progress) / (1 - FETCHED));
+      boolean hasBegun = shard.phase() == Phase.BACKFILLING || shard.phase() == Phase.ROLLING_BACK;
+      for (int copy : Shard.each(replaying(number, shard)).toArray()) {
+        long one = 1L << copy;
+        double progress = hasBegun ? fleet.progress(number, one).getAverage() : 0;
+        addTo(replayed, number, one, bytes);
+        addTo(unfetched, number, one, bytes * Math.max(0, 1 - progress / FETCHED));
+        addTo(unbuilt, number, one, bytes * Math.min(1, (1 - progress) / (1 - FETCHED)));
       }
       addTo(undigested, number, undigested(number, shard), bytes);
     }
@@ -162,13 +158,11 @@ final class Forecast {
             + longest(replayed, (node, bytes) -> bytes / BUILD_BYTES_PER_CORE_SECOND / cores(node));
     fetch *= 100.0 / ledger.limitPercent();
     build *= 100.0 / ledger.limitPercent();
-    double buildLeft = total == 0 ? 0 : build * unbuilt / total;
-    double catchUp =
-        total == 0
-            ? 0
-            : CATCH_UP_SHARE * (fetch + build) * Math.min(1, unbuilt / total / CATCH_UP_SHARE);
+    double toBuild = mostOf(unbuilt, replayed);
+    double buildLeft = build * toBuild;
+    double catchUp = (fetch + build) * Math.min(CATCH_UP_SHARE, toBuild);
     return new Stages(
-        total == 0 ? 0 : fetch * unfetched / total,
+        fetch * mostOf(unfetched, replayed),
         buildLeft,
         catchUp,
         // List nodes digest while the row copies are built and catch up.
@@ -223,6 +217,11 @@ final class Forecast {
         .mapToDouble(node -> seconds.applyAsDouble(node.getKey(), node.getValue()))
         .max()
         .orElse(0);
+  }
+
+  /** The largest part of its whole that any node has. */
+  private static double mostOf(Map<Integer, Double> parts, Map<Integer, Double> wholes) {
+    return longest(wholes, (node, whole) -> parts.getOrDefault(node, 0.0) / whole);
   }
 
   private double scanSeconds(long events) {

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All of a node's shards within one budget. */
 class BudgetTest {
@@ -137,8 +139,9 @@ class BudgetTest {
     assertThat(pages.usedBytes()).isZero();
   }
 
-  @Test
-  void deletesMakeRoomInAFullStore() {
+  @ParameterizedTest
+  @CsvSource({"4, 0.8, 0.8", "16, 0.95, 0.99"})
+  void deletesMakeRoomInAFullStore(int part, double mostLive, double mostUsed) {
     Pages pages = pages(4);
     List<Shard> shards = shards(pages, 4, ROWS);
     while (liveBytes(shards) < BUDGET.roomBytes()) {
@@ -146,14 +149,14 @@ class BudgetTest {
     }
     long full = liveBytes(shards);
 
-    for (int left = shards.getFirst().next / 4; left > 0; left -= 10) {
+    for (int left = shards.getFirst().next / part; left > 0; left -= 10) {
       applyToAll(shards, 0, 10);
       assertThat(liveBytes(shards)).isLessThan(BUDGET.roomForDeletesBytes());
     }
     settle(shards);
 
-    assertThat(liveBytes(shards)).isLessThan(full * 4 / 5);
-    assertThat(pages.usedBytes()).isLessThan(full * 4 / 5);
+    assertThat(liveBytes(shards)).isLessThan((long) (mostLive * full));
+    assertThat(pages.usedBytes()).isLessThan((long) (mostUsed * full));
     shards.forEach(shard -> shard.pin().checkAndClose());
   }
 

@@ -47,7 +47,8 @@ So it is still a tenth dearer than before. A page cost 0.81 to 1.2 times as much
 I first blamed the compactor, and making it less eager changed little. The cost was cache misses that came one at a time: in lists that lie in cold gaps, and in
 touches whose checks left the processor no room to overlap them.
 
-A shard is 3 to 5% larger than before, since a block's head has 7 or 5 more bytes and small gaps count. A machine of 16 GiB has 12,372 MiB of room, where it had 11,366.
+A shard is 3 to 5% larger than before, since a block's head has 7 or 5 more bytes and small gaps count. A machine of 16 GiB has 12,372 MiB of room, where it had 11,366. With 0.3.0's `heap_mb` it has 11,502,
+and so holds about 2% less data than before.
 
 ## What failed
 

@@ -5,7 +5,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.concurrent.locks.StampedLock;
 
 /**
  * Reads and writes past the page cache, through a descriptor of its own. A call that fails returns
@@ -19,13 +18,10 @@ final class DirectIo {
   private static final ThreadLocal<MemorySegment> BUFFER =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(BUFFER_BYTES, PAGE));
 
-  /** Keeps the descriptor's number from going to another file in the middle of a call. */
-  private final StampedLock lock = new StampedLock();
-
-  private int descriptor;
+  private final Descriptor descriptor;
 
   DirectIo(Path path) {
-    descriptor = Linux.openDirect(path);
+    descriptor = new Descriptor(Linux.openDirect(path));
   }
 
   boolean read(long position, byte[] into, int offset, int length) {
@@ -56,21 +52,11 @@ final class DirectIo {
   }
 
   private long transfer(String call, MemorySegment buffer, int length, long position) {
-    long stamp = lock.readLock();
-    try {
-      return Linux.transfer(call, descriptor, buffer, DiskFile.inWholePages(length), position);
-    } finally {
-      lock.unlockRead(stamp);
-    }
+    return descriptor.use(
+        file -> Linux.transfer(call, file, buffer, DiskFile.inWholePages(length), position));
   }
 
   void close() {
-    long stamp = lock.writeLock();
-    try {
-      Linux.close(descriptor);
-      descriptor = -1;
-    } finally {
-      lock.unlockWrite(stamp);
-    }
+    descriptor.close();
   }
 }

@@ -5,7 +5,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.concurrent.locks.StampedLock;
 
 /**
  * Reads from the kernel's page cache, through a descriptor of its own that has no read-ahead. Where
@@ -21,53 +20,38 @@ final class PageCacheReads implements AsyncReads {
       ThreadLocal.withInitial(
           () -> Arena.ofAuto().allocate(VECTOR_BYTES + BUFFER_BYTES, VECTOR_BYTES));
 
-  /** Keeps the descriptor's number from going to another file in the middle of a read. */
-  private final StampedLock lock = new StampedLock();
-
-  private int descriptor;
+  private final Descriptor descriptor;
 
   PageCacheReads(Path path) {
-    descriptor = Linux.openForRandomReads(path);
+    descriptor = new Descriptor(Linux.openForRandomReads(path));
   }
 
   @Override
   public boolean tryRead(long position, byte[] into, int offset, int length) {
     MemorySegment buffer = BUFFER.get();
     buffer.set(ValueLayout.JAVA_LONG, 0, buffer.address() + VECTOR_BYTES);
-    long stamp = lock.readLock();
-    try {
-      for (int done = 0; done < length; done += BUFFER_BYTES) {
-        int slice = Math.min(BUFFER_BYTES, length - done);
-        buffer.set(ValueLayout.JAVA_LONG, Long.BYTES, slice);
-        if (Linux.readIfCached(descriptor, buffer, position + done) != slice) {
-          Linux.prefetch(descriptor, position + done, length - done);
-          return false;
-        }
-        MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, VECTOR_BYTES, into, offset + done, slice);
+    for (int done = 0; done < length; done += BUFFER_BYTES) {
+      int slice = Math.min(BUFFER_BYTES, length - done);
+      long from = position + done;
+      buffer.set(ValueLayout.JAVA_LONG, Long.BYTES, slice);
+      if (descriptor.use(file -> Linux.readIfCached(file, buffer, from)) != slice) {
+        prefetch(from, length - done);
+        return false;
       }
-      return true;
-    } finally {
-      lock.unlockRead(stamp);
+      MemorySegment.copy(buffer, ValueLayout.JAVA_BYTE, VECTOR_BYTES, into, offset + done, slice);
     }
+    return true;
   }
 
   @Override
   public void prefetch(long position, int length) {
-    long stamp = lock.readLock();
-    try {
-      Linux.prefetch(descriptor, position, length);
-    } finally {
-      lock.unlockRead(stamp);
-    }
+    descriptor.use(file -> {
+      Linux.prefetch(file, position, length);
+      return 0;
+    });
   }
 
   void close() {
-    long stamp = lock.writeLock();
-    try {
-      Linux.close(descriptor);
-      descriptor = -1;
-    } finally {
-      lock.unlockWrite(stamp);
-    }
+    descriptor.close();
   }
 }

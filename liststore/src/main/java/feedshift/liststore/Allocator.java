@@ -86,17 +86,24 @@ final class Allocator {
     return block;
   }
 
-  /** Frees a block, but keeps a short one as it is for the next append, which wants its like. */
+  /** Frees a block, but keeps a short one as it is for the next appends, which want its like. */
   void recycle(int block) {
     int units = units(block);
-    if (units <= RECYCLED_UNITS
-        && recycledUnits < Math.min(MOST_RECYCLED_UNITS, takenUnits / RECYCLED_PART)
-        && isOpen(block)) {
+    if (units <= RECYCLED_UNITS && recycledUnits < mostRecycledUnits() && isOpen(block)) {
       recycledUnits += units;
       recycled[units].add(block);
     } else {
       free(block);
     }
+  }
+
+  private long mostRecycledUnits() {
+    return Math.min(MOST_RECYCLED_UNITS, takenUnits / RECYCLED_PART);
+  }
+
+  /** Whether sizes that nobody takes are about to crowd the others out. */
+  boolean hasManyRecycled() {
+    return recycledUnits > mostRecycledUnits() / 2;
   }
 
   void freeRecycled() {

@@ -28,7 +28,8 @@ final class Blocks {
   static final int QUEUED_NEXT = 4;
   private static final int ROW = 8;
   private static final int BEFORE = 16;
-  private static final int VERSION_AND_KIND = 20;
+  private static final int VERSION = 20;
+  private static final int KIND = 25;
   private static final int COLUMN = 26;
   private static final int VOIDS = 26;
   static final int BELOW = 28;
@@ -73,8 +74,9 @@ final class Blocks {
   int begin(int block, int type, Table table, long row, long column, int bytes) {
     pages.setShort(block, LENGTH, bytes - headBytes(table));
     pages.setLong(block, ROW, row);
-    pages.setLong(block, VERSION_AND_KIND, (long) (table.id() << TYPE_BITS | type) << VERSION_BITS);
+    pages.setByte(block, KIND, table.id() << TYPE_BITS | type);
     if (table.readByRow() || type == BUCKET) {
+      pages.setShort(block, VOIDS, 0);
       pages.setInt(block, BELOW, 0);
     } else {
       pages.setLong(block, COLUMN, column);
@@ -105,14 +107,17 @@ final class Blocks {
   /** Gives a block that no reader can reach yet its place among the versions. */
   void stamp(int block, int before, long version) {
     pages.setInt(block, BEFORE, before);
-    pages.setLong(block, VERSION_AND_KIND, pages.getLong(block, VERSION_AND_KIND) | version);
+    // A read would wait for the new block's line, where these writes do not.
+    pages.setInt(block, VERSION, (int) version);
+    pages.setByte(block, VERSION + Integer.BYTES, (int) (version >>> Integer.SIZE));
   }
 
   /** The same among its row's links. Returns how many of the void entries it can count. */
   int stack(int block, int below, int voids) {
     pages.setInt(block, BELOW, below);
-    pages.setShort(block, VOIDS, Math.min(voids, MOST_VOIDS));
-    return voids(block);
+    int counted = Math.min(voids, MOST_VOIDS);
+    pages.setShort(block, VOIDS, counted);
+    return counted;
   }
 
   /** Reads {@link #BELOW} or {@link #MORE}. */
@@ -128,7 +133,7 @@ final class Blocks {
   }
 
   private int kind(int block) {
-    return (int) (pages.getLong(block, VERSION_AND_KIND) >>> VERSION_BITS) & 0xff;
+    return pages.getByte(block, KIND);
   }
 
   int type(int block) {
@@ -152,7 +157,8 @@ final class Blocks {
   }
 
   long version(int block) {
-    return pages.getLong(block, VERSION_AND_KIND) & ((1L << VERSION_BITS) - 1);
+    return Integer.toUnsignedLong(pages.getInt(block, VERSION))
+        | (long) pages.getByte(block, VERSION + Integer.BYTES) << Integer.SIZE;
   }
 
   int below(Table table, int block) {

@@ -207,6 +207,10 @@ public final class Pages {
     return ((long) (address & extentMask) << unitBits) + at;
   }
 
+  int getByte(int address, int at) {
+    return Byte.toUnsignedInt(Lines.ALL.get(ValueLayout.JAVA_BYTE, place(address, at)));
+  }
+
   int getShort(int address, int at) {
     return Lines.ALL.get(ValueLayout.JAVA_CHAR_UNALIGNED, place(address, at));
   }
@@ -217,6 +221,10 @@ public final class Pages {
 
   long getLong(int address, int at) {
     return Lines.ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, place(address, at));
+  }
+
+  void setByte(int address, int at, int value) {
+    Lines.ALL.set(ValueLayout.JAVA_BYTE, place(address, at), (byte) value);
   }
 
   void setShort(int address, int at, int value) {

@@ -102,7 +102,7 @@ final class Digester {
         checks.put(copy.shard, new Check(copy, cut));
       }
     }
-    if (isList) {
+    if (isList && !checks.isEmpty()) {
       releasePins();
     }
     for (Check check : checks.values()) {

@@ -40,9 +40,11 @@ and are joined piece by piece. The heap keeps only the indexes' directories and 
 | a step's first blocks side by side, and 32 lanes of retired blocks; under a profiler | 0.302 | | |
 | short blocks recycled whole | 0.246 | 0.171 | 1.44 |
 | fields read by address, touches in tight loops, no sweep after a catch-up | 0.190 | 0.161 | 1.18 |
-| drafts cut from long blocks, and one look-up for a key | 0.165 | 0.149 | **1.11** |
+| drafts cut from long blocks, and one look-up for a key | 0.165 | 0.149 | 1.11 |
+| a new block's head is written without a read, and recycled blocks are kept between steps | 0.214 | 0.206 | 1.04 |
+| no proactive collections of the small heap; three runs | 0.188, 0.176, 0.175 | 0.194, 0.195, 0.191 | **0.97, 0.90, 0.92** |
 
-So it is still a tenth dearer than before. A page cost 0.81 to 1.2 times as much in these runs.
+About 0.04 of the last ratios is a thread of 0.3.0 that watched the processors, and has gone for other reasons. A page cost 0.81 to 1.3 times as much in these runs.
 
 I first blamed the compactor, and making it less eager changed little. The cost was cache misses that came one at a time: in lists that lie in cold gaps, and in
 touches whose checks left the processor no room to overlap them.

@@ -61,6 +61,10 @@ final class JavaOptions implements Runnable {
       options.addAll(List.of("-XX:+UseZGC", "-XX:-ZUncommit"));
       // A quiet node lets its heap fill, and then stalls in a move's first burst of work.
       options.add("-XX:SoftMaxHeapSize=" + heapMb * USUAL_HEAP_PERCENT / 100 + "m");
+      if (roles.contains(Role.LIST)) {
+        // Its heap is small and nearly empty, and would be collected whole for each tenth it grew.
+        options.add("-XX:-ZProactive");
+      }
     } else {
       options.addAll(List.of("-XX:+UseSerialGC", "-Xms" + heapMb / 3 + "m"));
       if (roles.contains(Role.ROW)) {

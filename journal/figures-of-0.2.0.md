@@ -14,7 +14,7 @@ Each ran once, on small shared virtual machines in two sites 60 ms apart, taken 
 
 | | `--scale full --seed 61 --keep-list` | `--fraction 0.5 --seed 63` | floor at full scale |
 | --- | --- | --- | --- |
-| commit, and last line | about 0f2336a, with changes to flow control; [full.json](../results/full.json) | 1c4f49e; [half.json](../results/half.json) | |
+| commit, and last line | about 0f2336a, with changes to flow control; [full.json](full-0.2.0.json) | 1c4f49e; [half.json](half-0.2.0.json) | |
 | row nodes in each data center | 12 of 3 cores | 9 of 4 cores | |
 | events and pages a second | 300,000 and 20,000 | 150,000 and 10,000 | |
 | page p99, worst 10 s before the move | 203 ms | 90 ms | 30 ms |

@@ -40,3 +40,60 @@ The hosts were busy: the worst 10 s of bare pages had a p99 of 34 and 167 on the
   so reads got 503 and writes were held back. I first blamed the digests, but the worse node had finished its own by then. No other node could answer for them, which is the case for a second copy.
 - **The fullest list nodes lost their pins** on the content shard, which they digested last, and those shards were verified again. Content now goes first. That was not measured alone.
 - **After `finish`, row machines were 2.1 to 2.6 of 3 cores busy.** Page p99 was 55 to 85 in the east, with 600 as the page cache was dropped, and one burst of failed reads 15 s later whose cause I did not find.
+
+### f2: all of the data, with two list copies of the content
+
+[The docs](../docs/performance.md#full-scale) have its figures: no wrong answer, no failed call, a move of 311 s, and a worst page p99 of 203. It had fresh machines, and a24af86 on every node.
+To save machine time, the generator was restarted once the history had loaded, with phases of 40 s for 120, and the list machines were removed after `finish` had stopped their nodes.
+So it saw a third as much of the row store as f1. The list nodes' last changes, dd2fe22 and 6880532, came after it.
+
+| seconds into the move | east | west | the plan |
+| --- | --- | --- | --- |
+| the fetch ends, 8.0 GB on each row node | 75 to 80 | 100 | 84 |
+| the builds end | 144 to 176 | 161 to 243 | 182 |
+| the copies have caught up | 157 to 204 | 178 to 279 | 210 |
+| the cutover | 230 | 311 | 239 |
+
+- **The second copy did what it was for.** List machines were 1.3 to 2.3 of 4 cores busy, where those with content had been 2.6 to 3.0. One lost 1.4 cores to its host for two minutes, and no call failed.
+  The machines differed too, so this is not a clean comparison.
+- **The fourth builder shows no gain.** From the end of the fetch, builds took 61 to 142 s, against 54 and more in f1. It needs a trial on one machine.
+- **The slowest row machine sets the time.** The west's was 33 s behind the next, and its shards wait for a third copy for up to a third of the replay.
+- **The time left rises during the builds,** since the progress stands almost still for 30 s until the first shards are built.
+- **The move's worst 10 s were outside the gateways:** the slowest pages spent 161 ms there and 32 in the generator. That points to a stalled load or gateway machine.
+- **The run's worst 10 s followed the drop of the page cache,** with 122 ms in the gather and 77 in the row.
+
+What I would try next, by expected gain:
+
+| step | bound |
+| --- | --- |
+| sort and build while the fetch runs, when row machines have a core free | 60 s or more, since the two now follow each other |
+| let a slow log node's part of the replay pass to its other replicas | 20 to 40 s in the west, in both runs |
+| digest a row copy as it is written | 20 to 25 s |
+| fewer content nodes to a page, and cheaper calls on row nodes, which are 2.0 to 2.3 of 3 cores busy | the page's tail; not estimated |
+
+## One machine
+
+[The docs](../docs/performance.md#one-machine) have the runs of the release. These earlier ones had the list store's new limit and 0.3.0's pace, at ab07018, with `--baseline-s 40 --after-s 30`. None had a wrong answer or a failed call.
+
+| shape, seed | move | page p99, worst 10 s | ack p99 against the baseline |
+| --- | --- | --- | --- |
+| `standard`, 15375 | 125 s | 13.3 | 1.31 |
+| `stars`, 22533 | 259 s | 41.0 | 1.78 |
+| `app`, 25193 | 140 s | 15.1 | 1.18 |
+
+**The new pace made acks worse on one machine:** 1.79 to 6.26 times the baseline's, against 1.33 to 1.55. The likely cause is that nothing but the disk probe and idle time holds the move now, and the probe's constants
+were chosen on a model. That is not shown. The next step is to log the probe beside the acks in a `box` run.
+
+## The promises
+
+A recorder and checker that share no code with the project ran under faults and commands, and `chaos` ran with the same seed. The checker also plants errors in real answers, and caught 99.5% of them.
+
+| commit, seed | the checker: reads, writes, faults | result | `chaos` |
+| --- | --- | --- | --- |
+| df37fc5, 101 | 74,447, 15,653, 11 | all held | not run |
+| ab07018, 1292714014 | 198,548, 41,127, 18 | all held | all held in 66,148 answers |
+| 7dd7552, 1469725491 | 149,074, 30,033, 18 | all held | **failed:** 12 right answers [took over a second](cold-start.md) in the first 3 s |
+| 998ac3c, 383226891 | 147,969, 29,749, 18 | all held | all held in 73,059 answers |
+
+Its trials found three faults. A refill passed over a deleted segment and lost 4,221 events, and a list node's rebuild in a partition overfilled the other side. Both are fixed, and have tests.
+Deletes in a full list store are [still slower than in 0.3.0](list-budget.md#limits). When both sides fill while parted, some reads get 503 in the half minute after the link returns.

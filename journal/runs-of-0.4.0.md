@@ -82,7 +82,8 @@ What I would try next, by expected gain:
 | `app`, 25193 | 140 s | 15.1 | 1.18 |
 
 **The new pace made acks worse on one machine:** 1.79 to 6.26 times the baseline's, against 1.33 to 1.55. The likely cause is that nothing but the disk probe and idle time holds the move now, and the probe's constants
-were chosen on a model. That is not shown. The next step is to log the probe beside the acks in a `box` run.
+were chosen on a model. That is not shown. In the `app` run with seed 48401, acks were worst in the move's first 5 s and in the builds. The probe saw the stalls, and held the east's pace at its floor of 0.1,
+yet ack p99 stayed near twice the baseline's. So resting the builders' threads may not bound their direct writes. I would try a limit in bytes on those, and a low first pace.
 
 ## The promises
 
@@ -94,6 +95,8 @@ A recorder and checker that share no code with the project ran under faults and 
 | ab07018, 1292714014 | 198,548, 41,127, 18 | all held | all held in 66,148 answers |
 | 7dd7552, 1469725491 | 149,074, 30,033, 18 | all held | **failed:** 12 right answers [took over a second](cold-start.md) in the first 3 s |
 | 998ac3c, 383226891 | 147,969, 29,749, 18 | all held | all held in 73,059 answers |
+| 6880532, the last change to the code; 2515616927 | 142,012, 27,865, 17 | all held | all held in 71,976 answers, and in 69,702 with the seed that had failed. That was on a quieter machine, and mends nothing |
 
 Its trials found three faults. A refill passed over a deleted segment and lost 4,221 events, and a list node's rebuild in a partition overfilled the other side. Both are fixed, and have tests.
-Deletes in a full list store are [still slower than in 0.3.0](list-budget.md#limits). When both sides fill while parted, some reads get 503 in the half minute after the link returns.
+Deletes in a full list store are [still slower than in 0.3.0](list-budget.md#limits). When both sides had filled while parted, 12 reads got 503 after the link returned in one trial, and none in another.
+A post's first edit leaves its original text in the list store, where it counts as live.

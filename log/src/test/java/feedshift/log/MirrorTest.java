@@ -124,22 +124,24 @@ class MirrorTest {
   }
 
   @Test
-  void aRestoreSavesASecondContentButNoThirdAndBothSidesCountEachOnce() {
+  void aRestoreSavesEveryContentAndBothSidesCountEachOnce() {
     List<Event> contents = List.of(checkIn(5, 100, 1), checkIn(5, 100, 2), checkIn(5, 100, 3));
     assertEquals(List.of(SAVED, CONFLICT, CONFLICT), outcomes(cluster.append(EAST, contents)));
-    assertEquals(List.of(DUPLICATE, SAVED, CONFLICT), restore(EAST, contents));
-    cluster.awaitReported(WEST, 2, 0);
+    assertEquals(List.of(DUPLICATE, SAVED, SAVED), restore(EAST, contents));
+    cluster.awaitReported(WEST, 3, 0);
     for (Dc dc : Dc.values()) {
-      assertEquals(List.of(DUPLICATE, DUPLICATE, CONFLICT), restore(dc, contents));
-      assertEquals(List.of(DUPLICATE, DUPLICATE, CONFLICT), outcomes(cluster.append(dc, contents)));
+      assertEquals(List.of(DUPLICATE, DUPLICATE, DUPLICATE), restore(dc, contents));
+      assertEquals(
+          List.of(DUPLICATE, DUPLICATE, DUPLICATE), outcomes(cluster.append(dc, contents)));
+      assertEquals(List.of(CONFLICT), outcomes(cluster.append(dc, List.of(checkIn(5, 100, 4)))));
     }
 
     // West has made a twin of each.
     for (Dc dc : Dc.values()) {
-      cluster.awaitReported(dc, 2, 2);
+      cluster.awaitReported(dc, 3, 3);
       assertEquals(
-          List.of(1L, 2L),
-          cluster.counted(cluster.leader(dc), Places.START, new Place(2, 2)).stream()
+          List.of(1L, 2L, 3L),
+          cluster.counted(cluster.leader(dc), Places.START, new Place(3, 3)).stream()
               .map(Event::subject)
               .toList());
     }
@@ -150,7 +152,7 @@ class MirrorTest {
     List<Event> contents = List.of(checkIn(5, 100, 1), checkIn(5, 100, 2), checkIn(5, 100, 3));
     cluster.append(EAST, contents.subList(0, 1));
     cluster.awaitReported(WEST, 1, 0);
-    assertEquals(List.of(DUPLICATE, SAVED, CONFLICT), restore(WEST, contents));
+    assertEquals(List.of(DUPLICATE, SAVED, SAVED), restore(WEST, contents));
   }
 
   private List<LogApi.Outcome> restore(Dc dc, List<Event> events) {

@@ -150,9 +150,9 @@ class OldIdentitiesTest {
         ids(export), ids(empty.counted(empty.leader(EAST), Places.START, new Place(6004, 0))));
     assertEquals(List.of(DUPLICATE, DUPLICATE, DUPLICATE), restore(empty, refused));
     assertEquals(
-        List.of(SAVED, CONFLICT),
+        List.of(SAVED, SAVED),
         restore(empty, List.of(post(1 << 20, START, 8), post(1 << 20, START + 1, 9))),
-        "two data centers make at most two posts of one identity");
+        "a cluster can come to hold three posts of one identity");
   }
 
   private static List<Outcome> restore(TestCluster into, List<Event> events) {

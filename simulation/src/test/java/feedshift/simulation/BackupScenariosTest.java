@@ -111,6 +111,26 @@ class BackupScenariosTest {
   }
 
   @Test
+  void threePostsOfOneIdentityAllCountAndBothStoresShowTheSameOne() {
+    Scenario.play(
+        4,
+        HEAP,
+        s -> {
+          for (String text : List.of("first", "second", "third")) {
+            assertThat(restore(s, "", ahead(s, 1, text))).isEqualTo(200);
+          }
+          s.runMillis(3000);
+          var shown = s.app.feed(WEST, OF_AUTHOR + "/posts");
+          assertThat(shown).hasSize(1);
+          s.operator.reach("start", "moved");
+          s.inBothOnceFresh(dc -> {
+            assertThat(s.app.counter(dc, OF_AUTHOR, "reviews")).isEqualTo(3);
+            assertThat(s.app.feed(dc, OF_AUTHOR + "/posts")).isEqualTo(shown);
+          });
+        });
+  }
+
+  @Test
   void anExportGoesOnOnlyFromAPositionOfItsOwnLog() {
     String[] foreign = new String[1];
     Scenario.play(

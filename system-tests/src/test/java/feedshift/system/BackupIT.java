@@ -74,7 +74,8 @@ class BackupIT {
         Gateway.settle(() -> gateway.write(third)).problem(409);
       }
       restored.east().post("/v1/admin/restore", third.toString()).problem(403);
-      Gateway.settle(() -> restored.admin("east").post("/v1/admin/restore", third.toString()))
+      Gateway.settle(
+              () -> restored.admin("east").post("/v1/admin/restore?rivals=false", third.toString()))
           .problem(409);
       town.awaitIn(restored);
       eventually(() ->

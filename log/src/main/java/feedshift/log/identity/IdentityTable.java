@@ -36,7 +36,7 @@ public final class IdentityTable {
 
   /**
    * Adds a sighting, beside any others of the identity. The last three are as for {@link
-   * Sightings#add}.
+   * Sightings#add} and {@link Sightings#stampOf}.
    */
   public void add(long actor, long id, long hash, long where, long stamp) {
     if (size == actors.length) {
@@ -54,7 +54,7 @@ public final class IdentityTable {
     for (int slot = firstSlot(actor, id); slots[slot] != 0; slot = nextSlot(slot)) {
       int i = slots[slot] - 1;
       if (ids[i] == id && actors[i] == actor) {
-        into.add(hashes[i], wheres[i], stamps[i]);
+        into.add(hashes[i], wheres[i]);
       }
     }
   }
@@ -78,7 +78,8 @@ public final class IdentityTable {
   /** Reads a cell that {@link #writeSorted} wrote, or several joined. */
   public static void readCell(ByteReader value, Sightings into) {
     while (value.hasRemaining()) {
-      into.add(value.getLong(), value.getSignedVarLong(), value.getVarLong());
+      into.add(value.getLong(), value.getSignedVarLong());
+      value.getVarLong(); // the stamp, which only files the sighting
     }
   }
 

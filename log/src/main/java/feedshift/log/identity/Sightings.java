@@ -8,12 +8,9 @@ public final class Sightings {
   public static final long AT_HOME = -1;
 
   private long contentHash;
-  private long stamp;
   private boolean known;
   private boolean atHome;
   private long mirroredOffset;
-  private int rivals;
-  private long firstRivalHash;
 
   /** An event's time, and in the lowest bit whether it is a post. */
   public static long stampOf(EventView event) {
@@ -30,28 +27,19 @@ public final class Sightings {
 
   public void reset(EventView event) {
     contentHash = event.contentHash();
-    stamp = stampOf(event);
     known = false;
     atHome = false;
     mirroredOffset = -1;
-    rivals = 0;
   }
 
   /** Notes a saved event with this identity, at a mirrored offset or {@link #AT_HOME}. */
-  void add(long hash, long where, long savedStamp) {
+  void add(long hash, long where) {
     known = true;
     if (hash == contentHash && where == AT_HOME) {
       atHome = true;
     } else if (hash == contentHash) {
       mirroredOffset = where;
-    } else if (isRival(savedStamp) && (rivals == 0 || hash != firstRivalHash)) {
-      firstRivalHash = rivals++ == 0 ? hash : firstRivalHash;
     }
-  }
-
-  /** Whether one data center could never have accepted both that event and this one. */
-  private boolean isRival(long savedStamp) {
-    return timeOf(savedStamp) == timeOf(stamp) || (isPost(savedStamp) && isPost(stamp));
   }
 
   public long contentHash() {
@@ -64,12 +52,11 @@ public final class Sightings {
   }
 
   /**
-   * Whether this content is new, and could have been saved beside the others. Each data center
-   * accepts one post for an identity and one content for each of its times, so there are never
-   * three rivals.
+   * Whether this content is new. An identity can have any number: each side may accept one while
+   * the other restores more, and a refill carries over what a lost side had accepted.
    */
   public boolean canBeRestored() {
-    return !atHome && !isMirrored() && rivals < 2;
+    return !atHome && !isMirrored();
   }
 
   /** Whether the home stream holds this content. */

@@ -59,7 +59,11 @@ final class Shell {
   }
 
   static Result run(Object... command) {
-    return run(new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList()));
+    var builder = new ProcessBuilder(Arrays.stream(command).map(Object::toString).toList());
+    // An operator's shell may have these for other tools, and the archive must not heed them.
+    builder.environment().put("AWS_USE_FIPS_ENDPOINT", "true");
+    builder.environment().put("AWS_USE_DUALSTACK_ENDPOINT", "1");
+    return run(builder);
   }
 
   static Result run(ProcessBuilder builder) {

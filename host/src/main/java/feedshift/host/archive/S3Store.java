@@ -10,6 +10,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -18,13 +20,16 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects in a bucket of any S3-compatible service. The client takes every setting from the cluster
@@ -37,6 +42,7 @@ public final class S3Store implements ObjectStore {
   /** A call that is slower than this is given up, since a blocked write has no other timeout. */
   private static final long LEAST_BYTES_PER_SECOND = 512 << 10;
 
+  private static final int PARTIAL_CONTENT = 206;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
@@ -75,13 +81,18 @@ public final class S3Store implements ObjectStore {
   @Override
   public void put(String key, Source content, long size) {
     try {
+      // A bucket with Object Lock takes no upload without a checksum.
+      String md5 = Md5Utils.md5AsBase64(new SourceStream(content, size));
       client.putObject(
           put ->
               put.bucket(bucket)
                   .key(key)
+                  .contentMD5(md5)
                   .overrideConfiguration(call -> call.apiCallTimeout(timeFor(size))),
           RequestBody.fromContentProvider(
               () -> new SourceStream(content, size), size, "application/octet-stream"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } catch (SdkException e) {
       throw failure(key, e);
     }
@@ -98,7 +109,7 @@ public final class S3Store implements ObjectStore {
                       .key(key)
                       .range("bytes=" + position + "-" + (position + length - 1))
                       .overrideConfiguration(call -> call.apiCallTimeout(timeFor(length))),
-              (_, body) -> body.readNBytes(into, offset, length));
+              (answer, body) -> readRange(answer, body, position, into, offset, length));
     } catch (NoSuchKeyException missing) {
       count = 0;
     } catch (SdkException e) {
@@ -109,6 +120,51 @@ public final class S3Store implements ObjectStore {
     }
     if (count < length) {
       throw new DamagedData(bucket + "/" + key + " is missing or cut short");
+    }
+  }
+
+  /** A server may send more than the range that it was asked for, up to the whole object. */
+  private static int readRange(
+      GetObjectResponse answer,
+      AbortableInputStream body,
+      long position,
+      byte[] into,
+      int offset,
+      int length)
+      throws IOException {
+    Range sent = Range.of(answer);
+    if (sent.start > position || (sent.end < position + length && sent.end < sent.objectSize)) {
+      throw new IOException("the server sent another range: " + answer.contentRange());
+    }
+    if (sent.end < position + length) {
+      return 0;
+    }
+    body.skipNBytes(position - sent.start);
+    int count = body.readNBytes(into, offset, length);
+    if (sent.end > position + length) {
+      body.abort();
+    }
+    return count;
+  }
+
+  /** The part of an object that an answer holds. What the server leaves open has no bound. */
+  private record Range(long start, long end, long objectSize) {
+    private static final Pattern HEADER =
+        Pattern.compile("bytes (\\d{1,18})-(\\d{1,18})/(?:(\\d{1,18})|\\*)");
+
+    static Range of(GetObjectResponse answer) throws IOException {
+      if (answer.sdkHttpResponse().statusCode() != PARTIAL_CONTENT) {
+        long size = Objects.requireNonNullElse(answer.contentLength(), Long.MAX_VALUE);
+        return new Range(0, size, size);
+      }
+      Matcher header = HEADER.matcher(String.valueOf(answer.contentRange()));
+      if (!header.matches()) {
+        throw new IOException("the server did not say which range it sent");
+      }
+      return new Range(
+          Long.parseLong(header.group(1)),
+          Long.parseLong(header.group(2)) + 1,
+          header.group(3) == null ? Long.MAX_VALUE : Long.parseLong(header.group(3)));
     }
   }
 

@@ -40,7 +40,7 @@ public final class ArchiveProbe {
     GaugeWithCallback.builder()
         .name("feedshift_archive_down")
         .help("1 if this node has an archive, and cannot write to it or read that back")
-        .callback(out -> out.call(probe != null && host.nanoTime() - probe.upUntil >= 0 ? 1 : 0))
+        .callback(out -> out.call(probe != null && probe.isDown() ? 1 : 0))
         .register(host.metrics());
     CounterWithCallback.builder()
         .name("feedshift_archive_damage_total")
@@ -50,6 +50,11 @@ public final class ArchiveProbe {
     if (probe != null) {
       probe.loop.execute(probe::run);
     }
+  }
+
+  /** An archive may take a probe and still refuse a file, as a proxy with a size limit does. */
+  private boolean isDown() {
+    return host.nanoTime() - upUntil >= 0 || archive.hasFailedUpload(PERIOD.multipliedBy(2));
   }
 
   private void run() {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +45,7 @@ public final class Archive {
   private final AtomicInteger tasks = new AtomicInteger();
   private final Counter bytes;
   private final AtomicLong damageCount = new AtomicLong();
+  private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
 
   /** The prefix starts every key. No other node may use it. */
   public Archive(Host host, ObjectStore store, String prefix) {
@@ -100,13 +104,26 @@ public final class Archive {
   public Copy put(String name, Source content, long size) {
     requireOwnThread(name);
     Copy copy = new Copy(name, size, hashOf(content, size));
-    store.put(keyOf(copy), content, size);
-    bytes.labelValues("up").inc(size);
-    if (!isIntact(copy)) {
-      throw new UncheckedIOException(
-          new IOException(keyOf(copy) + " differs from what was uploaded"));
+    try {
+      store.put(keyOf(copy), content, size);
+      bytes.labelValues("up").inc(size);
+      if (!isIntact(copy)) {
+        throw new UncheckedIOException(
+            new IOException(keyOf(copy) + " differs from what was uploaded"));
+      }
+    } catch (UncheckedIOException e) {
+      failedUploads.put(name, host.nanoTime());
+      throw e;
     }
+    failedUploads.remove(name);
     return copy;
+  }
+
+  /** Whether the last upload of some file failed, within a time. Its owner may have dropped it. */
+  public boolean hasFailedUpload(Duration within) {
+    long now = host.nanoTime();
+    failedUploads.values().removeIf(failedAt -> now - failedAt > within.toNanos());
+    return !failedUploads.isEmpty();
   }
 
   /** Reads the whole copy from the store, and compares its hash. */

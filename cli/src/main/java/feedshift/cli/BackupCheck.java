@@ -3,10 +3,13 @@ package feedshift.cli;
 import feedshift.core.ExportStamp;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * between them. The order of the lines and of the files makes no difference.
  */
 final class BackupCheck {
-  private record Started(String file, ExportStamp.Start stamp) {
+  private record Started(String file, ExportStamp.Start stamp, boolean isEmpty) {
     int position() {
       return ExportStamp.fingerprint(stamp.position());
     }
@@ -52,7 +55,8 @@ final class BackupCheck {
   void note(ExportStamp stamp) {
     noteContent();
     if (stamp.start() != null) {
-      starts.add(new Started(file, stamp.start()));
+      starts.add(
+          new Started(file, stamp.start(), stamp.end() != null && stamp.end().events() == 0));
     }
     if (stamp.end() != null) {
       ends.add(new Ended(file, stamp.end()));
@@ -64,9 +68,24 @@ final class BackupCheck {
     return events;
   }
 
-  /** The position of the last export, or null if the input has none that gives one. */
+  boolean hasStamps() {
+    return !starts.isEmpty();
+  }
+
+  /** The position that no export of the input goes on from, or null unless there is just one. */
   @Nullable String position() {
-    return starts.isEmpty() ? null : starts.getLast().stamp.position();
+    Set<Integer> passed =
+        starts.stream()
+            .filter(start -> start.stamp.since() != start.position())
+            .map(start -> start.stamp.since())
+            .collect(Collectors.toSet());
+    List<String> last =
+        starts.stream()
+            .filter(start -> !passed.contains(start.position()))
+            .map(start -> start.stamp.position())
+            .distinct()
+            .toList();
+    return last.size() == 1 ? last.getFirst() : null;
   }
 
   /** What the input holds, once it is known to be whole. */
@@ -141,6 +160,28 @@ final class BackupCheck {
         : "a piece is missing: the export in "
             + waiting.getFirst().file
             + " goes on from one that is not in the input";
+  }
+
+  /** Names two exports that hold the events after one position, or null. */
+  @Nullable String overlap() {
+    Map<Integer, Integer> skipped = new HashMap<>();
+    starts.stream()
+        .filter(start -> start.isEmpty && start.stamp.since() != start.position())
+        .forEach(start -> skipped.put(start.position(), start.stamp.since()));
+    Map<Integer, Started> byOrigin = new HashMap<>();
+    for (Started start : starts) {
+      int origin = start.stamp.since();
+      // The same events follow an empty export as follow the one before it.
+      for (int step = 0; step < skipped.size(); step++) {
+        origin = skipped.getOrDefault(origin, origin);
+      }
+      Started other = start.isEmpty ? null : byOrigin.put(origin, start);
+      if (other != null) {
+        return "lines are repeated: an export in %s starts at the same place as one in %s"
+            .formatted(start.file, other.file);
+      }
+    }
+    return null;
   }
 
   private void noteContent() {

@@ -19,6 +19,7 @@ final class EventReader {
   private static final int MAX_EVENT_BYTES = 4 << 20;
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int END = -1;
+  private static final String CUT_SHORT = "the gzip data is cut short";
 
   private final String file;
   private final Consumer<ExportStamp> onStamp;
@@ -29,6 +30,8 @@ final class EventReader {
   private @Nullable InputStream in;
   private int position;
   private int end;
+  private long given;
+  private boolean isCutShort;
   private long line = 1;
   private boolean inArray;
   private long element;
@@ -150,15 +153,26 @@ final class EventReader {
   }
 
   private boolean fill() {
+    if (isCutShort) {
+      throw unreadable(CUT_SHORT);
+    }
     try {
       if (in == null) {
         in = decompressed();
       }
       position = 0;
       end = Math.max(0, in.read(buffer));
+      given += end;
       return end > 0;
     } catch (EOFException e) {
-      throw unreadable("the gzip data is cut short");
+      // The decoder has counted what it put in the buffer before its input ended.
+      end = in instanceof GzipCompressorInputStream gzip ? (int) (gzip.getBytesRead() - given) : 0;
+      given += end;
+      if (end == 0) {
+        throw unreadable(CUT_SHORT);
+      }
+      isCutShort = true;
+      return true;
     } catch (IOException e) {
       throw unreadable(String.valueOf(e.getMessage()));
     }

@@ -99,7 +99,11 @@ final class ExportCommand implements Callable<Integer> {
           "cannot go on from "
               + file
               + ": "
-              + Objects.requireNonNullElse(flaw, "it gives no position"));
+              + Objects.requireNonNullElse(
+                  flaw,
+                  check.hasStamps()
+                      ? "its exports are not one chain, so name the last one's own file"
+                      : "it gives no position"));
     }
     return position;
   }

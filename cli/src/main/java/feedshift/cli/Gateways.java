@@ -14,6 +14,10 @@ import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Calls whichever of some gateways answers. Every call that it makes is safe to repeat. */
 final class Gateways {
   private static final int CONNECT_MILLIS = 2000;
+
+  /** A request has longer than the timeout by the time that its body takes at this rate. */
+  private static final int LEAST_BYTES_PER_MILLI = 256;
 
   private final List<String> urls;
   private final String token;
@@ -115,14 +122,10 @@ final class Gateways {
       try {
         HttpURLConnection connection = open(url, path, timeout);
         connection.setRequestProperty("Authorization", "Bearer " + token);
-        if (contentType != null) {
-          connection.setRequestProperty("Content-Type", contentType);
-          connection.setDoOutput(true);
-          try (OutputStream out = connection.getOutputStream()) {
-            out.write(body);
-          }
-        }
-        int status = connection.getResponseCode();
+        int status =
+            contentType == null
+                ? connection.getResponseCode()
+                : send(connection, contentType, body);
         InputStream content =
             status < 400 ? connection.getInputStream() : connection.getErrorStream();
         Answer answer =
@@ -150,6 +153,34 @@ final class Gateways {
       if (attempt % urls.size() == 0) {
         Thread.sleep(restMillis);
       }
+    }
+  }
+
+  /**
+   * Returns the answer's status. A socket has no timeout for writing, but interrupting a virtual
+   * thread closes the one that it waits on.
+   */
+  private int send(HttpURLConnection connection, String contentType, byte[] body)
+      throws IOException, InterruptedException {
+    connection.setRequestProperty("Content-Type", contentType);
+    connection.setDoOutput(true);
+    FutureTask<Integer> status =
+        new FutureTask<>(() -> {
+          try (OutputStream out = connection.getOutputStream()) {
+            out.write(body);
+          }
+          return connection.getResponseCode();
+        });
+    Thread.startVirtualThread(status);
+    try {
+      return status.get(
+          timeout.toMillis() + body.length / LEAST_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException("no answer in time", e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException broken ? broken : new IOException(e.getCause());
+    } finally {
+      status.cancel(true);
     }
   }
 

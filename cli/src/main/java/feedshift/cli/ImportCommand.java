@@ -16,6 +16,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Saves the events of JSON files. Running it again is safe.")
 final class ImportCommand implements Callable<Integer> {
+  /** A request in flight holds its batch about four times, and the collector needs room too. */
+  private static final long HEAP_PER_REQUEST = 24 << 20;
+
   @Mixin Target target = new Target();
 
   @Parameters(
@@ -31,7 +34,7 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--parallel",
       paramLabel = "N",
-      description = "Requests in flight (default: ${DEFAULT-VALUE}).")
+      description = "Requests in flight, as far as memory allows (default: ${DEFAULT-VALUE}).")
   int parallel = 4;
 
   @Option(
@@ -60,6 +63,10 @@ final class ImportCommand implements Callable<Integer> {
     if (onlyChecks) {
       BackupCheck check = EventBatches.scan(files, idsAreExact);
       requireWhole(check, position, "");
+      String overlap = check.overlap();
+      if (overlap != null) {
+        throw Failure.failed(overlap + ". An import saves each once, but another program may not");
+      }
       System.out.println(check.describe());
       return 0;
     }
@@ -79,7 +86,7 @@ final class ImportCommand implements Callable<Integer> {
     }
     if (!partial) {
       requireWhole(batches.check, position, "The events that were there are saved. ");
-      if (batches.check.position() != null) {
+      if (batches.check.hasStamps()) {
         System.err.println("The input held " + batches.check.describe());
       }
     }
@@ -103,7 +110,8 @@ final class ImportCommand implements Callable<Integer> {
   private List<Gateways> senders(List<String> all) {
     List<String> urls = new ArrayList<>(all);
     List<Gateways> senders = new ArrayList<>();
-    for (int i = 0; i < parallel; i++) {
+    int count = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_REQUEST, 1, parallel);
+    for (int i = 0; i < count; i++) {
       senders.add(gateways(List.copyOf(urls), target.credentials().appToken()));
       Collections.rotate(urls, 1);
     }

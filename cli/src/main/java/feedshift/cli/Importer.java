@@ -33,7 +33,7 @@ final class Importer {
   private long duplicates;
   private long conflicts;
   private final List<InputEvent> firstConflicts = new ArrayList<>();
-  private volatile @Nullable RuntimeException failure;
+  private volatile @Nullable Throwable failure;
   private long failedBatch = Long.MAX_VALUE;
 
   /** Each sender has one request in flight at a time. {@code admin} makes the restore calls. */
@@ -51,14 +51,34 @@ final class Importer {
       throws IOException, InterruptedException {
     try (Rivals rivals = new Rivals(goesOn)) {
       sendAll(batches, rivals, onProgress);
-      if (failure != null) {
-        throw failure;
+      // The rivals before a flaw in the input are as good as the other events before it.
+      if (failure == null
+          || (failure instanceof Failure flaw && flaw.exitCode() != Failure.UNREACHABLE)) {
+        rivals.settle(this::restore, this::conflictOn);
       }
-      for (List<InputEvent> batch : rivals.settle(this::conflictOn)) {
-        tally(batch, post(admin, RESTORE, batch)).stream()
-            .mapToObj(batch::get)
-            .forEach(this::conflictOn);
-      }
+    }
+    switch (failure) {
+      case null -> requireAnswersFor(batches.check.events());
+      case RuntimeException e -> throw e;
+      case Throwable e -> throw Failure.failed("the import stopped (" + e + "); run it again");
+    }
+  }
+
+  private void restore(List<InputEvent> batch) throws InterruptedException {
+    tally(batch, post(admin, RESTORE, batch)).stream()
+        .mapToObj(batch::get)
+        .forEach(this::conflictOn);
+  }
+
+  private synchronized void requireAnswersFor(long events) {
+    long answered = saved + duplicates + conflicts;
+    if (answered != events) {
+      throw Failure.failed(
+          String.format(
+              Locale.ROOT,
+              "the input has %,d events, but the answers account for %,d; run the import again",
+              events,
+              answered));
     }
   }
 
@@ -101,10 +121,8 @@ final class Importer {
           try {
             save(senders.get((int) (number % senders.size())), batch, rivals);
             onProgress.run();
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error | InterruptedException e) {
             fail(number, e);
-          } catch (InterruptedException e) {
-            fail(number, Failure.failed("interrupted"));
           } finally {
             free.release();
           }
@@ -175,7 +193,7 @@ final class Importer {
     }
   }
 
-  private synchronized void fail(long batch, RuntimeException cause) {
+  private synchronized void fail(long batch, Throwable cause) {
     if (batch < failedBatch) {
       failedBatch = batch;
       failure = cause;

@@ -1,22 +1,16 @@
 package feedshift.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -26,26 +20,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells an export's rivals, different contents that were saved under one identity, from real
  * conflicts. A refused event is a rival if an export wrote it, and also wrote an accepted event of
- * the same input with its identity. A pipe cannot be read twice, so the accepted identities wait in
- * a temporary file.
+ * the same input with its identity. A pipe cannot be read twice, so the accepted identities and the
+ * refused events wait in temporary files.
  */
 final class Rivals implements Closeable {
   private static final Pattern EXPORTED_START =
       Pattern.compile("\\{\"id\":\"(\\d{1,19})\",\"actor\":\"(\\d{1,19})\",");
   private static final int LONGEST_START = 64;
-  private static final int IDENTITY_BYTES = 2 * Long.BYTES;
+  private static final int HEAP_PER_EVENT = 200;
 
-  /** Events beyond this count as conflicts, and the next run of the import gets to them. */
-  private static final long MAX_HELD_BYTES = 32 << 20;
+  /** Refused events are settled in rounds of this size, each with one pass over the accepted. */
+  private static final long ROUND_BYTES = 16 << 20;
 
   private record Identity(long id, long actor) {}
 
-  private record Held(Identity identity, InputEvent event) {}
+  /** Saves a batch of rivals. */
+  interface Restorer {
+    void restore(List<InputEvent> batch) throws InterruptedException;
+  }
 
   private final boolean goesOn;
-  private final List<Held> held = new ArrayList<>();
-  private long heldBytes;
-  private @Nullable FileChannel accepted;
+  private final Spool accepted = new Spool();
+  private final Spool held = new Spool();
+  private long acceptedCount;
+  private long heldCount;
 
   /** If the input {@code goesOn} from earlier exports, a rival's other half may be in those. */
   Rivals(boolean goesOn) {
@@ -60,58 +58,101 @@ final class Rivals implements Closeable {
    * Takes an answered batch, with the indexes of its refused events. Those that cannot be rivals go
    * to {@code onConflict}. Thread-safe.
    */
-  void note(List<InputEvent> batch, BitSet refused, Consumer<InputEvent> onConflict) {
-    ByteBuffer identities = ByteBuffer.allocate(batch.size() * IDENTITY_BYTES);
-    for (int i = 0; i < batch.size(); i++) {
-      InputEvent event = batch.get(i);
-      Identity identity = identityIfExported(event);
-      if (refused.get(i)) {
-        if (identity == null || !hold(new Held(identity, event))) {
+  synchronized void note(List<InputEvent> batch, BitSet refused, Consumer<InputEvent> onConflict) {
+    try {
+      for (int i = 0; i < batch.size(); i++) {
+        InputEvent event = batch.get(i);
+        Identity identity = identityIfExported(event);
+        if (refused.get(i) && identity == null) {
           onConflict.accept(event);
+        } else if (refused.get(i)) {
+          hold(event);
+        } else if (identity != null && !goesOn) {
+          accepted.out().writeLong(identity.id());
+          accepted.out().writeLong(identity.actor());
+          acceptedCount++;
         }
-      } else if (identity != null && !goesOn) {
-        identities.putLong(identity.id()).putLong(identity.actor());
       }
+    } catch (IOException e) {
+      throw Failure.failed(
+          "cannot write a temporary file in %s (%s); make room and run the import again"
+              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()));
     }
-    remember(identities.flip());
   }
 
-  /** After the last batch: returns the rivals, and gives the other held events to the callback. */
-  synchronized List<List<InputEvent>> settle(Consumer<InputEvent> onConflict) throws IOException {
-    Set<Identity> unmatched = new HashSet<>();
-    if (!goesOn) {
-      held.forEach(each -> unmatched.add(each.identity()));
+  /** After the last batch: restores the rivals, and gives the other held events to the callback. */
+  synchronized void settle(Restorer restorer, Consumer<InputEvent> onConflict)
+      throws IOException, InterruptedException {
+    if (heldCount == 0) {
+      return;
     }
-    if (accepted != null && !unmatched.isEmpty()) {
-      DataInputStream in =
-          new DataInputStream(
-              new BufferedInputStream(Channels.newInputStream(accepted.position(0))));
-      for (long left = accepted.size(); left > 0; left -= IDENTITY_BYTES) {
-        unmatched.remove(new Identity(in.readLong(), in.readLong()));
+    DataInputStream in = held.fromStart();
+    while (heldCount > 0) {
+      List<InputEvent> round = new ArrayList<>();
+      for (long bytes = 0; heldCount > 0 && bytes < ROUND_BYTES; heldCount--) {
+        round.add(readHeld(in));
+        bytes += round.getLast().json().length + HEAP_PER_EVENT;
       }
+      settle(round, restorer, onConflict);
     }
-    List<List<InputEvent>> batches = new ArrayList<>();
+  }
+
+  private void settle(List<InputEvent> round, Restorer restorer, Consumer<InputEvent> onConflict)
+      throws IOException, InterruptedException {
+    Set<Identity> unmatched = goesOn ? Set.of() : notAccepted(round);
+    List<InputEvent> batch = new ArrayList<>();
     long bytes = 0;
-    for (Held each : held) {
-      if (unmatched.contains(each.identity())) {
-        onConflict.accept(each.event());
+    for (InputEvent event : round) {
+      if (unmatched.contains(identityOf(event))) {
+        onConflict.accept(event);
         continue;
       }
-      if (batches.isEmpty() || EventBatches.isFull(batches.getLast().size(), bytes)) {
-        batches.add(new ArrayList<>());
+      batch.add(event);
+      bytes += event.json().length;
+      if (EventBatches.isFull(batch.size(), bytes)) {
+        restorer.restore(batch);
+        batch = new ArrayList<>();
         bytes = 0;
       }
-      batches.getLast().add(each.event());
-      bytes += each.event().json().length;
     }
-    return batches;
+    if (!batch.isEmpty()) {
+      restorer.restore(batch);
+    }
+  }
+
+  private Set<Identity> notAccepted(List<InputEvent> events) throws IOException {
+    Set<Identity> left = new HashSet<>();
+    events.forEach(event -> left.add(identityOf(event)));
+    DataInputStream in = accepted.fromStart();
+    for (long i = 0; i < acceptedCount; i++) {
+      left.remove(new Identity(in.readLong(), in.readLong()));
+    }
+    return left;
+  }
+
+  private void hold(InputEvent event) throws IOException {
+    DataOutputStream out = held.out();
+    out.writeUTF(event.file());
+    out.writeLong(event.line());
+    out.writeLong(event.element());
+    out.writeInt(event.json().length);
+    out.write(event.json());
+    heldCount++;
+  }
+
+  private static InputEvent readHeld(DataInputStream in) throws IOException {
+    return new InputEvent(in.readUTF(), in.readLong(), in.readLong(), in.readNBytes(in.readInt()));
   }
 
   @Override
   public synchronized void close() throws IOException {
-    if (accepted != null) {
-      accepted.close();
+    try (accepted) {
+      held.close();
     }
+  }
+
+  private static Identity identityOf(InputEvent exported) {
+    return Objects.requireNonNull(identityIfExported(exported));
   }
 
   private static @Nullable Identity identityIfExported(InputEvent event) {
@@ -126,27 +167,5 @@ final class Rivals implements Closeable {
         ? new Identity(
             Long.parseUnsignedLong(start.group(1)), Long.parseUnsignedLong(start.group(2)))
         : null;
-  }
-
-  private synchronized boolean hold(Held rival) {
-    heldBytes += rival.event().json().length;
-    return heldBytes <= MAX_HELD_BYTES && held.add(rival);
-  }
-
-  private synchronized void remember(ByteBuffer identities) {
-    try {
-      while (identities.hasRemaining()) {
-        if (accepted == null) {
-          accepted =
-              FileChannel.open(
-                  Files.createTempFile("feedshift-import", null), READ, WRITE, DELETE_ON_CLOSE);
-        }
-        accepted.write(identities);
-      }
-    } catch (IOException e) {
-      throw Failure.failed(
-          "cannot write a temporary file in %s (%s); make room and run the import again"
-              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()));
-    }
   }
 }

@@ -187,6 +187,49 @@ class InputFilesTest {
     assertThat(verdict(null, full, "")).contains("holds no events");
   }
 
+  @Test
+  void sinceGoesOnFromTheLastPieceOfAJoinedFileInAnyOrder() throws IOException {
+    String full = export("", "AAAA", 2);
+    String second = export("AAAA", "BBBB", 1);
+    String idle = export("BBBB", "BBBB", 0);
+    for (String joined : List.of(full + second, second + full, idle + second + full)) {
+      assertThat(ExportCommand.positionOf(file(joined))).isEqualTo("BBBB");
+    }
+    assertThatThrownBy(() -> ExportCommand.positionOf(file(second + export("", "CCCC", 2))))
+        .hasMessageContaining("not one chain");
+  }
+
+  @Test
+  void theCheckFailsIfExportsRepeatEachOther() throws IOException {
+    String full = export("", "AAAA", 2);
+    String second = export("AAAA", "BBBB", 1);
+    String idle = export("AAAA", "AAAA", 0);
+    String moved = export("AAAA", "CCCC", 0);
+    assertThat(check(full + idle + idle + moved + second)).isZero();
+    assertThat(check(full + full)).isOne();
+    assertThat(check(full + second + second)).isOne();
+    assertThat(check(full + export("", "BBBB", 3))).isOne();
+    assertThat(check(full + second + moved + export("CCCC", "DDDD", 2))).isOne();
+  }
+
+  @Test
+  void everyWholeLineOfACutGzipFileIsGivenOut() throws IOException {
+    byte[] whole = gzip((B + "\n").repeat(100));
+    Path file = Files.write(temp.resolve("cut"), Arrays.copyOf(whole, whole.length - 9));
+    try (EventBatches batches = new EventBatches(List.of(file), false)) {
+      assertThat(batches.next()).hasSize(100);
+      assertThatThrownBy(batches::next).hasMessageContaining("cut short");
+    }
+  }
+
+  private int check(String content) throws IOException {
+    return Main.commandLine().execute("import", "--check", file(content));
+  }
+
+  private String file(String content) throws IOException {
+    return Files.writeString(temp.resolve("joined"), content).toString();
+  }
+
   /** Why the files are not a whole backup, or null. */
   private @Nullable String verdict(@Nullable String since, String... contents) throws IOException {
     List<Path> files = new ArrayList<>();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Import and export against stand-in gateways. */
@@ -189,6 +192,94 @@ class TransferTest {
         .hasMessageContaining("INCOMPLETE");
   }
 
+  @Test
+  void anErrorInASenderFailsTheImport() throws IOException {
+    Gateways gateways = gateways(this::ingest);
+    Importer importer = new Importer(List.of(gateways), gateways);
+    Path file = Files.writeString(temp.resolve("events"), lines(0, 3));
+    try (EventBatches batches = new EventBatches(List.of(file), false)) {
+      Runnable runsOut =
+          () -> {
+            throw new OutOfMemoryError("Java heap space");
+          };
+      assertThatThrownBy(() -> importer.run(batches, false, runsOut))
+          .hasMessageContaining("Java heap space");
+    }
+  }
+
+  @Test
+  void anImportFailsUnlessItsAnswersAccountForEveryEvent() throws IOException {
+    Gateways gateways =
+        gateways(exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          answer(exchange, 200, "{\"saved\":2,\"duplicates\":0}");
+        });
+    assertThatThrownBy(() -> run(gateways, bytes(lines(0, 3))))
+        .hasMessageContaining("the input has 3 events, but the answers account for 2");
+  }
+
+  @Test
+  void theRivalsBeforeAFlawAreRestored() throws IOException {
+    Gateways gateways = gateways(this::ingestRivals);
+    assertThatThrownBy(() -> run(gateways, bytes(rivals(3, 10) + "{\"id\":\"4\",\"ac")))
+        .hasMessageContaining("line 7: the event has no last brace");
+    assertThat(saved).hasSize(6);
+  }
+
+  @Test
+  void anyAmountOfRivalsIsRestoredInOneRun() throws Exception {
+    Gateways gateways = gateways(this::ingestRivals);
+    assertThat(run(gateways, bytes(rivals(1500, 30_000)))).isEqualTo("3,000 saved, 0 duplicates");
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aGatewayThatReadsNothingIsLeftForAnother() throws Exception {
+    try (ServerSocket frozen = new ServerSocket()) {
+      frozen.setReceiveBufferSize(4096);
+      frozen.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      List<String> urls =
+          List.of(
+              "http://127.0.0.1:" + frozen.getLocalPort(),
+              serve(exchange -> {
+                exchange.getRequestBody().readAllBytes();
+                answer(exchange, 200, "{}");
+              }));
+      Gateways gateways = new Gateways(urls, "token", Duration.ofSeconds(1), Duration.ofMinutes(1));
+      // More than a socket's buffers take, even on loopback.
+      int status = gateways.post("/", "text/plain", new byte[5 << 20], Gateways.Answer::status);
+      assertThat(status).isEqualTo(200);
+    }
+  }
+
+  /** An export in which each identity has a short content, and then a rival of some length. */
+  private static String rivals(int identities, int length) {
+    String line = "{\"id\":\"%d\",\"actor\":\"7\",\"text\":\"%s\" }\n";
+    return IntStream.range(0, identities)
+        .mapToObj(id -> line.formatted(id, "a") + line.formatted(id, "rival" + "l".repeat(length)))
+        .collect(Collectors.joining());
+  }
+
+  private void ingestRivals(HttpExchange exchange) throws IOException {
+    boolean isRestore = exchange.getRequestURI().getPath().equals("/v1/admin/restore");
+    List<String> events =
+        new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+            .lines()
+            .toList();
+    List<Integer> conflicts = new ArrayList<>();
+    for (int i = 0; i < events.size(); i++) {
+      if (events.get(i).contains("rival") && !isRestore) {
+        conflicts.add(i);
+      } else {
+        saved.add(events.get(i));
+      }
+    }
+    answer(
+        exchange,
+        conflicts.isEmpty() ? 200 : 409,
+        "{\"saved\":%d,\"conflicts\":%s}".formatted(events.size() - conflicts.size(), conflicts));
+  }
+
   private String run(Gateways gateways, byte[] file) throws IOException, InterruptedException {
     Importer importer = new Importer(Collections.nCopies(3, gateways), gateways);
     try (EventBatches batches =
@@ -229,14 +320,18 @@ class TransferTest {
   private Gateways gateways(HttpHandler... handlers) throws IOException {
     List<String> urls = new ArrayList<>();
     for (HttpHandler handler : handlers) {
-      HttpServer server =
-          HttpServer.create(
-              new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
-      server.start();
-      servers.add(server);
-      urls.add("http://127.0.0.1:" + server.getAddress().getPort());
+      urls.add(serve(handler));
     }
     return new Gateways(urls, "token", Duration.ofSeconds(20), Duration.ofSeconds(20));
+  }
+
+  private String serve(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
+    server.start();
+    servers.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
   private static void answer(HttpExchange exchange, int status, String body) throws IOException {

@@ -53,8 +53,19 @@ public final class DcApi {
   public static final Method<CompleteAt, CompleteAt> COMPLETE_AT =
       Method.of(117, "complete_at", CompleteAt.class, CompleteAt.class);
 
-  /** A Unix time, or 0 if none is known. */
-  public record CompleteAt(long millis) {}
+  /**
+   * What one of the two knows.
+   *
+   * @param millis a Unix time or 0, which only release 0.4.0 goes by
+   * @param stamp a reading of the replica's monotonic clock. A gateway sends back the last that it
+   *     got, so a call that was held up on its way makes nothing look more recent
+   * @param ages as they were at the stamp, or null if none are known
+   */
+  public record CompleteAt(long millis, long stamp, @Nullable CompleteTimes ages) {
+    public CompleteAt(long millis) {
+      this(millis, 0, null);
+    }
+  }
 
   /** Asks any node whether it has written anything to a Raft log. */
   public static final Method<Method.None, HoldsLog> HOLDS_LOG =

@@ -67,6 +67,10 @@ public final class DcApi {
     }
   }
 
+  /** Has a node start afresh, with or without a supervisor. A node sends it to itself. */
+  public static final Method<Method.None, Method.None> RESTART =
+      Method.of(130, "restart", Method.None.class, Method.None.class);
+
   /** Asks any node whether it has written anything to a Raft log. */
   public static final Method<Method.None, HoldsLog> HOLDS_LOG =
       Method.of(88, "holds_log", Method.None.class, HoldsLog.class);

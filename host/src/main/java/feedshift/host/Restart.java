@@ -1,0 +1,60 @@
+package feedshift.host;
+
+import feedshift.core.DcApi;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Serves {@link DcApi#RESTART} by running the node's command again in the same process. For the
+ * node's data that is a crash and a start, but it keeps its pid and needs no supervisor.
+ */
+public final class Restart {
+
+  /** Time for answers to leave before the process is replaced. */
+  private static final long DELAY_MILLIS = 100;
+
+  private static final int STANDARD_STREAMS = 3;
+
+  private Restart() {}
+
+  /** Call on the main thread, whose priority and cores the restarted node inherits. */
+  public static void serve(Host host) {
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    host.serve(
+        DcApi.RESTART,
+        (_, _) -> {
+          asked.completeOnTimeout(null, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+          return CompletableFuture.completedFuture(Method.NONE);
+        });
+    Thread.ofPlatform()
+        .name("restart")
+        .daemon()
+        .start(() -> {
+          asked.join();
+          try {
+            replaceProcess();
+          } catch (IOException e) {
+            host.crash(e);
+          }
+        });
+  }
+
+  private static void replaceProcess() throws IOException {
+    Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+    byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
+    // The ports and the data folder's lock must be free for the next run.
+    try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+      open.mapToInt(descriptor -> Integer.parseInt(descriptor.getFileName().toString()))
+          .filter(descriptor -> descriptor >= STANDARD_STREAMS)
+          .forEach(Linux::closeOnExec);
+    }
+    Linux.exec(java, commandLine);
+    throw new IOException("cannot run " + java + " again");
+  }
+}

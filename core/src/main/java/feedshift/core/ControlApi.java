@@ -30,8 +30,17 @@ public final class ControlApi {
     }
   }
 
-  /** The replica's visible cut. {@code cut} is left out unless it is above the caller's. */
-  public record Visible(long number, @Nullable Cut cut) {}
+  /**
+   * The replica's visible cut.
+   *
+   * @param cut left out unless it is above the caller's
+   * @param refills how many the replica knows of. Any majority knows of all that precede the cut
+   */
+  public record Visible(long number, @Nullable Cut cut, int refills) {
+    public Visible(long number, @Nullable Cut cut) {
+      this(number, cut, 0);
+    }
+  }
 
   /** A partition's leader reports what it has committed. */
   public static final Method<LogReport, LogOrders> LOG_REPORT =

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -8,20 +9,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers gives a header's value by its lower-case name, or null
  * @param client who sent it, for the audit trail
+ * @param isAbandoned whether the client has closed its side of the connection by now
  */
 public record Request(
     String method,
     String uri,
     Function<String, @Nullable String> headers,
     byte[] body,
-    String client) {
+    String client,
+    BooleanSupplier isAbandoned) {
   public static final int MAX_BODY_BYTES = 8 * 1024 * 1024;
+
+  /** A request that has no connection of its own. */
+  public Request(
+      String method,
+      String uri,
+      Function<String, @Nullable String> headers,
+      byte[] body,
+      String client) {
+    this(method, uri, headers, body, client, () -> false);
+  }
 
   @Nullable String header(String name) {
     return headers.apply(name);
   }
 
   Request withBody(byte[] body) {
-    return new Request(method, uri, headers, body, client);
+    return new Request(method, uri, headers, body, client, isAbandoned);
   }
 }

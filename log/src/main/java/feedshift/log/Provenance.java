@@ -61,6 +61,12 @@ final class Provenance {
     return state == null ? 0 : state.lineage();
   }
 
+  /** How many refills control has told of. */
+  int refills() {
+    DcState state = watch.state();
+    return state == null ? 0 : state.refills().size();
+  }
+
   boolean isProven() {
     return provenState() != null;
   }

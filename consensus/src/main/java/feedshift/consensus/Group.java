@@ -3,9 +3,22 @@ package feedshift.consensus;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** A group's members, preferred leader first, and the node and loop that one replica runs on. */
-record Group(int id, int[] members, Host host, Loop loop) {
+record Group(int id, int[] members, Host host, Loop loop, IntPredicate hasMet) {
+  Group(int id, int[] members, Host host, Loop loop) {
+    this(id, members, host, loop, _ -> true);
+  }
+
+  /**
+   * Whether the peers' answers can be taken: see {@link RaftGroups#RaftGroups(Host, String,
+   * IntPredicate)}.
+   */
+  boolean hasMetPeers() {
+    return Arrays.stream(peers()).allMatch(hasMet);
+  }
+
   int self() {
     return host.node();
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** The Raft groups of one node. Create it once, since it serves the groups' calls. */
 public final class RaftGroups {
@@ -22,29 +23,35 @@ public final class RaftGroups {
 
   private final Host host;
   private final String cluster;
+  private final IntPredicate hasMet;
   private final long segmentBytes;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
 
   public RaftGroups(Host host) {
-    this(host, "");
+    this(host, "", _ -> true);
   }
 
-  /** With the cluster's id, which each replica stores and checks. */
-  public RaftGroups(Host host, String cluster) {
-    this(host, cluster, Math.min(SEGMENT_BYTES, host.heapBytes()));
+  /**
+   * @param cluster the cluster's id, which each replica stores and checks
+   * @param hasMet whether this node and a peer have told each other which machines were replaced.
+   *     Until then a replica asks its peers nothing, since either might be a machine that is out
+   */
+  public RaftGroups(Host host, String cluster, IntPredicate hasMet) {
+    this(host, cluster, hasMet, Math.min(SEGMENT_BYTES, host.heapBytes()));
   }
 
   /** With smaller segments, for tests. */
   public RaftGroups(Host host, long segmentBytes) {
-    this(host, "", segmentBytes);
+    this(host, "", _ -> true, segmentBytes);
   }
 
-  private RaftGroups(Host host, String cluster, long segmentBytes) {
+  private RaftGroups(Host host, String cluster, IntPredicate hasMet, long segmentBytes) {
     if (segmentBytes <= Segment.HEADER_BYTES) {
       throw new IllegalArgumentException("a segment of " + segmentBytes + " bytes holds no entry");
     }
     this.host = host;
     this.cluster = cluster;
+    this.hasMet = hasMet;
     this.segmentBytes = segmentBytes;
     RaftMetrics.register(host, replicas);
     host.serve(RaftApi.RAFT, this::pass);
@@ -129,7 +136,7 @@ public final class RaftGroups {
       Retention retention,
       long deliveredIndex,
       ReplicatedLog.Listener listener) {
-    Group group = new Group(groupId, members.clone(), host, loop);
+    Group group = new Group(groupId, members.clone(), host, loop, hasMet);
     if (Arrays.stream(members).distinct().count() != MEMBERS
         || group.peers().length != MEMBERS - 1) {
       throw new IllegalArgumentException(

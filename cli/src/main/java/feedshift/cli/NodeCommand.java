@@ -9,6 +9,7 @@ import feedshift.gateway.GatewayRole;
 import feedshift.host.ObjectStores;
 import feedshift.host.RealHost;
 import feedshift.host.Release;
+import feedshift.host.Restart;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,7 @@ final class NodeCommand implements Callable<Integer> {
         ProcessHandle.current().pid(),
         Release.NAME);
     RealHost host = new RealHost(layout, number);
+    Restart.serve(host);
     host.tuneProcess();
     AtomicBoolean isRunning = new AtomicBoolean();
     Runtime.getRuntime()

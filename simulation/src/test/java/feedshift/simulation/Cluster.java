@@ -330,6 +330,15 @@ final class Cluster {
           world.after(Duration.ofMillis(100), () -> restart(node));
           return CompletableFuture.completedFuture(Method.NONE);
         });
+    host.serve(
+        DcApi.RESTART,
+        (_, _) -> {
+          // The timer is the node's own, so it does not strike the node's next run.
+          Loop timer = host.newLoop("restart");
+          Runnable restart = () -> world.after(Duration.ZERO, () -> restart(node));
+          timer.execute(() -> timer.schedule(Duration.ofMillis(100), restart));
+          return CompletableFuture.completedFuture(Method.NONE);
+        });
     Roles roles;
     try {
       roles = Roles.start(host, clusterFile, _ -> archive.connect(host));

@@ -18,17 +18,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Takes a cluster of an earlier release through the changelog's newest upgrade, step by step. */
+/** Takes clusters of earlier releases through the changelog's upgrades, step by step. */
 @Order(SharedCluster.LAST)
 class UpgradeIT {
   /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
   private static final String FROM = System.getProperty("upgrade.from", "521e8fc");
 
+  private static final String LAST_RELEASE = "199fe28";
   private static final String VERSION = System.getProperty("feedshift.version");
+  private static final String ARCHIVE = "feedshift-" + VERSION + ".tar.gz";
   private static final Pattern COMMANDS = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
   @TempDir Path dir;
@@ -39,12 +42,9 @@ class UpgradeIT {
   @Test
   void theStepsLeaveEveryNodeOnThisReleaseAndNoKeyInAClientFile()
       throws IOException, GeneralSecurityException {
-    Path installed = Files.createDirectory(dir.resolve("opt")).resolve("feedshift");
-    Files.createSymbolicLink(installed, build(FROM));
-    String archive = "feedshift-" + VERSION + ".tar.gz";
-    Files.createSymbolicLink(dir.resolve(archive), Shell.ROOT.resolve("cli/target/" + archive));
+    Path launcher = install(FROM);
     HttpServer bucket = startBucket();
-    try (Deployment cluster = new Deployment(dir, installed.resolve("bin/feedshift"))) {
+    try (Deployment cluster = new Deployment(dir, launcher)) {
       setKeys(cluster, bucket, "old");
       cluster
           .command(
@@ -62,19 +62,16 @@ class UpgradeIT {
 
       Shell.feedshift("nodes", "restart", "--timeout", 60, "--config", dir.resolve("cluster.json"))
           .failed(1, "list nodes must run release " + VERSION, "Nothing was restarted");
-      for (String step : steps()) {
+      for (String step : steps("0.2.0 or 0.3.0")) {
         if (step.contains("Make new keys")) {
           setKeys(cluster, bucket, "new");
         } else if (step.contains("Revoke the old")) {
           signatures.clear();
         }
-        for (Matcher commands = COMMANDS.matcher(step); commands.find(); ) {
-          run(cluster, commands.group(1));
-        }
+        take(cluster, step);
       }
 
-      assertThat(cluster.command("nodes", "list").succeeded().out().lines().skip(1))
-          .allMatch(line -> line.contains(" " + VERSION + " ") && line.contains(" ready"));
+      assertAllAreUpgraded(cluster);
       assertThat(dir.resolve("backup.json")).content().doesNotContain("-secret", "-key");
       eventually(() -> assertThat(signatures).isNotEmpty());
       assertThat(signatures).allMatch(signature -> signature.contains("new-key"));
@@ -83,17 +80,60 @@ class UpgradeIT {
       town.check(cluster.gateway());
     } finally {
       bucket.stop(0);
-      Files.delete(installed);
-      Files.delete(dir.resolve(archive));
     }
   }
 
-  private static List<String> steps() throws IOException {
+  @Test
+  void aClusterOfTheLastReleaseServesAfterEveryStep() throws IOException, GeneralSecurityException {
+    try (Deployment cluster = new Deployment(dir, install(LAST_RELEASE))) {
+      Town town = new Town();
+      town.writeAndCheck(cluster.gateway());
+      cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
+      for (String step : steps("0.4.0")) {
+        take(cluster, step);
+        town.writeAndCheck(cluster.gateway());
+      }
+      assertAllAreUpgraded(cluster);
+      cluster.command("migrate", "start", "--wait").succeeded();
+      town.check(cluster.gateway());
+      cluster.command("migrate", "rollback", "--wait").succeeded();
+      town.check(cluster.gateway());
+    }
+  }
+
+  @AfterEach
+  void removeLinks() throws IOException {
+    Files.deleteIfExists(dir.resolve("opt/feedshift"));
+    Files.deleteIfExists(dir.resolve(ARCHIVE));
+  }
+
+  /** Installs a commit's release, with this one's archive at hand, and returns the launcher. */
+  private Path install(String commit) throws IOException {
+    Path installed = Files.createDirectory(dir.resolve("opt")).resolve("feedshift");
+    Files.createSymbolicLink(installed, build(commit));
+    Files.createSymbolicLink(dir.resolve(ARCHIVE), Shell.ROOT.resolve("cli/target/" + ARCHIVE));
+    return installed.resolve("bin/feedshift");
+  }
+
+  private static void assertAllAreUpgraded(Deployment cluster) throws IOException {
+    assertThat(cluster.command("nodes", "list").succeeded().out().lines().skip(1))
+        .allMatch(line -> line.contains(" " + VERSION + " ") && line.contains(" ready"));
+  }
+
+  /** An earlier release's steps are taken with this release's archive, as the changelog says. */
+  private static List<String> steps(String from) throws IOException {
     String upgrade =
         Files.readString(Shell.ROOT.resolve("CHANGELOG.md"))
-            .split("\n### Upgrading", -1)[1]
-            .split("\n##", -1)[0];
+            .split("\n### Upgrading from " + from + "\n", -1)[1]
+            .split("\n##", -1)[0]
+            .replace("feedshift-0.4.0", "feedshift-" + VERSION);
     return List.of(upgrade.split("\n\\d+\\. ", -1));
+  }
+
+  private void take(Deployment cluster, String step) throws IOException {
+    for (Matcher commands = COMMANDS.matcher(step); commands.find(); ) {
+      run(cluster, commands.group(1));
+    }
   }
 
   private void run(Deployment cluster, String commands) throws IOException {

@@ -70,6 +70,12 @@ final class Rejoin {
   }
 
   private void survey() {
+    if (!group.hasMetPeers()) {
+      mustWait(
+          "its disk may be old, and it needs an answer from both other members, which must have the same cluster file");
+      return;
+    }
+
     for (int peer : group.peers()) {
       unanswered++;
       group

@@ -35,7 +35,7 @@ public final class Roles {
     ClusterConfig.Node node = layout.node(host.node());
     List<BooleanSupplier> readiness = new ArrayList<>();
     if (usesRaft(node)) {
-      RaftGroups groups = new RaftGroups(host, layout.config().id());
+      RaftGroups groups = new RaftGroups(host, layout.config().id(), _ -> true);
       if (node.roles().contains(Role.LOG)) {
         ArchiveConfig archive = layout.config().archiveOf(node.dc());
         ObjectStore store = archive == null ? null : stores.apply(archive);

@@ -26,7 +26,7 @@ final class Garbage {
     largest = files.stream().max(Comparator.comparingLong(FileRun::bytes)).orElseThrow();
   }
 
-  /** The bytes that a merge of these files, oldest first, would free. */
+  /** The bytes that a merge of these neighbouring files, oldest first, would free. */
   static long estimate(List<Table> tables, List<FileRun> files, Pacer pacer) {
     return new Garbage(files, pacer).estimate(tables);
   }

@@ -7,6 +7,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a row file around its blocks. See docs/formats/row-files.md. */
@@ -74,7 +75,11 @@ final class RowFile {
       throw new DamagedData(name + " is cut short");
     }
     byte[] bytes = new byte[length];
-    file.read(position, bytes, 0, length);
+    try {
+      file.read(position, bytes, 0, length);
+    } catch (UncheckedIOException e) {
+      throw new DamagedData(name + " cannot be read at byte " + position + ": " + e.getMessage());
+    }
     if (!isIntact(bytes, 0, length)) {
       throw new DamagedData(name + " fails its checksum at byte " + position);
     }

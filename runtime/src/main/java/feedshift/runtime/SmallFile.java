@@ -1,19 +1,27 @@
 package feedshift.runtime;
 
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A small file that holds one record, with a format version and a checksum, replaced atomically.
  */
 public record SmallFile<T>(Disk disk, String name, int version, Codec<T> codec) {
-  /** The record, or null if there is no file. Throws {@link DamagedData} or {@link NewerFormat}. */
+  /**
+   * The record, or null if there is no file. Throws {@link NewerFormat}, or {@link DamagedData},
+   * which a read error is too.
+   */
   public @Nullable T read() {
     if (!disk.list().contains(name)) {
       return null;
     }
     try (DiskFile file = disk.open(name)) {
       byte[] bytes = new byte[Math.toIntExact(file.size())];
-      file.read(0, bytes, 0, bytes.length);
+      try {
+        file.read(0, bytes, 0, bytes.length);
+      } catch (UncheckedIOException e) {
+        throw new DamagedData(name + " cannot be read: " + e.getMessage());
+      }
       return decode(name, version, codec, bytes);
     }
   }

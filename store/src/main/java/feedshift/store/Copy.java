@@ -182,6 +182,12 @@ final class Copy {
     return versions.isEmpty() ? store.version() : versions.getFirst().storeVersion();
   }
 
+  /** The newest of the store's versions that a reader may ask for. */
+  long newestStoreVersion() {
+    List<Version> versions = window;
+    return versions.isEmpty() ? store.version() : versions.getLast().storeVersion();
+  }
+
   /** For the thread that has just appended, since the loop must not wait for the store's locks. */
   void measure(long nowNanos, boolean isReplay) {
     if (isReplay || nowNanos - measuredAt >= MEASURE_EVERY_NANOS) {

@@ -10,7 +10,9 @@ import feedshift.engine.Snapshot;
 import feedshift.engine.Touches;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
+import feedshift.runtime.Pacer;
 import feedshift.views.sort.RecordCursor;
+import feedshift.views.sort.Workspace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -52,13 +54,12 @@ final class FanOut {
   private final int mostFollowers;
   private final CellSink followsOut;
   private final Output out;
+  private final Pacer pacer;
 
   private final Visit[] visits = new Visit[Touches.BATCH];
   private final long[] authors = new long[Touches.BATCH];
-  private final FollowBatch pairs = new FollowBatch();
-  private final StoredFollowers stored = new StoredFollowers();
-  private final LongArrayList kept = new LongArrayList();
-  private final LongArrayList gained = new LongArrayList();
+  private final FollowBatch pairs;
+  private final Followers followers = new Followers();
 
   /**
    * Prepares the join.
@@ -74,13 +75,16 @@ final class FanOut {
       LongPredicate isInShard,
       int mostFollowers,
       CellSink followsOut,
-      Output out) {
+      Output out,
+      Workspace space) {
+    pairs = new FollowBatch(space);
     this.follows = follows;
     this.before = before;
     this.isInShard = isInShard;
     this.mostFollowers = mostFollowers;
     this.followsOut = followsOut;
     this.out = out;
+    pacer = space.pacer();
     changed = posts.changes().new Authors();
     earlier = posts.forNewFollowers().new Authors();
     Arrays.setAll(visits, _ -> new Visit());
@@ -97,7 +101,9 @@ final class FanOut {
   boolean joinBatch() {
     pairs.clear();
     int count = 0;
-    for (; count < visits.length && (changed.hasAuthor() || follows.hasRecord()); count++) {
+    for (;
+        count < visits.length && !pairs.isFull() && (changed.hasAuthor() || follows.hasRecord());
+        count++) {
       authors[count] = take(visits[count]);
     }
     if (before != null) {
@@ -132,30 +138,16 @@ final class FanOut {
       out.changes(author, visit.slot, visit.count);
     }
     boolean isShared = before != null && !before.row(SHARED_POSTS, author).isEmpty();
-    boolean listsAll = !isShared && (before == null || visit.slot != NO_SLOT || isSampled(visit));
-    findFollowers(visit, listsAll);
-    boolean hasEarlier = !gained.isEmpty() && earlier.reach(author);
-    if (isShared) {
-      referToSharedRow(gained, author);
-      if (visit.slot != NO_SLOT) {
-        out.shared().addChanges(author, visit.slot);
-      }
-    } else if (listsAll && !gained.isEmpty() && kept.size() + gained.size() > mostFollowers) {
-      // The marker makes the row exist even while the author has no posts.
-      out.shared().addMarker(author, author, 0, false);
-      if (hasEarlier) {
-        out.shared().addEarlier(author, earlier.slot());
-      }
-      referToSharedRow(kept, author);
-      referToSharedRow(gained, author);
-    } else {
-      for (int i = 0; visit.slot != NO_SLOT && i < kept.size(); i++) {
-        out.changes(kept.getLong(i), visit.slot, visit.count);
-      }
-      for (int i = 0; hasEarlier && i < gained.size(); i++) {
-        out.earlier(gained.getLong(i), earlier.slot(), earlier.count());
-      }
+    boolean listsAll =
+        !isShared
+            && (before == null
+                || visit.slot != NO_SLOT
+                || follows.isAt(author)
+                || isSampled(visit));
+    if (isShared && visit.slot != NO_SLOT) {
+      out.shared().addChanges(author, visit.slot);
     }
+    followers.join(visit, isShared, listsAll);
   }
 
   /**
@@ -174,55 +166,109 @@ final class FanOut {
   }
 
   /**
-   * Fills {@code gained}, and {@code kept} too if it lists all. It deals with the lost followers.
+   * Goes through one author's pairs, beside the stored followers if it lists all. Followers wait
+   * here only until they are known to get a shared row, so their number takes no memory.
    */
-  private void findFollowers(Visit visit, boolean listsAll) {
-    kept.clear();
-    gained.clear();
-    if (before != null && listsAll) {
-      stored.pair = visit.firstPair;
-      stored.endPair = visit.endPair;
-      before.scanRow(FOLLOWS, visit.author, stored);
-    }
-    for (int pair = visit.firstPair; pair < visit.endPair; pair++) {
-      long follower = pairs.follower(pair);
-      ByteReader cell =
-          before == null || listsAll ? null : before.get(FOLLOWS, visit.author, follower);
-      if (cell != null) {
-        pairs.meet(pair, cell);
-      }
-      if (pairs.followsAfter(pair)) {
-        (pairs.followedBefore(pair) ? kept : gained).add(follower);
-      } else if (pairs.followedBefore(pair)) {
-        out.marker(follower, visit.author, 0, true);
-      }
-      pairs.write(visit.author, pair, followsOut);
-    }
-  }
-
-  private void referToSharedRow(LongArrayList users, long author) {
-    for (int i = 0; i < users.size(); i++) {
-      out.marker(users.getLong(i), author, Markers.SHARED, false);
-    }
-  }
-
-  /** Keeps the followers that the range has no event for, and shows the other pairs their cells. */
-  private final class StoredFollowers implements CellSink {
+  private final class Followers implements CellSink {
     private final ByteReader cell = new ByteReader();
-    int pair;
-    int endPair;
+    private final LongArrayList kept = new LongArrayList();
+    private final LongArrayList gained = new LongArrayList();
+    private long author;
+    private int pair;
+    private int endPair;
+    private boolean wasShared;
+    private boolean isShared;
+    private boolean listsAll;
 
+    void join(Visit visit, boolean hasSharedRow, boolean listsAll) {
+      author = visit.author;
+      pair = visit.firstPair;
+      endPair = visit.endPair;
+      wasShared = hasSharedRow;
+      isShared = hasSharedRow;
+      this.listsAll = listsAll;
+      if (before != null && listsAll) {
+        before.scanRow(FOLLOWS, author, this);
+      }
+      while (hasPair()) {
+        settlePair(
+            before == null || listsAll ? null : before.get(FOLLOWS, author, pairs.follower(pair)));
+      }
+      for (int i = 0; visit.slot != NO_SLOT && i < kept.size(); i++) {
+        out.changes(kept.getLong(i), visit.slot, visit.count);
+      }
+      boolean hasEarlier = !gained.isEmpty() && earlier.reach(author);
+      for (int i = 0; hasEarlier && i < gained.size(); i++) {
+        out.earlier(gained.getLong(i), earlier.slot(), earlier.count());
+      }
+      kept.clear();
+      gained.clear();
+    }
+
+    /** Takes a stored pair. */
     @Override
     public void add(long followee, long follower, byte[] value, int offset, int length) {
-      while (pair < endPair && pairs.follower(pair) < follower) {
-        pair++;
+      while (hasPair() && pairs.follower(pair) < follower) {
+        settlePair(null);
       }
       cell.wrap(value, offset, length);
-      if (pair < endPair && pairs.follower(pair) == follower) {
-        pairs.meet(pair, cell);
+      if (hasPair() && pairs.follower(pair) == follower) {
+        settlePair(cell);
       } else if (FollowState.follows(cell.getVarLong())) {
-        kept.add(follower);
+        addFollower(follower, false);
       }
+    }
+
+    /** Only a batch's last author can have more pairs than the batch holds. */
+    private boolean hasPair() {
+      if (pair == endPair && follows.isAt(author)) {
+        pacer.step();
+        pairs.clear();
+        pairs.take(follows, author);
+        pair = 0;
+        endPair = pairs.size();
+      }
+      return pair < endPair;
+    }
+
+    private void settlePair(@Nullable ByteReader stored) {
+      if (stored != null) {
+        pairs.meet(pair, stored);
+      }
+      if (pairs.followsAfter(pair)) {
+        addFollower(pairs.follower(pair), !pairs.followedBefore(pair));
+      } else if (pairs.followedBefore(pair)) {
+        out.marker(pairs.follower(pair), author, 0, true);
+      }
+      pairs.write(author, pair++, followsOut);
+    }
+
+    private void addFollower(long user, boolean isGained) {
+      if (!isShared) {
+        (isGained ? gained : kept).add(user);
+        if (listsAll && !gained.isEmpty() && kept.size() + gained.size() > mostFollowers) {
+          startSharedRow();
+        }
+      } else if (isGained || !wasShared) {
+        referToSharedRow(user);
+      }
+    }
+
+    private void startSharedRow() {
+      isShared = true;
+      // The marker makes the row exist even while the author has no posts.
+      out.shared().addMarker(author, author, 0, false);
+      if (earlier.reach(author)) {
+        out.shared().addEarlier(author, earlier.slot());
+      }
+      kept.forEach(this::referToSharedRow);
+      gained.forEach(this::referToSharedRow);
+      kept.clear();
+      gained.clear();
+    }
+
+    private void referToSharedRow(long user) {
+      out.marker(user, author, Markers.SHARED, false);
     }
   }
 }

@@ -99,7 +99,8 @@ public final class FeedAdvance implements AutoCloseable {
               author -> sharding.feedsOf(author) == shard,
               limits.mostFollowers(),
               run.table(FeedTables.FOLLOWS),
-              outbox);
+              outbox,
+              space.part(16));
       for (; fanOut.joinBatch(); space.pacer().step()) {
         if (fanOut.postBytesPassed() - partStart > mostPostBytes) {
           try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {

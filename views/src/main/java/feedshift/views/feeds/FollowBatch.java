@@ -10,15 +10,28 @@ import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Records;
 import feedshift.views.sort.Workspace;
 
-/** The pairs that a range has follows or unfollows for, a few followees at a time. */
+/**
+ * The pairs that a range has follows or unfollows for: those of a few followees, or a piece of one
+ * with very many.
+ */
 final class FollowBatch {
   private static final int FOLLOWER = 0;
   private static final int FOLLOWED_BEFORE = 1;
   private static final int STAMP = 2;
   private static final int ID = 3;
 
+  /** With room to grow. */
+  private static final int BYTES_PER_PAIR = 64;
+
+  private static final int MOST_PAIRS = 1 << 14;
+
   private final Records pairs = new Records(4, 0);
   private final ByteWriter cell = new ByteWriter();
+  private final int mostPairs;
+
+  FollowBatch(Workspace space) {
+    mostPairs = Math.clamp(space.memoryBytes() / BYTES_PER_PAIR, 1, MOST_PAIRS);
+  }
 
   /** A sorter for {@link #sortInto}, by followee and follower. */
   static RecordSorter newSorter(Workspace space) {
@@ -37,10 +50,21 @@ final class FollowBatch {
     return pairs.size();
   }
 
-  /** Takes a followee's events from the sorted changes, and keeps the deciding one of each pair. */
+  boolean isFull() {
+    return size() >= mostPairs;
+  }
+
+  /**
+   * Takes a followee's events from the sorted changes until it is full, and keeps the deciding one
+   * of each pair.
+   */
   void take(RecordCursor changes, long followee) {
     for (int first = size(); changes.isAt(followee); changes.advance()) {
+
       if (size() == first || follower(size() - 1) != changes.get(1)) {
+        if (isFull()) {
+          return;
+        }
         int pair = pairs.add(changes.get(1), 0);
         pairs.set(pair, STAMP, changes.get(STAMP));
         pairs.set(pair, ID, changes.get(ID));

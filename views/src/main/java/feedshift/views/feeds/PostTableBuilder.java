@@ -21,8 +21,17 @@ public final class PostTableBuilder implements AutoCloseable {
   private static final int KIND_AND_TAG = 3;
   private static final int BLOCK_BYTES = 1 << 20;
 
+  /** It fails the slot's check, should the write that replaces it be lost. */
+  private static final byte[] UNWRITTEN_HEAD = new byte[PostTable.SLOT_BYTES];
+
   private final Workspace space;
   private final RecordSorter sorter;
+
+  /** The slots that are not in the file yet. */
+  private final ByteWriter table = new ByteWriter();
+
+  private final ByteWriter head = new ByteWriter();
+  private long slotsInFile;
   private long headers;
   private long hiddenHeaders;
   private @Nullable ScratchFile file;
@@ -53,27 +62,13 @@ public final class PostTableBuilder implements AutoCloseable {
     if (space.part(4).isExceededBy(headers * PostTable.SLOT_BYTES)) {
       file = Objects.requireNonNull(space.scratch()).newMappedFile();
     }
-    ByteWriter table = new ByteWriter();
-    ByteWriter posts = new ByteWriter();
-    long head = 0;
     for (RecordCursor sorted = sorter.sorted(); sorted.hasRecord(); ) {
-      long author = sorted.get(0);
-      while (sorted.isAt(author)) {
-        addUpPost(sorted, head + 1 + posts.size() / PostTable.SLOT_BYTES, posts);
-      }
-      if (posts.size() > 0) {
-        int count = posts.size() / PostTable.SLOT_BYTES;
-        PostTable.writeSlot(head, count, author, 0, table);
-        head += 1 + count;
-        table.put(posts.array(), 0, posts.size());
-        posts.clear();
-      }
-      if (file != null && (table.size() >= BLOCK_BYTES || !sorted.hasRecord())) {
-        file.append(table.array(), table.size());
-        table.clear();
-        pacer.step();
-      }
+      addAuthor(sorted, pacer);
     }
+    if (file != null) {
+      flush(file);
+    }
+
     sorter.close();
     double hiddenShare = (double) hiddenHeaders / Math.max(1, headers);
     if (file == null || file.blocks() == 0) {
@@ -85,8 +80,48 @@ public final class PostTableBuilder implements AutoCloseable {
     return mapped;
   }
 
+  /** An author's posts may not fit in memory, so their head is filled in afterwards. */
+  private void addAuthor(RecordCursor sorted, Pacer pacer) {
+    long author = sorted.get(0);
+    long first = slots();
+    while (sorted.isAt(author)) {
+      addUpPost(sorted, first);
+      if (file != null && table.size() >= BLOCK_BYTES) {
+        flush(file);
+        pacer.step();
+      }
+    }
+    if (slots() == first) {
+      return;
+    }
+    PostTable.writeSlot(first, slots() - first - 1, author, 0, head.clear());
+    if (first < slotsInFile) {
+      Objects.requireNonNull(file)
+          .overwrite(first * PostTable.SLOT_BYTES, head.array(), head.size());
+    } else {
+      System.arraycopy(
+          head.array(),
+          0,
+          table.array(),
+          (int) (first - slotsInFile) * PostTable.SLOT_BYTES,
+          head.size());
+    }
+  }
+
+  private long slots() {
+    return slotsInFile + table.size() / PostTable.SLOT_BYTES;
+  }
+
+  private void flush(ScratchFile to) {
+    if (table.size() > 0) {
+      to.append(table.array(), table.size());
+      slotsInFile = slots();
+      table.clear();
+    }
+  }
+
   /** Passes all the headers of one place in a feed, and writes what is left of them. */
-  private static void addUpPost(RecordCursor sorted, long slot, ByteWriter out) {
+  private void addUpPost(RecordCursor sorted, long headSlot) {
     long author = sorted.get(0);
     long time = sorted.get(NEWEST_FIRST);
     long id = sorted.get(HIGHEST_ID_FIRST);
@@ -107,8 +142,15 @@ public final class PostTableBuilder implements AutoCloseable {
         && sorted.get(NEWEST_FIRST) == time
         && sorted.get(HIGHEST_ID_FIRST) == id);
     if (balance != 0) {
+      if (slots() == headSlot) {
+        table.put(UNWRITTEN_HEAD, 0, UNWRITTEN_HEAD.length);
+      }
       PostTable.writeSlot(
-          slot, FeedKey.END_OF_TIME - time, Long.MAX_VALUE - id, balance > 0 ? shown : hidden, out);
+          slots(),
+          FeedKey.END_OF_TIME - time,
+          Long.MAX_VALUE - id,
+          balance > 0 ? shown : hidden,
+          table);
     }
   }
 

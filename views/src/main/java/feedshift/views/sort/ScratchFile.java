@@ -57,6 +57,11 @@ public final class ScratchFile implements AutoCloseable {
     checksums.add(Bytes.checksum(block, 0, length));
   }
 
+  /** Replaces bytes of a file that is to be mapped, where the blocks' checksums are not used. */
+  public void overwrite(long position, byte[] bytes, int length) {
+    file.write(position, bytes, 0, length);
+  }
+
   private boolean isUncached(long position, int length) {
     return !isMapped && position >= CACHED_BYTES && length >= LEAST_UNCACHED_BYTES;
   }

@@ -1,0 +1,21 @@
+# A row copy that lost its manifest served unverified
+
+## Found by
+
+An independent test of verification, by a model.
+
+## How it showed
+
+A shard's manifest was removed, and the node rebuilt the shard over a faulty link. It served wrong pages, with no verification.
+
+## Cause
+
+The mark of a passed verification was removed only if the shard's whole folder was gone.
+
+## Fix
+
+The mark goes whenever the opened store is empty. A small copy that is killed before its first flush is therefore verified again too.
+
+## Test
+
+`RowStorageTest.aShardThatLostItsManifestIsNoLongerVerified` fails on 0.4.0. `faults/copy_without_manifest_serves_unverified.py` passes.

@@ -1,0 +1,103 @@
+package feedshift.views.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.FollowState;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
+import feedshift.simhost.SimDisk;
+import feedshift.views.changes.FollowChange;
+import feedshift.views.changes.Header;
+import feedshift.views.sort.RecordCursor;
+import feedshift.views.sort.RecordSorter;
+import feedshift.views.sort.Scratch;
+import feedshift.views.sort.Workspace;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.junit.jupiter.api.Test;
+
+/** One author's posts, and one user's followers, pass through memory in pieces. */
+class LopsidedDataTest {
+  private static final int MANY = 300_000;
+  private static final long EPOCH = 1_700_000_000_000L;
+
+  private final SimDisk disk = new SimDisk();
+  private final Workspace space = new Workspace(1 << 20, new Scratch(disk), Pacer.NONE);
+
+  @Test
+  void oneAuthorsPostsReachTheDiskAsTheyAreSorted() {
+    LongArrayList used = new LongArrayList();
+    try (PostTableBuilder builder = new PostTableBuilder(space)) {
+      builder.add(headers(1, 3));
+      builder.add(headers(2, MANY));
+      builder.add(headers(3, 3));
+      try (PostTable table = builder.finish(() -> used.add(disk.size(disk.files().getLast())))) {
+        assertThat(used.size()).isGreaterThan(4);
+        assertThat(used.getLong(0)).isLessThan(2 << 20);
+
+        PostTable.Authors authors = table.new Authors();
+        assertThat(authors.reach(2)).isTrue();
+        assertThat(authors.count()).isEqualTo(MANY);
+        for (int post = 1; post <= MANY; post++) {
+          assertThat(table.read(authors.slot() + post, new Header()).id).isEqualTo(MANY - post);
+        }
+        assertThat(authors.reach(3)).isTrue();
+        assertThat(authors.count()).isEqualTo(3);
+      }
+    }
+  }
+
+  private static byte[] headers(long author, int count) {
+    ByteWriter list = new ByteWriter();
+    Header header = new Header();
+    for (int post = 0; post < count; post++) {
+      header.write(Header.Kind.SHOWN, author, EPOCH + post, post, 0, list);
+    }
+    return list.toArray();
+  }
+
+  @Test
+  void oneUsersFollowersAreJoinedAsTheyAreRead() {
+    StepPosts posts = new StepPosts(PostTable.EMPTY, null);
+    try (RecordSorter sorter = FollowBatch.newSorter(space);
+        Deliveries shared = new Deliveries(posts, space)) {
+      FollowChange follow = new FollowChange();
+      follow.followee = 1;
+      follow.stamp = FollowState.stamp(EPOCH, true);
+      for (follow.follower = 2; follow.follower < 2 + MANY; follow.follower++) {
+        FollowBatch.sortInto(sorter, follow);
+      }
+      RecordCursor follows = sorter.sorted();
+      LongArrayList referred = new LongArrayList();
+      FanOut.Output out =
+          new FanOut.Output() {
+            @Override
+            public void changes(long user, long slot, long count) {}
+
+            @Override
+            public void earlier(long user, long slot, long count) {}
+
+            @Override
+            public void marker(long user, long author, long boundary, boolean resets) {
+              long read = follows.hasRecord() ? follows.get(1) : MANY;
+              assertThat(read - user).as("followers in memory").isLessThan(20_000);
+              referred.add(user);
+            }
+
+            @Override
+            public Deliveries shared() {
+              return shared;
+            }
+
+            @Override
+            public Deliveries userPosts() {
+              return shared;
+            }
+          };
+
+      new FanOut(posts, follows, null, _ -> false, 64, (_, _, _, _, _) -> {}, out, space)
+          .joinBatch();
+
+      assertThat(referred.longStream().distinct().count()).isEqualTo(MANY);
+    }
+  }
+}

@@ -48,7 +48,7 @@ enum Awaited {
           case START_AND_HOLD -> now.isIn("ready") && !now.hasGoal("list") ? DONE : move(now);
           case PAUSE -> now.paused() ? DONE : missed("are no longer paused");
           case RESUME -> resume(now);
-          case VERIFY -> asked.isIn("idle") ? NOT_STARTED : verify(now);
+          case VERIFY -> asked.isIn("idle") ? NOT_STARTED : verify(now, asked);
           case CUTOVER -> asked.isIn("idle") ? NOT_STARTED : move(now);
           case ROLLBACK -> rollBack(now);
           case FINISH -> finish(now, asked);
@@ -89,9 +89,9 @@ enum Awaited {
     };
   }
 
-  /** The command voids the last verdict, so any that shows now is a later one. */
-  private static Outcome verify(Shard shard) {
-    if (shard.hasMismatch()) {
+  /** A mismatch shows until a verdict replaces it, and each names its own cut. */
+  private static Outcome verify(Shard shard, Shard asked) {
+    if (shard.hasMismatch() && (!shard.verifying() || !shard.mismatch().equals(asked.mismatch()))) {
       return FAILED;
     }
     if (shard.hasGoal("list")) {

@@ -27,13 +27,17 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
       double progress,
       boolean paused,
       boolean relocating,
-      boolean hasMismatch,
+      String mismatch,
       boolean blocked,
       boolean verifying,
       long verifiedCut,
       long liveRowCopies,
       List<String> absentHolders,
       String detail) {
+    boolean hasMismatch() {
+      return !mismatch.isEmpty();
+    }
+
     boolean isIn(String... states) {
       return List.of(states).contains(state);
     }
@@ -76,7 +80,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("progress").asDouble(0),
                     shard.path("paused").asBoolean(false),
                     shard.path("relocating").asBoolean(false),
-                    !shard.path("mismatch").asString("").isEmpty(),
+                    shard.path("mismatch").asString(""),
                     shard.path("blocked").asBoolean(false),
                     shard.path("verifying").asBoolean(false),
                     shard.path("verified_cut").asLong(0),

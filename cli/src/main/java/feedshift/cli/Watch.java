@@ -56,7 +56,7 @@ final class Watch {
     boolean hasAdvanced = false;
     for (Shard shard : latest.shards()) {
       hasAdvanced |= noteProgress(shard);
-      if (awaited == Awaited.VERIFY && shard.hasMismatch()) {
+      if (awaited == Awaited.VERIFY && shard.hasMismatch() && judge(shard).kind() == Kind.MISSED) {
         differed.putIfAbsent(shard.number(), shard);
       }
     }

@@ -115,6 +115,7 @@ class WaitTest {
       delimiter = '|',
       textBlock =
           """
+          verify   | moved row verifying mismatch blocked              | 4 | shards 0 are not verified
           verify   | moved row verifying blocked                       | 4 | shards 0 are not verified
           rollback | rolling_back list blocked                         | 4 | memory is short
           start    | backfilling row > backfilling row paused          | 4 | migrate resume

@@ -1,8 +1,8 @@
 package feedshift.control;
 
 import feedshift.control.RowStoreWatch.Verdict;
-import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import feedshift.control.Shard.Stop;
 import feedshift.control.flow.BackgroundPace;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * Guards readers against a cutover that goes badly. It sends the shards back while the row store
  * harms pages, and it stops the cutovers until the operator acts: when a verification fails, when
  * the row copies keep failing their {@link Trial}, or at the third retreat. A stop is recorded in
- * the shards' goals and the rest in a {@link Probation}, so both outlast the leader.
+ * the shards' wishes and the rest in a {@link Probation}, so both outlast the leader.
  */
 final class Brake {
   /**
@@ -52,12 +52,12 @@ final class Brake {
   }
 
   static String whyStopped(Shard shard) {
-    return switch (shard.wish().goal()) {
-      case STOPPED_BY_MISMATCH ->
+    return switch (shard.wish().stop()) {
+      case MISMATCH ->
           "cutovers have stopped, because a shard failed its verification; cutover or resume goes on";
-      case STOPPED_BY_LATENCY ->
+      case LATENCY ->
           "cutovers have stopped, because the row store stayed much slower than the list store; cutover or resume goes on";
-      default -> "";
+      case NONE -> "";
     };
   }
 
@@ -102,19 +102,19 @@ final class Brake {
     boolean isTooSlow = hasFailedTrial;
     if (harmfulPeriods >= HARMFUL_PERIODS_TO_RETREAT) {
       harmfulPeriods = 0;
-      if (!hasGoal(after, Goal.ROW_THOUGH_SLOW)) {
+      if (!any(after, i -> after[i].wish().acceptsLatency())) {
         retreat(braked, i -> after[i].equals(before[i]) && canRetreat.test(i));
-        isTooSlow |= failedTries >= TRIES || hasGoal(after, Goal.STOPPED_BY_LATENCY);
+        isTooSlow |=
+            failedTries >= TRIES || any(after, i -> after[i].wish().stop() == Stop.LATENCY);
       }
     }
     boolean mismatch = any(after, i -> foundMismatch(before[i], after[i]));
     for (int i = 0; i < braked.length; i++) {
       if (mismatch && !before[i].isOnRowStore() && after[i].wish().wantsRow()) {
         // That takes back a cutover of this very round, too.
-        braked[i] =
-            (after[i].isOnRowStore() ? before[i] : after[i]).aimedAt(Goal.STOPPED_BY_MISMATCH);
+        braked[i] = (after[i].isOnRowStore() ? before[i] : after[i]).stoppedBy(Stop.MISMATCH);
       } else if (isTooSlow && isBoundForRowStore(braked[i])) {
-        braked[i] = braked[i].aimedAt(Goal.STOPPED_BY_LATENCY);
+        braked[i] = braked[i].stoppedBy(Stop.LATENCY);
       }
     }
     return braked;
@@ -132,15 +132,14 @@ final class Brake {
   private static boolean isBoundForRowStore(Shard shard) {
     return (!shard.isOnRowStore() || shard.phase() == Phase.RETREATING)
         && shard.wish().wantsRow()
-        && shard.wish().goal() != Goal.ROW_THOUGH_SLOW;
+        && !shard.wish().acceptsLatency();
   }
 
+  /** A shard that serves is compared again by itself, which must not undo the operator's resume. */
   private static boolean foundMismatch(Shard before, Shard after) {
-    return before.check().fault().isEmpty() && !after.check().fault().isEmpty();
-  }
-
-  private static boolean hasGoal(Shard[] shards, Goal goal) {
-    return Arrays.stream(shards).anyMatch(shard -> shard.wish().goal() == goal);
+    String known = before.check().fault();
+    return !after.check().fault().equals(known)
+        && (known.isEmpty() || after.phase() == Phase.FAILED);
   }
 
   private static boolean any(Shard[] shards, IntPredicate test) {

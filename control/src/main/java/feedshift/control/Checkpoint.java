@@ -8,6 +8,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.SmallFile;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the control log adds up to at one index, so that the entries before it are not needed. */
@@ -15,27 +16,37 @@ public record Checkpoint(
     long index,
     long version,
     Cut newest,
-    List<Shard> shards,
+    List<StoredShard> storedShards,
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
     @Nullable Origin origin,
     @Nullable Probation probation,
-    int limitPercent) {
+    int limitPercent,
+    List<StoredShard.Addendum> addenda) {
 
-  /** Version 1 ends before the origin, and releases before 0.4.0 end before the probation. */
-  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(3);
+  /**
+   * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda.
+   */
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(4);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
         0,
         0,
         Cut.first(layout),
-        Collections.nCopies(layout.shards(), Shard.FIRST),
+        Collections.nCopies(layout.shards(), StoredShard.of(Shard.FIRST)),
         List.of(),
         List.of(),
         null,
         null,
-        0);
+        0,
+        List.of());
+  }
+
+  List<Shard> shards() {
+    return IntStream.range(0, storedShards.size())
+        .mapToObj(number -> storedShards.get(number).with(addenda, number))
+        .toList();
   }
 
   static SmallFile<Checkpoint> fileIn(Disk folder) {

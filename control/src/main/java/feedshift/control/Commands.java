@@ -3,6 +3,7 @@ package feedshift.control;
 import feedshift.control.Shard.Check;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import feedshift.control.Shard.Stop;
 import feedshift.control.Shard.Wish;
 import feedshift.core.ControlApi.Command;
 
@@ -18,10 +19,10 @@ final class Commands {
     return switch (command.action()) {
       case START -> start(command, shard);
       case PAUSE -> pause(shard);
-      case RESUME -> liftStop(shard.with(new Wish(wish.goal(), false, wish.throttled())));
+      case RESUME -> liftStop(shard.with(wish.pausing(false)));
       case VERIFY -> verify(shard);
       case CUTOVER -> cutOver(shard);
-      case ROLLBACK -> shard.with(new Wish(Goal.LIST, false, true));
+      case ROLLBACK -> shard.with(Wish.NONE.acceptingLatency(wish.acceptsLatency()));
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };
@@ -29,15 +30,14 @@ final class Commands {
 
   /** It leaves a hold in place, so it may be repeated to change the throttle. */
   private static Shard start(Command command, Shard shard) {
-    Goal goal = command.cutover() ? Goal.ROW : Goal.READY;
-    Goal before = shard.wish().goal();
-    boolean knowsOfLatency = before == Goal.STOPPED_BY_LATENCY || before == Goal.ROW_THOUGH_SLOW;
-    if (before == Goal.READY
-        || (shard.isOnRowStore() && shard.wish().wantsRow())
-        || (command.cutover() && knowsOfLatency)) {
-      goal = before;
+    Wish wish = shard.wish().throttling(command.throttle());
+    boolean hasArrived =
+        shard.isOnRowStore() && wish.wantsRow() && shard.phase() != Phase.RETREATING;
+    if (wish.goal() != Goal.READY && !hasArrived) {
+      wish = wish.with(command.cutover() ? Goal.ROW : Goal.READY);
     }
-    Shard wished = shard.with(new Wish(goal, shard.wish().paused(), command.throttle()));
+    // It rebuilds the shards that failed, and does nothing for a slow row store.
+    Shard wished = shard.with(wish.stop() == Stop.MISMATCH ? wish.with(Stop.NONE) : wish);
     return switch (shard.phase()) {
       case IDLE -> wished.in(Phase.CHECKING);
       case FAILED -> wished.in(Phase.CLEARING).heldBy(Shard.LIST).with(Check.NONE);
@@ -48,14 +48,13 @@ final class Commands {
   /** Lifts a hold or a stop, or calls off a rollback that has not changed the epoch yet. */
   private static Shard cutOver(Shard shard) {
     Goal goal = shard.wish().goal();
-    return goal == Goal.READY || (goal == Goal.LIST && shard.isOnRowStore())
-        ? shard.aimedAt(Goal.ROW)
-        : liftStop(shard);
+    boolean turns = goal == Goal.READY || (goal == Goal.LIST && shard.isOnRowStore());
+    return liftStop(turns ? shard.aimedAt(Goal.ROW) : shard);
   }
 
   /** A pause may be long, so the copies let go of any cut that they have pinned. */
   private static Shard pause(Shard shard) {
-    Shard paused = shard.with(new Wish(shard.wish().goal(), true, shard.wish().throttled()));
+    Shard paused = shard.with(shard.wish().pausing(true));
     return shard.check().wanted() ? paused.with(shard.check().at(0)) : paused;
   }
 
@@ -64,17 +63,15 @@ final class Commands {
       return shard;
     }
     return switch (shard.phase()) {
-      case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().afresh());
-      case MOVED, FINISHED, RETREATING -> shard.with(shard.check().afresh());
+      case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().at(0));
+      case MOVED, FINISHED, RETREATING -> shard.with(shard.check().at(0));
       default -> shard;
     };
   }
 
   private static Shard liftStop(Shard shard) {
-    return switch (shard.wish().goal()) {
-      case STOPPED_BY_MISMATCH -> shard.aimedAt(Goal.ROW);
-      case STOPPED_BY_LATENCY -> shard.aimedAt(Goal.ROW_THOUGH_SLOW);
-      default -> shard;
-    };
+    Wish wish = shard.wish();
+    boolean accepts = wish.acceptsLatency() || wish.stop() == Stop.LATENCY;
+    return shard.with(wish.with(Stop.NONE).acceptingLatency(accepts));
   }
 }

@@ -66,9 +66,10 @@ final class Controller {
     target = new VisibleTarget(ledger, fleet, times);
     stageLog = new StageLog(ledger.shards(), now);
     trial = new Trial(fleet, layout.shards());
-    forecast = new Forecast(layout, dc, fleet, trial);
+    FinalChecks finalChecks = new FinalChecks(fleet);
+    forecast = new Forecast(layout, dc, fleet, trial, finalChecks::has);
     brake = new Brake(ledger.probation());
-    move = new Move(fleet, times, inspector, brake, trial);
+    move = new Move(fleet, times, inspector, brake, trial, finalChecks);
     relocation = new Relocation(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");

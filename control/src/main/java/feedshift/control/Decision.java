@@ -5,6 +5,7 @@ import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Codec;
 import feedshift.runtime.NewerFormat;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public record Decision(
     @Nullable Probation probation,
     int limitPercent) {
   private static final int FORMAT = 1;
-  private static final Codec<Decision> CODEC = Codec.of(Decision.class).paddedWithZeros(2);
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class).paddedWithZeros(3);
 
   Decision(long version, List<Long> advance, List<Change> changes, List<AuditEntry> commands) {
     this(version, advance, changes, commands, null, 0);
@@ -33,15 +34,51 @@ public record Decision(
   /** A shard's new state. */
   public record Change(int number, Shard shard) {}
 
+  /** A change in the log. */
+  public record StoredChange(int number, StoredShard shard) {}
+
+  /** A record in the log. Releases before 0.5.0 end before the addenda, one for each change. */
+  public record Stored(
+      long version,
+      List<Long> advance,
+      List<StoredChange> changes,
+      List<AuditEntry> commands,
+      @Nullable Probation probation,
+      int limitPercent,
+      List<StoredShard.Addendum> addenda) {}
+
   static Decision decode(byte[] entry) {
     ByteReader in = new ByteReader(entry);
     NewerFormat.check("a control record", in.getByte(), FORMAT);
-    return CODEC.read(in);
+    Stored stored = CODEC.read(in);
+    List<Change> changes = new ArrayList<>();
+    for (StoredChange change : stored.changes()) {
+      changes.add(
+          new Change(change.number(), change.shard().with(stored.addenda(), changes.size())));
+    }
+    return new Decision(
+        stored.version(),
+        stored.advance(),
+        changes,
+        stored.commands(),
+        stored.probation(),
+        stored.limitPercent());
   }
 
   byte[] encode() {
     ByteWriter out = new ByteWriter().putByte(FORMAT);
-    CODEC.write(this, out);
+    CODEC.write(
+        new Stored(
+            version,
+            advance,
+            changes.stream()
+                .map(change -> new StoredChange(change.number(), StoredShard.of(change.shard())))
+                .toList(),
+            commands,
+            probation,
+            limitPercent,
+            changes.stream().map(Change::shard).map(StoredShard.Addendum::of).toList()),
+        out);
     return out.toArray();
   }
 

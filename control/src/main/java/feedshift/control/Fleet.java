@@ -8,6 +8,7 @@ import feedshift.core.Layout;
 import feedshift.core.ListBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,13 @@ final class Fleet {
   private static final long LIVE_LAG_MILLIS = 500;
   private static final long DEAD_MILLIS = 3000;
   private static final long RECOVERY_MILLIS = 5000;
+  private static final long STALLED_MILLIS = 10_000;
+
+  /** At the lowest limit, a chunk of the log takes many seconds. */
+  private static final long FETCH_PATIENCE_MILLIS = 50_000;
+
+  /** A copy's progress at the end of its fetch. */
+  static final double FETCHED = 0.5;
 
   private static final class Member {
     final int node;
@@ -43,8 +51,14 @@ final class Fleet {
     long heapBytes;
     int machineCores;
 
+    /** The sum of its replays' progress, and when that last changed or had no need to. */
+    double fetched;
+
+    long fetchedAt;
+
     Member(int node, long now) {
       this.node = node;
+      fetchedAt = now;
       heardAt = now; // a new leader counts silence from its own start
     }
   }
@@ -55,9 +69,16 @@ final class Fleet {
     @Nullable CopyReport report;
     long recoversUntil = Long.MIN_VALUE;
 
+    /** When it last applied a cut, was seen to replay, or had no live copy to be measured by. */
+    long movedAt;
+
+    long lastApplied = -1;
+    long reportedAt = Long.MIN_VALUE;
+
     Copy(Member member, int bit) {
       this.member = member;
       this.bit = bit;
+      movedAt = member.heardAt;
     }
 
     boolean isIn(long set) {
@@ -83,6 +104,7 @@ final class Fleet {
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
   private final long[] seated;
+  private final BitSet paused = new BitSet();
   private long followedPlan = -1;
 
   private long now;
@@ -108,6 +130,7 @@ final class Fleet {
     members.values().forEach(member -> member.copies.clear());
     for (int shard = 0; shard < copies.length; shard++) {
       Seats seats = seats(shard, ledger.shard(shard));
+      paused.set(shard, ledger.shard(shard).wish().paused());
       int[] lists = layout.listNodes(dc, shard);
       List<Copy> placed = new ArrayList<>();
       seated[shard] = seats.copiesOn(seats.seated());
@@ -136,6 +159,9 @@ final class Fleet {
       if (known.member == member) {
         copy.report = known.report;
         copy.recoversUntil = known.recoversUntil;
+        copy.movedAt = known.movedAt;
+        copy.lastApplied = known.lastApplied;
+        copy.reportedAt = known.reportedAt;
       }
     }
     member.copies.add(copy);
@@ -156,7 +182,8 @@ final class Fleet {
 
   void heard(int node, StoreReport report) {
     Member member = members.computeIfAbsent(node, _ -> new Member(node, now));
-    boolean wasAway = now - member.heardAt > REPORTING_MILLIS + slackMillis();
+    long heardBefore = member.heardAt;
+    boolean wasAway = now - heardBefore > REPORTING_MILLIS + slackMillis();
     for (Copy copy : member.copies) {
       if (wasAway || (member.heard && copy.applied() < 0)) {
         copy.recoversUntil = now + RECOVERY_MILLIS;
@@ -170,16 +197,45 @@ final class Fleet {
     member.heapBytes = report.heapBytes();
     member.machineCores = report.machineCores();
     member.freeDisk = report.freeDiskBytes();
+    watchFetch(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
       for (Copy copy : copies[copyReport.shard()]) {
         if (copy.member.node == node) {
           copy.report = copyReport;
+          boolean isNew = copy.reportedAt < heardBefore;
+          copy.reportedAt = now;
           if (isLive(copy)) {
             copy.recoversUntil = Long.MIN_VALUE;
           }
+          if (wasAway || isNew || isMoving(copyReport.shard(), copy)) {
+            copy.movedAt = now;
+          }
+          copy.lastApplied = copy.applied();
         }
       }
     }
+  }
+
+  /** A node's replays take turns, and a build shows no progress until it ends. */
+  private void watchFetch(Member member, StoreReport report, boolean wasAway) {
+    DoubleSummaryStatistics replays =
+        report.copies().stream()
+            .filter(copy -> copy.appliedCut() < 0 && copy.shortage().isEmpty())
+            .filter(copy -> !paused.get(copy.shard()))
+            .mapToDouble(CopyReport::progress)
+            .summaryStatistics();
+    boolean fetches = replays.getCount() > 0 && replays.getMax() < FETCHED;
+    if (wasAway || !fetches || replays.getSum() != member.fetched) {
+      member.fetchedAt = now;
+    }
+    member.fetched = replays.getSum();
+  }
+
+  /** A copy is not at fault for standing still while all do, as when the log is down. */
+  private boolean isMoving(int shard, Copy copy) {
+    return copy.applied() < 0
+        ? !copy.lacksRoom() && now - copy.member.fetchedAt < FETCH_PATIENCE_MILLIS
+        : copy.applied() != copy.lastApplied || isLive(copy) || live(shard) == 0;
   }
 
   /** False while a new leader has yet to hear from a store node that may well be running. */
@@ -233,9 +289,20 @@ final class Fleet {
     return where(shard, copy -> now - copy.member.heardAt <= DEAD_MILLIS);
   }
 
-  /** The copies whose node has been silent for longer than this. */
-  long silent(int shard, long millis) {
-    return where(shard, copy -> now - copy.member.heardAt > millis);
+  /** The copies that have been silent, without room or standing still for longer than this. */
+  long away(int shard, long millis) {
+    return where(
+        shard, copy -> now - (copy.report == null ? copy.member.heardAt : copy.movedAt) > millis);
+  }
+
+  /** The copies that go on reporting and apply nothing, as with a disk that fails. */
+  long stalled(int shard) {
+    return where(
+        shard,
+        copy ->
+            copy.report != null
+                && !copy.lacksRoom()
+                && copy.member.heardAt - copy.movedAt > STALLED_MILLIS);
   }
 
   /** The copies whose node has reported just now. */
@@ -301,9 +368,10 @@ final class Fleet {
         & where(shard, copy -> copy.report != null && !copy.report.isVouched());
   }
 
-  /** Whether each of a shard's list copies is on a dead node or being rebuilt. */
+  /** Whether each of a shard's list copies is on a dead node, stands still or is being rebuilt. */
   boolean hasLostListCopies(int shard) {
-    return (Shard.LIST & reachable(shard) & ~(reporting(shard) & ~built(shard))) == 0;
+    long rebuilding = reporting(shard) & ~built(shard);
+    return (Shard.LIST & reachable(shard) & ~rebuilding & ~stalled(shard)) == 0;
   }
 
   /** The cores of the machine of some nodes, if one of them has told. */
@@ -383,10 +451,12 @@ final class Fleet {
     return where(shard, Copy::lacksRoom);
   }
 
-  /** The copies that cannot catch up, since their node is dead or short of memory or disk. */
+  /**
+   * The copies that cannot catch up, since they stand still, or their node is dead or lacks room.
+   */
   long stuck(int shard) {
     long lacking = shortOfDisk(shard) | where(shard, copy -> !copy.shortage().isEmpty());
-    return placed(shard) & (~reachable(shard) | (lacking & ~live(shard)));
+    return placed(shard) & (~reachable(shard) | stalled(shard) | (lacking & ~live(shard)));
   }
 
   /** Whether waiting for one of these copies is in vain. */
@@ -394,9 +464,17 @@ final class Fleet {
     return (set & placed(shard) & ~stuck(shard)) == 0;
   }
 
-  /** What a shard's copies say that they lack. */
+  /** What a shard's copies say that they lack, and which of them stand still. */
   Stream<String> shortages(int shard) {
-    return Arrays.stream(copies[shard]).map(Copy::shortage).filter(why -> !why.isEmpty());
+    long still = stalled(shard) & reachable(shard);
+    return Stream.concat(
+            Arrays.stream(copies[shard]).map(Copy::shortage),
+            Stream.of(
+                still == 0
+                    ? ""
+                    : "no events are applied on %s: check the disk, and the links to the log"
+                        .formatted(names(shard, still))))
+        .filter(why -> !why.isEmpty());
   }
 
   /** The list nodes that have a set size, as they last reported. */

@@ -1,5 +1,7 @@
 package feedshift.control;
 
+import static feedshift.control.Fleet.FETCHED;
+
 import feedshift.control.Shard.Phase;
 import feedshift.control.flow.ListMemory;
 import feedshift.core.ClusterConfig;
@@ -42,16 +44,15 @@ final class Forecast {
   /** New processes compile the code of each stage first, however little data there is. */
   private static final double COLD_SECONDS = 2;
 
-  /** A copy's progress at the end of its fetch. */
-  private static final double FETCHED = 0.5;
-
   private final Layout layout;
   private final Dc dc;
   private final Fleet fleet;
   private final Trial trial;
+  private final IntPredicate hasFinalCheck;
   private Map<String, List<ClusterConfig.Node>> machines = Map.of();
 
-  Forecast(Layout layout, Dc dc, Fleet fleet, Trial trial) {
+  Forecast(Layout layout, Dc dc, Fleet fleet, Trial trial, IntPredicate hasFinalCheck) {
+    this.hasFinalCheck = hasFinalCheck;
     this.layout = layout;
     this.dc = dc;
     this.fleet = fleet;
@@ -80,7 +81,7 @@ final class Forecast {
             number,
             shard
                 .in(isNew ? Phase.CHECKING : shard.phase())
-                .with(new Shard.Wish(Shard.Goal.ROW, false, true)));
+                .with(Shard.Wish.NONE.with(Shard.Goal.ROW)));
       }
     }
     Stages stages = left(shards, ledger);
@@ -133,6 +134,7 @@ final class Forecast {
         layout.config().nodes().stream().collect(Collectors.groupingBy(ClusterConfig.Node::host));
     Map<Integer, Double> replayed = new HashMap<>();
     Map<Integer, Double> undigested = new HashMap<>();
+    Map<Integer, Double> digesting = new HashMap<>();
     Map<Integer, Double> unfetched = new HashMap<>();
     Map<Integer, Double> unbuilt = new HashMap<>();
     for (int number : moving) {
@@ -146,8 +148,14 @@ final class Forecast {
         addTo(unfetched, number, one, bytes * Math.max(0, 1 - progress / FETCHED));
         addTo(unbuilt, number, one, bytes * Math.min(1, (1 - progress) / (1 - FETCHED)));
       }
-      addTo(undigested, number, undigested(number, shard), bytes);
+      long toDigest = undigested(number, shard);
+      addTo(undigested, number, toDigest, bytes);
+      if (shard.check().wanted() && shard.check().cut() > 0) {
+        Arrays.stream(fleet.nodes(number, toDigest)).forEach(node -> digesting.put(node, bytes));
+      }
     }
+    // A digest shows no progress, so the one under way is taken to be half done.
+    digesting.forEach((node, bytes) -> undigested.merge(node, -bytes / 2, Double::sum));
     double fetch =
         COLD_SECONDS
             + Math.max(
@@ -161,14 +169,15 @@ final class Forecast {
     double toBuild = mostOf(unbuilt, replayed);
     double buildLeft = build * toBuild;
     double catchUp = (fetch + build) * Math.min(CATCH_UP_SHARE, toBuild);
+    boolean areAllHeld = Arrays.stream(moving).noneMatch(n -> shards.get(n).wish().mayTakeOver());
     return new Stages(
         fetch * mostOf(unfetched, replayed),
         buildLeft,
         catchUp,
-        // List nodes digest while the row copies are built and catch up.
+        // For a hold, list nodes digest while the row copies are built and catch up.
         Math.max(
             longest(undigested, (node, bytes) -> isList(node) ? 0 : digestSeconds(node, bytes)),
-            longest(undigested, this::digestSeconds) - buildLeft - catchUp),
+            longest(undigested, this::digestSeconds) - (areAllHeld ? buildLeft + catchUp : 0)),
         Arrays.stream(moving)
             .filter(n -> shards.get(n).wish().wantsRow())
             .mapToDouble(trial::secondsLeft)
@@ -188,11 +197,12 @@ final class Forecast {
   }
 
   private long undigested(int number, Shard shard) {
+    long copies = fleet.all(number) & fleet.reachable(number);
+    long digested = fleet.digested(number, shard.check().cut());
+    boolean isStale = !hasFinalCheck.test(number);
     return switch (shard.phase()) {
-      case CLEARING, CHECKING, BACKFILLING, VERIFYING ->
-          fleet.all(number)
-              & fleet.reachable(number)
-              & ~fleet.digested(number, shard.check().cut());
+      case CLEARING, CHECKING, BACKFILLING, VERIFYING -> copies & ~digested;
+      case READY -> shard.check().wanted() ? copies & ~digested : isStale ? copies : 0;
       default -> 0;
     };
   }
@@ -232,7 +242,7 @@ final class Forecast {
   }
 
   private boolean isList(int node) {
-    return layout.node(node).roles().contains(Role.LIST);
+    return layout.knows(node) && layout.node(node).roles().contains(Role.LIST);
   }
 
   private double digestSeconds(int node, double bytes) {
@@ -246,13 +256,17 @@ final class Forecast {
    * center, work at the same time.
    */
   private double cores(int number) {
+    if (!layout.knows(number)) {
+      return 1; // it was added after this node's cluster file was written
+    }
     ClusterConfig.Node node = layout.node(number);
     List<ClusterConfig.Node> neighbours = machines.getOrDefault(node.host(), List.of(node));
     int own = Math.max(1, node.cores());
     if (neighbours.size() == 1) {
       return node.roles().equals(List.of(Role.ROW)) ? own : own * SPARE_SHARE;
     }
-    IntPredicate isHere = other -> layout.node(other).host().equals(node.host());
+    IntPredicate isHere =
+        other -> layout.knows(other) && layout.node(other).host().equals(node.host());
     int machine =
         fleet
             .machineCores(isHere)

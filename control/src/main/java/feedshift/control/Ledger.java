@@ -87,12 +87,13 @@ final class Ledger {
         index,
         version,
         newest,
-        shards(),
+        Arrays.stream(shards).map(StoredShard::of).toList(),
         audit.all(),
         history.all(),
         origin,
         probation,
-        limitPercent);
+        limitPercent,
+        Arrays.stream(shards).map(StoredShard.Addendum::of).toList());
   }
 
   long version() {

@@ -3,8 +3,10 @@ package feedshift.control;
 import feedshift.control.Shard.Check;
 import feedshift.control.Shard.Goal;
 import feedshift.control.Shard.Phase;
+import feedshift.control.Shard.Stop;
 import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -14,17 +16,21 @@ import java.util.stream.IntStream;
  * <pre>
  * IDLE          -> CHECKING      * start
  * CHECKING      -> BACKFILLING   {@link Preflight} passes; the row nodes become holders
- * BACKFILLING   -> BACKFILLING   the fetch is nearly over; the cut to verify is named
+ * BACKFILLING   -> BACKFILLING   held, and the fetch is nearly over; the cut to verify is named
  * BACKFILLING   -> VERIFYING     two row copies are live, and no other is worth waiting for
  * VERIFYING     -> READY         the digests agree
  * VERIFYING     -> FAILED        they do not
  * FAILED        -> CLEARING      * start; the row copies are freed
  * CLEARING      -> CHECKING      every reachable row node reports none
  * READY, FAILED -> VERIFYING     * verify
- * READY         -> VERIFYING     a row copy that missed the verification, or was rebuilt, is live,
- *                                unless cutover is wished and the verified ones are enough
- * READY         -> MOVED         wished, two verified copies are live and pass their {@link Trial}; or
- *                                wished, one is live, and the list copy is lost. Epoch + 1
+ * READY         -> VERIFYING     a copy that missed the verification, or a rebuilt row copy, is live,
+ *                                unless cutover is wished and the verified row copies are enough
+ * VERIFYING     -> FAILED        a copy that differed before cannot take part
+ * READY         -> READY         wished, and two verified copies are live and pass their {@link Trial}
+ *                                or the list copy is lost; {@link FinalChecks} wants another verification
+ * READY         -> FAILED        its digests differ
+ * READY         -> MOVED         the same, and one has just passed; or wished, the list copy is lost, and only one
+ *                                verified copy is live. Epoch + 1
  * MOVED         -> FINISHED      wished, the epoch is visible, no mismatch is open, and pages
  *                                have been calm since the last cutover; the list copy is freed
  * MOVED         -> RETREATING    the {@link Brake} sends it back
@@ -39,7 +45,7 @@ import java.util.stream.IntStream;
  * any other     -> IDLE          rollback; the row copies are freed
  * </pre>
  *
- * <p>{@link Relocation} moves row copies between nodes. MOVED and FINISHED shards verify without
+ * <p>{@link Relocation} moves row copies between nodes. Shards on the row store verify without
  * leaving their phase. An epoch changes only once the last change is visible, and only on reports
  * made since the shard's last change, so an old sign of life is never trusted.
  */
@@ -56,6 +62,7 @@ final class Move {
   private final Preflight preflight;
   private final Brake brake;
   private final Trial trial;
+  private final FinalChecks finalChecks;
   private final BitSet namesCut = new BitSet();
   private long nextCut;
   private long visibleCut;
@@ -63,13 +70,23 @@ final class Move {
   /** The shards that fit would leave their node full, so a rollback goes whole or waits whole. */
   private boolean rollbackLacksRoom;
 
-  Move(Fleet fleet, CutTimes times, Verifier.Inspector inspector, Brake brake, Trial trial) {
+  /** The same holds for a retreat, which concerns every shard that keeps a list copy. */
+  private boolean retreatLacksRoom;
+
+  Move(
+      Fleet fleet,
+      CutTimes times,
+      Verifier.Inspector inspector,
+      Brake brake,
+      Trial trial,
+      FinalChecks finalChecks) {
     this.brake = brake;
     this.trial = trial;
     preflight = new Preflight(fleet);
     this.fleet = fleet;
     this.times = times;
     verifier = new Verifier(fleet, inspector);
+    this.finalChecks = finalChecks;
   }
 
   /** Begins the steps of one record. If one changes an epoch, that record must make a cut. */
@@ -78,17 +95,22 @@ final class Move {
     nextCut = ledger.newest().number() + 1;
     visibleCut = visible;
     chooseShardsToDigestEarly(wished);
-    rollbackLacksRoom =
+    finalChecks.beginRound(wished);
+    List<Shard> unfit =
         IntStream.range(0, wished.length)
-            .filter(number ->
-                wished[number].wish().goal() == Goal.LIST && wished[number].isOnRowStore())
-            .anyMatch(number -> (Shard.LIST & fleet.lackingRoom(number)) != 0);
+            .filter(number -> (Shard.LIST & fleet.lackingRoom(number)) != 0)
+            .mapToObj(number -> wished[number])
+            .filter(Shard::isOnRowStore)
+            .toList();
+    rollbackLacksRoom = unfit.stream().anyMatch(shard -> !shard.wish().mayTakeOver());
+    retreatLacksRoom = !unfit.isEmpty();
   }
 
   /**
    * List nodes digest slowly, so they get their cut while the row copies are built. Those stop at
    * it in their catch-up. Shards that replay together get the same cut, or their catch-ups would
-   * part.
+   * part. A shard that goes straight on to its cutover needs a later cut, and is digested only
+   * then.
    */
   private void chooseShardsToDigestEarly(Shard[] shards) {
     namesCut.clear();
@@ -103,6 +125,10 @@ final class Move {
         if (copies.getCount() > 0
             && copies.getMin() > 0
             && (Shard.LIST & fleet.built(number)) != 0) {
+          if (shard.wish().mayTakeOver()) {
+            namesCut.clear();
+            return;
+          }
           namesCut.set(number);
           all.combine(copies);
         }
@@ -116,6 +142,8 @@ final class Move {
   /** Whether the shard's list copy could take over again at once. */
   boolean canRetreat(int number, Shard shard) {
     return shard.phase() == Phase.MOVED
+        && !retreatLacksRoom
+        && shard.hasMatchedList()
         && shard.check().fault().isEmpty()
         && (Shard.LIST & surelyLive(number, shard)) != 0;
   }
@@ -147,7 +175,7 @@ final class Move {
       case CLEARING -> clear(number, shard);
       case CHECKING -> check(number, shard);
       case BACKFILLING -> backfill(number, shard);
-      case VERIFYING -> verifier.step(number, shard, nextCut + 1);
+      case VERIFYING -> verify(number, shard);
       case READY -> cutOver(number, shard);
       case MOVED, FINISHED -> tend(number, shard);
       case RETREATING -> retreat(number, shard);
@@ -183,18 +211,17 @@ final class Move {
 
   private NextStep cutOver(int number, Shard shard) {
     long fit = Shard.ROWS & shard.check().verified() & surelyLive(number, shard);
-    Shard moved = shard.in(Phase.MOVED).onOtherStoreFrom(nextCut);
-    // A stop is not worth an outage: this shard's own row copies are verified.
-    if ((shard.wish().wantsRow() || shard.wish().isStopped())
-        && fit != 0
-        && fleet.hasLostListCopies(number)) {
-      return NextStep.to(moved.aimedAt(Goal.ROW));
+    if (shard.wish().mayTakeOver() && fit != 0 && fleet.hasLostListCopies(number)) {
+      return takeOver(number, shard, fit);
+    }
+    if (shard.check().wanted()) {
+      return verify(number, shard);
     }
     // Verified copies that trail for a moment, as after a retreat, are no reason to verify again.
     long verified = Shard.ROWS & shard.check().verified() & ~fleet.stuck(number);
     boolean canGoWithout =
         shard.wish().wantsRow() && Long.bitCount(verified) >= fleet.enough(number, Shard.ROWS);
-    if (hasUnverifiedCopy(number, shard) && !canGoWithout) {
+    if (hasNewWitness(number, shard) || (hasUnverifiedCopy(number, shard) && !canGoWithout)) {
       return NextStep.to(shard.in(Phase.VERIFYING).with(shard.check().at(0)));
     }
     if (!shard.wish().wantsRow()) {
@@ -208,50 +235,117 @@ final class Move {
           fleet.areStuck(number, unfit));
     }
     String hold =
-        shard.wish().goal() == Goal.ROW_THOUGH_SLOW
+        shard.wish().acceptsLatency() || finalChecks.followsTrial(number)
             ? ""
             : trial.objection(number, fit, brake.probation().failedTries());
-    return hold.isEmpty() ? NextStep.to(moved) : new NextStep(shard, hold);
+    if (!hold.isEmpty()) {
+      return new NextStep(shard, hold);
+    }
+    if (!finalChecks.hasPassed(number, shard) || !shard.hasMatchedList()) {
+      return new NextStep(finalChecks.beginAfterTrial(number, shard), "verifying");
+    }
+    return finalChecks.areAnyRunning()
+        ? new NextStep(shard, "cutover waits for the other shards to be verified")
+        : NextStep.to(shard.in(Phase.MOVED).onOtherStoreFrom(nextCut));
+  }
+
+  /** Ends the outage of a lost list copy. The row copies have only each other as witnesses. */
+  private NextStep takeOver(int number, Shard shard, long fit) {
+    boolean hasPassed = finalChecks.hasPassed(number, shard);
+    long alive = Shard.ROWS & shard.check().verified() & fleet.live(number);
+    if (!hasPassed && Long.bitCount(alive) >= Verifier.LEAST_ROW_COPIES) {
+      return shard.check().wanted()
+          ? verify(number, shard)
+          : new NextStep(shard.with(shard.check().at(0)), "verifying");
+    }
+    Check check = shard.check().wanted() ? shard.check().calledOff() : shard.check();
+    return NextStep.to(
+        shard
+            .in(Phase.MOVED)
+            .onOtherStoreFrom(nextCut)
+            .with(shard.wish().with(Stop.NONE))
+            .with(hasPassed ? check : check.withVerified(fit)));
+  }
+
+  private NextStep verify(int number, Shard shard) {
+    NextStep step = verifier.step(number, shard, nextCut + 1);
+    finalChecks.note(number, step);
+    return step;
   }
 
   /** Looks after a shard that the row store serves. */
   private NextStep tend(int number, Shard shard) {
-    // While copies differ, or may, the list copy could be the right one.
-    boolean isInDoubt = shard.check().wanted() || !shard.check().fault().isEmpty();
+    NextStep upkeep = keepUp(number, shard);
+    if ((shard.disputed() & Shard.ROWS) != 0) {
+      long absent = shard.disputed() & fleet.stuck(number);
+      boolean isRebuilding =
+          (shard.holders() & fleet.placed(number) & ~fleet.stuck(number) & ~fleet.built(number))
+              != 0;
+      return new NextStep(
+          upkeep.next(),
+          shard.check().fault()
+              + "; there is no majority, so the compared row copies answer no reads"
+              + (absent == 0 ? "" : "; waiting for " + fleet.names(number, absent)),
+          !isRebuilding);
+    }
     boolean isFinishing =
         shard.phase() == Phase.MOVED
             && shard.wish().goal() == Goal.FINISHED
-            && !shard.wish().paused()
-            && !isInDoubt;
-    boolean hasLiveCopy = (Shard.ROWS & shard.readable() & fleet.live(number)) != 0;
-    if (isFinishing && hasLiveCopy && oldEpochIsOver(shard) && brake.allowsFinish()) {
-      return NextStep.to(shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS));
-    }
+            && !shard.wish().paused();
+    return isFinishing && !shard.check().wanted() && upkeep.next().equals(shard)
+        ? finish(number, shard)
+        : upkeep;
+  }
+
+  /** Replaces the row copies that were freed, and verifies whenever a copy needs that. */
+  private NextStep keepUp(int number, Shard shard) {
     long toRefill =
         Shard.ROWS & fleet.all(number) & ~shard.holders() & fleet.freed(number, shard.version());
     if (toRefill != 0) {
       return NextStep.to(shard.heldBy(shard.holders() | toRefill));
     }
     if (shard.check().wanted()) {
-      return verifier.step(number, shard, nextCut + 1);
+      return verify(number, shard);
     }
-    // Row copies that took over from a lost list copy are compared with it once it is back.
-    boolean hasNewWitness =
-        (shard.check().verified() & 1) == 0 && (Shard.LIST & surelyLive(number, shard)) != 0;
-    if (hasNewWitness || hasUnverifiedCopy(number, shard)) {
-      return NextStep.to(shard.with(shard.check().at(0)));
+    boolean isDue =
+        hasNewWitness(number, shard)
+            || hasUnverifiedCopy(number, shard)
+            || (verifier.unheard(number, shard) & surelyLive(number, shard)) != 0;
+    return NextStep.to(isDue ? shard.with(shard.check().at(0)) : shard);
+  }
+
+  /** While copies differ, or may, the list copy could be the right one. */
+  private NextStep finish(int number, Shard shard) {
+    String fault = shard.check().fault();
+    if (!fault.isEmpty()) {
+      // Outvoted row copies are rebuilt and compared without an operator.
+      long awaited =
+          verifier.unheard(number, shard)
+              | (Shard.ROWS & fleet.all(number) & ~(shard.held() & shard.check().verified()));
+      return new NextStep(
+          shard, fault + "; finish waits until the copies agree", fleet.areStuck(number, awaited));
     }
-    return isFinishing && !hasLiveCopy
-        ? new NextStep(
-            shard,
-            "the list copy stays until a row copy is live",
-            fleet.areStuck(number, Shard.ROWS & shard.readable()))
-        : NextStep.to(shard);
+    long witnesses = Shard.LIST & fleet.all(number) & ~fleet.stuck(number);
+    if (!shard.hasMatchedList() && witnesses != 0) {
+      return new NextStep(
+          shard,
+          "finish waits for a comparison with the copy on " + fleet.names(number, witnesses));
+    }
+    if ((Shard.ROWS & shard.readable() & fleet.live(number)) == 0) {
+      return new NextStep(
+          shard,
+          "the list copy stays until a row copy is live",
+          fleet.areStuck(number, Shard.ROWS & shard.readable()));
+    }
+    return NextStep.to(
+        oldEpochIsOver(shard) && brake.allowsFinish()
+            ? shard.in(Phase.FINISHED).heldBy(shard.holders() & Shard.ROWS)
+            : shard);
   }
 
   private NextStep retreat(int number, Shard shard) {
     if (shard.isOnRowStore()) {
-      Shard staying = shard.wish().wantsRow() ? shard : shard.aimedAt(Goal.ROW);
+      Shard staying = shard.wish().wantsRow() ? shard : shard.stoppedBy(Stop.NONE);
       return fleet.hasLostListCopies(number)
           ? NextStep.to(staying.in(Phase.MOVED))
           : handToListCopy(number, shard);
@@ -268,10 +362,13 @@ final class Move {
       if (wasServing && !oldEpochIsOver(shard)) {
         return NextStep.to(shard);
       }
+      Shard back = shard.with(shard.wish().acceptingLatency(false));
       return NextStep.to(
           shard.wish().goal() == Goal.LIST
-              ? shard.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
-              : shard.in(Phase.BACKFILLING).heldBy(fleet.all(number)));
+              ? back.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
+              : back.in(Phase.BACKFILLING)
+                  .heldBy(fleet.all(number))
+                  .with(shard.check().wanted() ? shard.check().calledOff() : shard.check()));
     }
     if (shard.wish().wantsRow()) {
       return NextStep.to(shard.in(Phase.MOVED));
@@ -283,9 +380,16 @@ final class Move {
               .heldBy(shard.holders() | Shard.LIST)
               .with(shard.check().calledOff()));
     }
-    return rollbackLacksRoom
-        ? new NextStep(shard, "the rollback waits until all of its list copies fit", true)
-        : handToListCopy(number, shard);
+    NextStep step =
+        rollbackLacksRoom
+            ? new NextStep(shard, "the rollback waits until all of its list copies fit", true)
+            : handToListCopy(number, shard);
+    // The row store serves for as long as the rollback waits, which may be days.
+    boolean needsUpkeep =
+        shard.check().wanted() || (Shard.ROWS & fleet.all(number) & ~shard.readable()) != 0;
+    return needsUpkeep && step.next().equals(shard)
+        ? new NextStep(keepUp(number, shard).next(), step.waitsFor(), step.isBlocked())
+        : step;
   }
 
   private NextStep handToListCopy(int number, Shard shard) {
@@ -302,6 +406,11 @@ final class Move {
 
   private long surelyLive(int number, Shard shard) {
     return shard.holders() & fleet.live(number) & fleet.following(number, shard.version());
+  }
+
+  /** Whether a list copy is back, which the last verification had to go without. */
+  private boolean hasNewWitness(int number, Shard shard) {
+    return !shard.hasMatchedList() && (Shard.LIST & surelyLive(number, shard)) != 0;
   }
 
   /** Whether a live copy needs a verification, since it has missed the last one for good. */

@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
  * until a later verification has passed it.
  *
  * <ul>
- *   <li>A dead node is left out, and so is one that has no room to catch up.
- *   <li>Before a cutover, slow row copies are left out once the others can carry the load. They get
- *       some time first, since the others would have half as many reads again.
+ *   <li>A dead node is left out, and so is one that has no room to catch up, or stands still.
+ *   <li>Slow row copies are left out once the others can carry the load. They get some time first,
+ *       since the others would have half as many reads again.
+ *   <li>Before a cutover, a copy that has differed is never left out.
  *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
  *       other.
  * </ul>
@@ -25,7 +26,9 @@ final class Participants {
   private static final long USUAL_PATIENCE_MILLIS = 20_000;
   private static final int REPLAY_TIME_PER_PATIENCE = 3;
 
-  /** After this silence no list copy is expected, and any row copies that agree end the outage. */
+  /**
+   * After this long away no list copy is expected, and any row copies that agree end the outage.
+   */
   private static final long ABANDONED_MILLIS = 30_000;
 
   /** Times a piece of work that all row copies do. */
@@ -61,8 +64,9 @@ final class Participants {
   }
 
   void watch(int number, Shard shard) {
-    boolean isVerifying = shard.phase() == Phase.VERIFYING;
-    boolean hasCut = isVerifying && shard.check().cut() > 0;
+    boolean isVerifying = shard.check().wanted() && shard.phase() != Phase.BACKFILLING;
+    // A copy that serves is worth its digest, however slow that is.
+    boolean hasCut = isVerifying && shard.check().cut() > 0 && !shard.isOnRowStore();
     time(replays, number, isVerifying || shard.phase() == Phase.BACKFILLING, live(number, shard));
     time(digests, number, hasCut, hasCut ? digested(number, shard) : 0);
   }
@@ -80,10 +84,16 @@ final class Participants {
   }
 
   long of(int number, Shard shard) {
+    long disputed = shard.isOnRowStore() ? 0 : shard.disputed() & fleet.placed(number);
+    return available(number, shard) | disputed;
+  }
+
+  private long available(int number, Shard shard) {
     long copies =
         shard.holders()
             & fleet.reachable(number)
             & ~fleet.lackingRoom(number)
+            & ~fleet.stalled(number)
             & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
     long rows = copies & Shard.ROWS;
     long prompt = prompt(number, shard, rows);
@@ -93,9 +103,9 @@ final class Participants {
     }
     if (shard.isOnRowStore()) {
       // A barred copy is needed for reads, so it does not wait for the list store.
-      return shard.barred() != 0 ? rows : copies;
+      return shard.barred() != 0 ? prompt : prompt | (copies & Shard.LIST);
     }
-    boolean mayTakeOver = shard.wish().wantsRow() || shard.wish().isStopped();
+    boolean mayTakeOver = shard.wish().mayTakeOver();
     if (!mayTakeOver && copies != rows) {
       return prompt | (copies & Shard.LIST);
     }
@@ -104,18 +114,24 @@ final class Participants {
     if (canVouch(number, shard, first)) {
       return first;
     }
-    long lists = Shard.LIST & fleet.all(number) & ~fleet.silent(number, ABANDONED_MILLIS);
+    long lists = Shard.LIST & fleet.all(number) & ~fleet.away(number, ABANDONED_MILLIS);
     return prompt | ((copies & Shard.LIST) != 0 ? copies & Shard.LIST : lists);
   }
 
   /** The row copies, less those that have had their time. */
   private long prompt(int number, Shard shard, long rows) {
+    // The copies that a ready shard has gone without have had their time already.
+    long verified = rows & shard.check().verified();
+    if (shard.phase() == Phase.READY
+        && Long.bitCount(verified) >= fleet.enough(number, Shard.ROWS)) {
+      rows = verified;
+    }
     // A shard that is held at ready verifies again for each latecomer, and must then wait for it.
     boolean isHurried = shard.wish().wantsRow() || (shard.check().verified() & Shard.ROWS) == 0;
     if (isHurried && isOver(digests, number)) {
       return rows & digested(number, shard);
     }
-    return isOver(replays, number) ? live(number, shard) : rows;
+    return isOver(replays, number) ? rows & live(number, shard) : rows;
   }
 
   private boolean isOver(Map<Integer, Race> races, int number) {

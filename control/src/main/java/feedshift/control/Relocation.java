@@ -52,12 +52,16 @@ final class Relocation {
 
   private NextStep join(int number, Shard shard) {
     Seats seats = shard.seats();
+    // A node that has lost its seat keeps a sound copy until the newcomers have theirs.
+    List<Integer> needed = Seats.union(seats.seated(), seats.target());
     List<Integer> together =
-        Seats.union(seats.seated(), seats.target()).stream().limit(MOST_ROW_COPIES).toList();
+        Seats.union(needed, seats.nodesOf(shard.holders() & shard.check().verified())).stream()
+            .limit(MOST_ROW_COPIES)
+            .toList();
     if (!seats.nodes().equals(together)) {
       return NextStep.to(shard.on(together));
     }
-    long newcomers = seats.copiesOn(together.subList(seats.target().size(), together.size()));
+    long newcomers = seats.copiesOn(seats.target()) & ~seats.copiesOn(seats.seated());
     long empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
     if (empty != 0) {
       return NextStep.to(
@@ -74,8 +78,8 @@ final class Relocation {
       return new NextStep(
           shard, "copying to " + fleet.names(number, unfit) + why, fleet.areStuck(number, unfit));
     }
-    if (shard.check().wanted() || !shard.check().fault().isEmpty()) {
-      return new NextStep(shard, "", !shard.check().wanted());
+    if (shard.check().wanted()) {
+      return NextStep.to(shard);
     }
     // With more target nodes than fit at once, old ones keep some seats until the next round.
     List<Integer> arrived = seats.target().stream().filter(together::contains).toList();

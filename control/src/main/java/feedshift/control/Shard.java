@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One shard's place in the move, as the control log records it.
+ * One shard's place in the move. The control log has it as a {@link StoredShard}.
  *
  * <p>A set of copies is a bit mask: bit 0 is the list copy, and bit k + 1 is the row copy on node k
  * of its {@link Seats}. A content shard may have further list copies, from bit 32 on. They come and
@@ -29,15 +29,7 @@ public record Shard(
   static final long ROWS = 0xffff_fffeL;
   static final long LIST = ~ROWS;
   static final Shard FIRST =
-      new Shard(
-          0,
-          Phase.IDLE,
-          new Wish(Goal.LIST, false, true),
-          recorded(LIST),
-          Check.NONE,
-          1,
-          0,
-          Seats.NONE);
+      new Shard(0, Phase.IDLE, Wish.NONE, recorded(LIST), Check.NONE, 1, 0, Seats.NONE);
 
   /** See {@link Move} for the transitions. The log stores ordinals, so add only at the end. */
   public enum Phase {
@@ -55,38 +47,68 @@ public record Shard(
     RETREATING
   }
 
-  /** Where the shard is to end. The log stores ordinals, so add only at the end. */
+  /** Where the operator wants the shard to end. */
   public enum Goal {
     LIST,
     READY,
     ROW,
-    FINISHED,
-    /** Was ROW, until some shard failed its verification. */
-    STOPPED_BY_MISMATCH,
-    /** Was ROW, until the row store proved slow. */
-    STOPPED_BY_LATENCY,
-    /** ROW again, since the operator has accepted that latency. */
-    ROW_THOUGH_SLOW
+    FINISHED
   }
 
-  /** What the operator has asked for. */
-  public record Wish(Goal goal, boolean paused, boolean throttled) {
+  /** Why control holds a shard back. The log stores ordinals, so add only at the end. */
+  public enum Stop {
+    NONE,
+    /** Some shard has failed its verification. */
+    MISMATCH,
+    /** The row store has proved slow. */
+    LATENCY
+  }
+
+  /**
+   * What the operator has asked for, and the guards on it. A command changes only its own part.
+   *
+   * @param acceptsLatency the operator has lifted a stop by latency
+   */
+  public record Wish(
+      Goal goal, Stop stop, boolean acceptsLatency, boolean paused, boolean throttled) {
+    static final Wish NONE = new Wish(Goal.LIST, Stop.NONE, false, false, true);
+
     boolean wantsRow() {
-      return goal == Goal.ROW || goal == Goal.ROW_THOUGH_SLOW || goal == Goal.FINISHED;
+      return mayTakeOver() && stop == Stop.NONE;
+    }
+
+    /** Whether the row copies may replace a lost list copy. A stop is not worth an outage. */
+    boolean mayTakeOver() {
+      return goal == Goal.ROW || goal == Goal.FINISHED;
     }
 
     ShardGoal shownGoal() {
       return switch (goal) {
         case LIST -> ShardGoal.LIST;
         case READY -> ShardGoal.READY;
-        case STOPPED_BY_MISMATCH, STOPPED_BY_LATENCY -> ShardGoal.STOPPED;
-        case ROW, ROW_THOUGH_SLOW -> ShardGoal.ROW;
+        case ROW -> stop == Stop.NONE ? ShardGoal.ROW : ShardGoal.STOPPED;
         case FINISHED -> ShardGoal.FINISHED;
       };
     }
 
-    boolean isStopped() {
-      return goal == Goal.STOPPED_BY_MISMATCH || goal == Goal.STOPPED_BY_LATENCY;
+    Wish with(Goal next) {
+      return new Wish(next, stop, acceptsLatency, paused, throttled);
+    }
+
+    Wish with(Stop next) {
+      return new Wish(goal, next, acceptsLatency, paused, throttled);
+    }
+
+    Wish acceptingLatency(boolean accepts) {
+      return new Wish(goal, stop, accepts, paused, throttled);
+    }
+
+    Wish pausing(boolean pauses) {
+      return new Wish(goal, stop, acceptsLatency, pauses, throttled);
+    }
+
+    Wish throttling(boolean throttles) {
+      return new Wish(goal, stop, acceptsLatency, paused, throttles);
     }
   }
 
@@ -97,10 +119,12 @@ public record Shard(
    * @param cut the cut that the copies digest, or 0 until one is picked. It stays once they have
    *     passed
    * @param verified the copies that have agreed since they were built, as a recorded set
-   * @param fault the last mismatch, or empty
+   * @param fault the open mismatch, or empty. Only a {@link Comparison} or a rebuild ends it
+   * @param disputed the copies that must be heard before it ends, with each list copy's own bit
    */
-  public record Check(boolean wanted, long cut, int verified, long entries, String fault) {
-    static final Check NONE = new Check(false, 0, 0, 0, "");
+  public record Check(
+      boolean wanted, long cut, int verified, long entries, String fault, long disputed) {
+    static final Check NONE = new Check(false, 0, 0, 0, "", 0);
 
     /** The cut at which the copies last agreed, or 0 if a later verification has not passed. */
     long passedCut() {
@@ -108,20 +132,19 @@ public record Shard(
     }
 
     Check at(long newCut) {
-      return new Check(true, newCut, verified, entries, fault);
-    }
-
-    /** A verification that the operator asks for, whose verdict replaces the last. */
-    Check afresh() {
-      return new Check(true, 0, verified, entries, "");
+      return new Check(true, newCut, verified, entries, fault, disputed);
     }
 
     Check withVerified(long copies) {
-      return new Check(wanted, cut, (int) copies, entries, fault);
+      return new Check(wanted, cut, (int) copies, entries, fault, disputed);
+    }
+
+    Check withDisputed(long copies) {
+      return new Check(wanted, cut, verified, entries, fault, copies);
     }
 
     Check calledOff() {
-      return new Check(false, 0, verified, entries, fault);
+      return new Check(false, 0, verified, entries, fault, disputed);
     }
   }
 
@@ -146,9 +169,24 @@ public record Shard(
     return (int) (copies & ROWS) | ((copies & LIST) == 0 ? 0 : 1);
   }
 
-  /** The copies that should exist. It has every list bit or none, whichever copies there are. */
+  /** The reverse. It has every list bit or none, whichever copies there are. */
+  static long copiesIn(int recorded) {
+    return (recorded & ROWS) | ((recorded & 1) == 0 ? 0 : LIST);
+  }
+
+  /** The copies that should exist. */
   long holders() {
-    return (held & ROWS) | ((held & 1) == 0 ? 0 : LIST);
+    return copiesIn(held);
+  }
+
+  /** The copies that must be heard before the open mismatch ends. */
+  long disputed() {
+    return check.disputed() & holders();
+  }
+
+  /** Whether the row copies agreed with the list copy just before their cutover, or have since. */
+  boolean hasMatchedList() {
+    return (check.verified() & 1) != 0;
   }
 
   boolean isOnRowStore() {
@@ -201,7 +239,12 @@ public record Shard(
   }
 
   Shard aimedAt(Goal goal) {
-    return with(new Wish(goal, wish.paused(), wish.throttled()));
+    return with(wish.with(goal));
+  }
+
+  /** A finish does not outlast a stop, since the operator gave it before the trouble was known. */
+  Shard stoppedBy(Stop stop) {
+    return with(wish.with(Goal.ROW).with(stop));
   }
 
   Shard with(Check next) {
@@ -224,7 +267,8 @@ public record Shard(
     Seats next = new Seats(nodes, seats.target());
     long holders = (holders() & LIST) | next.copiesOn(seats.nodesOf(held));
     long verified = (check.verified() & 1) | next.copiesOn(seats.nodesOf(check.verified()));
-    return with(next).heldBy(holders).with(check.withVerified(verified));
+    long disputed = (disputed() & LIST) | next.copiesOn(seats.nodesOf(disputed()));
+    return with(next).heldBy(holders).with(check.withVerified(verified).withDisputed(disputed));
   }
 
   Shard onOtherStoreFrom(long cut) {

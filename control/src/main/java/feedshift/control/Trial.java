@@ -109,7 +109,7 @@ final class Trial {
         node(row);
       }
       areOthersComing |=
-          (shard.phase() == Phase.BACKFILLING || shard.phase() == Phase.VERIFYING)
+          (shard.phase() == Phase.BACKFILLING || (shard.check().wanted() && !shard.rowsAreRead()))
               && !shard.wish().paused()
               && !isBlocked.test(number);
       for (int row : fleet.nodes(number, working(number, shard, isBlocked.test(number)))) {

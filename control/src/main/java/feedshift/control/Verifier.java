@@ -1,5 +1,7 @@
 package feedshift.control;
 
+import static feedshift.control.Comparison.votes;
+
 import feedshift.control.Shard.Check;
 import feedshift.control.Shard.Phase;
 import feedshift.core.ControlApi.CopyReport;
@@ -30,6 +32,9 @@ final class Verifier {
   /** By shard, a report with the digest that last passed. A new leader verifies again instead. */
   private final Map<Integer, CopyReport> passed = new HashMap<>();
 
+  /** By shard, the copies that took part in the last verdict and have been there ever since. */
+  private final Map<Integer, Long> heard = new HashMap<>();
+
   Verifier(Fleet fleet, Inspector inspector) {
     this.fleet = fleet;
     this.inspector = inspector;
@@ -39,6 +44,13 @@ final class Verifier {
   /** Call in every round, for every shard, before the other methods. */
   void watch(int number, Shard shard) {
     participants.watch(number, shard);
+    heard.computeIfPresent(
+        number, (_, copies) -> copies & fleet.built(number) & fleet.reachable(number));
+  }
+
+  /** The copies that an open mismatch waits for, and that the last verdict did not have. */
+  long unheard(int number, Shard shard) {
+    return shard.disputed() & fleet.placed(number) & ~heard.getOrDefault(number, 0L);
   }
 
   /** The wait until the row copies are ready to compare, or null if they are. */
@@ -66,6 +78,19 @@ final class Verifier {
     long copies = participants.of(number, shard);
     long rebuilding = copies & ~fleet.built(number);
     Check check = shard.check();
+    long disputed = shard.disputed() & fleet.placed(number);
+    if (!shard.isOnRowStore() && (disputed & fleet.stuck(number)) != 0) {
+      return NextStep.to(shard.in(Phase.FAILED).with(check.calledOff()));
+    }
+    Comparison atBest = compare(number, shard, copies, copies);
+    if (shard.isOnRowStore() && atBest.absent() != 0 && !atBest.hasMajority()) {
+      return new NextStep(
+          shard.with(check.at(0)),
+          check.fault()
+              + "; no majority is possible without "
+              + fleet.names(number, atBest.absent()),
+          fleet.areStuck(number, atBest.absent()));
+    }
     if (check.cut() == 0) {
       NextStep wait = awaitRows(number, shard);
       if (wait != null) {
@@ -126,51 +151,37 @@ final class Verifier {
         common = report;
       }
     }
-    long agreed = agreeing(digests, common);
-    long odd = copies & ~agreed;
-    if (odd == 0) {
-      int verified = shard.check().verified() | Shard.recorded(agreed);
+    Comparison comparison = compare(number, shard, copies, agreeing(digests, common));
+    String found = "";
+    if (comparison.odd() == 0) {
       passed.put(number, common);
-      Shard agreeing =
-          shard.with(new Check(false, shard.check().cut(), verified, common.entries(), ""));
-      return NextStep.to(shard.isOnRowStore() ? agreeing : agreeing.in(Phase.READY));
+    } else {
+      int oddCopy = Long.numberOfTrailingZeros(comparison.odd());
+      long cut = shard.check().cut();
+      int bucket =
+          Arrays.mismatch(common.digest(), Objects.requireNonNull(digests.get(oddCopy)).digest());
+      String rows =
+          inspector.describe(
+              new StoreApi.BucketQuery(number, cut, bucket),
+              fleet.node(number, oddCopy),
+              fleet.node(number, Long.numberOfTrailingZeros(comparison.agreed())));
+      if (rows == null) {
+        return new NextStep(shard, "verifying: looking into a mismatch");
+      }
+      found =
+          "at cut %d, the copy on %s differs from that on %s: %s"
+              .formatted(
+                  cut,
+                  fleet.names(number, comparison.odd()),
+                  fleet.names(number, comparison.agreed()),
+                  rows);
     }
-    int oddCopy = Long.numberOfTrailingZeros(odd);
-    long cut = shard.check().cut();
-    int bucket =
-        Arrays.mismatch(common.digest(), Objects.requireNonNull(digests.get(oddCopy)).digest());
-    String rows =
-        inspector.describe(
-            new StoreApi.BucketQuery(number, cut, bucket),
-            fleet.node(number, oddCopy),
-            fleet.node(number, Long.numberOfTrailingZeros(agreed)));
-    if (rows == null) {
-      return new NextStep(shard, "verifying: looking into a mismatch");
-    }
-    String fault =
-        "at cut %d, the copy on %s differs from that on %s: %s"
-            .formatted(cut, fleet.names(number, odd), fleet.names(number, agreed), rows);
-    if (!shard.isOnRowStore()) {
-      return NextStep.to(
-          shard.in(Phase.FAILED).with(new Check(false, 0, 0, common.entries(), fault)));
-    }
-    boolean hasMajority = votes(agreed) > votes(odd);
-    long freed = hasMajority ? odd & Shard.ROWS : 0;
-    // An outvoted list copy stays, since a fault of the row store would be in all of its copies.
-    // Without a majority any copy may be wrong, so none is read, and they are compared again.
-    int verified =
-        hasMajority
-            ? (shard.check().verified() | Shard.recorded(copies)) & ~Shard.recorded(freed)
-            : shard.check().verified() & ~Shard.recorded(copies);
-    return NextStep.to(
-        shard
-            .heldBy(shard.holders() & ~freed)
-            .with(new Check(false, hasMajority ? cut : 0, verified, common.entries(), fault)));
+    heard.put(number, copies);
+    return NextStep.to(comparison.outcome(common.entries(), found));
   }
 
-  /** The list copies share one vote, so that they can never have every serving copy freed. */
-  private static int votes(long copies) {
-    return Integer.bitCount(Shard.recorded(copies));
+  private Comparison compare(int number, Shard shard, long copies, long agreed) {
+    return new Comparison(shard, copies, agreed, fleet.placed(number), fleet.lackingRoom(number));
   }
 
   private static long agreeing(NavigableMap<Integer, CopyReport> digests, CopyReport with) {

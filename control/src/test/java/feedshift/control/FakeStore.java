@@ -39,6 +39,10 @@ final class FakeStore {
   long replayMillis = REPLAY_MILLIS;
   boolean holdsDigests;
   int digests;
+
+  /** Its built copies report, and apply nothing. */
+  boolean standsStill;
+
   double pace = 1;
 
   /** The part of a replay's time that its first half of progress takes. */
@@ -156,7 +160,7 @@ final class FakeStore {
           Double.isNaN(copy.unbuilt) || wanted.paused()
               ? replayMillis
               : Math.max(0, copy.unbuilt - work);
-      if (copy.applied >= 0 || copy.unbuilt == 0) {
+      if (copy.applied >= 0 ? !standsStill : copy.unbuilt == 0) {
         advance(copy, digestCut);
       }
     }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.ShardState;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
 import feedshift.core.PlanApi;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +53,25 @@ class ForecastTest {
     bench.runUntil(ShardState.READY);
     bench.run(500);
     assertThat(bench.status().secondsLeft()).isZero();
-    assertThat(plan(0).stages().total()).isEqualTo(7.75);
+    PlanApi.Stages left = plan(0).stages();
+    assertThat(left.cutOver()).isEqualTo(7.75);
+    assertThat(left.total()).isEqualTo(left.verify() + 7.75);
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);
     assertThat(plan(Layouts.allShards()).shards()).isEmpty();
+  }
+
+  @Test
+  void aLeaderWhoseClusterFileLacksARowNodeStillPlans() {
+    Layout old = new Layout(bench.layout.config());
+    bench.addRowNode();
+    bench.command(Action.REBALANCE);
+    bench.run(500);
+    bench.controller = new Controller(old, Dc.EAST, bench.ledger, (_, _, _) -> "", bench.now);
+    bench.run(500);
+    assertThat(plan(Layouts.allShards()).stages().build()).isPositive();
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
   }
 
   /** The stores' pace swings or changes for good, and their fetch may be out of proportion. */

@@ -321,6 +321,24 @@ class MoveTest {
   }
 
   @Test
+  void withoutATrialADeadRowNodeCostsOnlyTheTimeToMissIt() {
+    bench.callsPerStep = 0;
+    bench.run(10_000);
+    bench.frozen.add(ROW_C);
+    bench.command(Action.START);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(4000);
+  }
+
+  @Test
+  void underLightTrafficADeadRowNodeAddsNothingToTheTrial() {
+    bench.callsPerStep = 20;
+    bench.frozen.add(ROW_C);
+    bench.command(Action.START);
+    assertThat(bench.runUntil(ShardState.READY)).isLessThan(4000);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(3500);
+  }
+
+  @Test
   void deadListNodeIsReplacedAtOnceUnlessTheOperatorHolds() {
     Bench ready = benchIn(ShardState.READY);
     ready.frozen.addAll(List.of(LIST, ROW_A, ROW_B));

@@ -27,13 +27,28 @@ class ParticipantsTest {
   }
 
   @Test
-  void aLongMoveIsDigestedOnceThoughACopyIsLate() {
-    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).replayMillis = 30_000);
-    bench.store(ROW_C).replayMillis = 80_000;
-    bench.store(LIST).digestMillis = 1500;
+  void aSlowReplayCostsNoMoreThanTheTrialAndItsPatience() {
+    bench.callsPerStep = 20;
+    bench.store(ROW_C).replayMillis = SLOW_MILLIS;
     bench.command(Action.START);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(SLOW_MILLIS / 2);
+  }
+
+  @Test
+  void aHeldMoveIsDigestedWhileItsCopiesAreBuilt() {
+    startLongMove(false);
     assertThat(bench.runUntil(() -> bench.allAre(ShardState.READY), 60_000))
         .isBetween(50_000L, 51_000L);
+    bench.runUntil(() -> bench.ledger.shard(0).check().verified() == 0b1111, 40_000);
+    assertThat(bench.stores.values()).allMatch(store -> store.digests == Layouts.SHARDS);
+  }
+
+  @Test
+  void aLongMoveIsDigestedOnceThoughACopyIsLate() {
+    startLongMove(true);
+    assertThat(bench.runUntil(() -> bench.allAre(ShardState.MOVED), 70_000))
+        .as("the replay, the patience, and the list node's digests")
+        .isBetween(62_000L, 63_000L);
     bench.runUntil(
         () -> bench.shard(0).live().length == 4 && bench.allAre(ShardState.MOVED), 40_000);
     assertThat(bench.ledger.shard(0).check().verified()).isEqualTo(0b1111);
@@ -57,9 +72,10 @@ class ParticipantsTest {
     bench.store(ROW_C).replayMillis = SLOW_MILLIS;
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
+    int before = bench.store(ROW_A).digests;
     bench.controller = bench.newLeader();
     bench.runUntil(() -> bench.shard(0).live().length == 4);
-    assertThat(bench.store(ROW_A).digests).isEqualTo(2 * Layouts.SHARDS);
+    assertThat(bench.store(ROW_A).digests).isEqualTo(before + Layouts.SHARDS);
   }
 
   @Test
@@ -128,6 +144,13 @@ class ParticipantsTest {
     bench.command(Action.START);
     assertThat(bench.runUntil(() -> bench.shardsOnRowStore() > 0, 60_000))
         .isBetween(29_000L, 32_000L);
+  }
+
+  private void startLongMove(boolean cutover) {
+    List.of(ROW_A, ROW_B).forEach(node -> bench.store(node).replayMillis = 30_000);
+    bench.store(ROW_C).replayMillis = 80_000;
+    bench.store(LIST).digestMillis = 1500;
+    bench.command(Action.START, cutover);
   }
 
   private void startAndLoseTheListCopy() {

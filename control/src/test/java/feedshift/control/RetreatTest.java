@@ -31,9 +31,10 @@ class RetreatTest {
     assertThat(bench.status().visible().epochs()).containsOnly(3);
     assertThat(bench.shard(7).live()).containsExactly(LIST, ROW_A, ROW_B, ROW_C);
     assertThat(bench.shard(7).detail()).contains("sent back");
+    assertThat(bench.shard(7).verifiedCut()).isEqualTo(verifiedCut);
     bench.rowCapacity = 8;
     assertThat(bench.runUntil(ShardState.MOVED)).isGreaterThan(7000);
-    assertThat(bench.shard(7).verifiedCut()).isEqualTo(verifiedCut);
+    assertThat(bench.shard(7).verifiedCut()).isGreaterThan(verifiedCut);
   }
 
   @Test

@@ -86,6 +86,25 @@ class SplitClusterTest {
     assertThat(bench.shard(CONTENT).holders()).containsExactly(rows);
   }
 
+  @Test
+  void aDrainThatEndsATeamKeepsItsCopiesUntilTheNewOnesAreBuilt() {
+    bench.command(Action.START);
+    finish();
+    bench.addRowNode(Sharding.Kind.CONTENT);
+    bench.addRowNode(Sharding.Kind.CONTENT);
+    bench.command(Action.REBALANCE);
+    bench.runUntil(() -> bench.status().shards().stream().noneMatch(ShardStatus::relocating));
+    bench.runUntil(() -> bench.shard(CONTENT).live().length == 4);
+
+    bench.frozen.add(rows[0]);
+    bench.drain(rows[0]);
+    bench.command(Action.REBALANCE);
+    bench.runUntil(() -> {
+      assertThat(bench.status().shards()).allMatch(shard -> shard.live().length >= 3);
+      return bench.status().shards().stream().noneMatch(ShardStatus::relocating);
+    });
+  }
+
   private void finish() {
     bench.runUntil(ShardState.MOVED);
     bench.command(Action.FINISH);

@@ -99,6 +99,23 @@ class TrialTest {
     assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(2000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadNodeNeitherStopsTheCutoversNorExcusesSlowness(boolean passes) {
+    bench.frozen.add(ROW_C);
+    bench.rowCallMicros = 70_000;
+    bench.command(Action.START);
+    bench.run(20_000);
+    assertThat(bench.shard(7).detail()).startsWith("cutover is held").contains("row-5, row-6");
+    if (passes) {
+      bench.rowCallMicros = 1000;
+      assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(2000);
+    } else {
+      bench.runUntil(() -> bench.shard(7).goal() == ShardGoal.STOPPED);
+      assertThat(bench.ledger.newest().epochs()).containsOnly(1);
+    }
+  }
+
   @Test
   void machinesThatOftenStallBrieflyOnlyDelayTheCutovers() {
     hold();

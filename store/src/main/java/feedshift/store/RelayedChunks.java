@@ -47,6 +47,7 @@ final class RelayedChunks {
   private static final class Chunk {
     @Nullable Changes changes;
     int takersLeft;
+    long askedAt;
   }
 
   private final Host host;
@@ -112,6 +113,7 @@ final class RelayedChunks {
     }
     Chunk chunk = new Chunk();
     chunk.takersLeft = takers;
+    chunk.askedAt = host.nanoTime();
     chunks.put(start, chunk);
     log.fetch(
         query.forShards(shards),
@@ -128,6 +130,13 @@ final class RelayedChunks {
           chunks.remove(start);
           otherwise.run();
         });
+  }
+
+  /** Whether the log has kept one of this node's own chunks waiting for long. */
+  boolean waitsForLog() {
+    long now = host.nanoTime();
+    return chunks.values().stream()
+        .anyMatch(chunk -> chunk.changes == null && now - chunk.askedAt > PATIENCE.toNanos());
   }
 
   /** Answers or refuses a request. False if it is to wait. */

@@ -27,6 +27,10 @@ import java.util.function.LongSupplier;
 final class Relays implements ChangeSource {
   private static final Duration TIMEOUT = RelayedChunks.PATIENCE.plusSeconds(2);
   private static final Duration RETRY = Duration.ofMillis(20);
+
+  /** How often a relay may answer that it still waits for the log, while this node does not. */
+  private static final int MOST_WAITS = 2;
+
   private static final Duration PROBE_EVERY = Duration.ofSeconds(2);
 
   private final Host host;
@@ -79,7 +83,7 @@ final class Relays implements ChangeSource {
     if (relay == host.node()) {
       own.load(query, circle.length - 1, isWanted, onChanges, fromLog);
     } else {
-      ask(relay, query.withLineage(lineage.getAsLong()), isWanted, onChanges, fromLog);
+      ask(relay, query.withLineage(lineage.getAsLong()), 0, isWanted, onChanges, fromLog);
     }
     own.reached(query);
   }
@@ -87,10 +91,11 @@ final class Relays implements ChangeSource {
   private void ask(
       int relay,
       LogApi.ChangesQuery query,
+      int waits,
       BooleanSupplier isWanted,
       Consumer<LogApi.Changes> onChanges,
       Runnable fromLog) {
-    if (!isWanted.getAsBoolean() || silent.get(relay)) {
+    if (!isWanted.getAsBoolean() || silent.get(relay) || waits == MOST_WAITS) {
       fromLog.run();
       return;
     }
@@ -102,7 +107,9 @@ final class Relays implements ChangeSource {
         onChanges,
         refusal -> {
           if (refusal.reason() == Refused.Reason.OVERLOADED) {
-            loop.schedule(RETRY, () -> ask(relay, query, isWanted, onChanges, fromLog));
+            // A log that is slow for everyone would only be slower if each node asked it.
+            int counted = own.waitsForLog() ? waits : waits + 1;
+            loop.schedule(RETRY, () -> ask(relay, query, counted, isWanted, onChanges, fromLog));
             return;
           }
           if (refusal.reason() != Refused.Reason.NOT_READY && !silent.get(relay)) {

@@ -130,6 +130,17 @@ class RelaysTest {
   }
 
   @Test
+  void aNodeThatIsCutOffFromTheLogHoldsNobodyUp() {
+    startAll();
+    world.runFor(Duration.ofSeconds(2));
+    world.partition(new int[] {LOG_NODES + ODD}, IntStream.range(0, LOG_NODES).toArray());
+    assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(25));
+    assertSent(WITHOUT_ONE_RELAY);
+    world.heal();
+    await(all());
+  }
+
+  @Test
   void aNodeThatDoesNotReplayIsNotWaitedFor() {
     allButOdd().forEach(replay -> replay.start(CHUNKS));
     assertThat(await(allButOdd())).isLessThan(Duration.ofSeconds(12));

@@ -116,7 +116,7 @@ public final class BackgroundPace {
     if (pace() == limit()) {
       return "the operator's limit";
     }
-    return "the " + slowest.resource() + " of " + layout.node(slowest.node()).name();
+    return "the " + slowest.resource() + " of " + layout.nameOf(slowest.node());
   }
 
   public long pageP99Micros() {

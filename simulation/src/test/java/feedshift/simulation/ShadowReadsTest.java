@@ -72,16 +72,17 @@ class ShadowReadsTest {
           s.app.save(
               EAST, App.each(0, 5000, id -> s.app.review(Scenario.CROWD + id % 50, id, "old")));
           s.runMillis(1000);
-          s.operator.command(EAST, "start");
+          s.operator.command(EAST, "start", "{\"cutover\":false}");
           awaitShard(s, shard -> shard.get("verifying").asBoolean());
           assertThat(s.operator.shard(EAST, 0).get("state").asString()).isEqualTo("backfilling");
           Arrays.stream(s.east(Role.LOG)).forEach(log -> s.world.cut(log, s.east(Role.ROW)[2]));
-          s.operator.awaitAll(EAST, "moved");
+          s.operator.awaitAll(EAST, "ready");
           assertThat(s.operator.shard(EAST, 0).get("live").values()).hasSize(3);
           s.world.heal();
           s.operator.await(
               EAST,
               shards -> shards.valueStream().allMatch(shard -> shard.get("live").size() == 4));
+          s.runMillis(5000);
           assertThat(s.cluster.diary.text().lines())
               .filteredOn(line -> line.contains("digest") && line.contains("MiB"))
               .hasSize(4 * s.cluster.layout.shards());

@@ -40,6 +40,18 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
         problem.path("field").asString(""));
   }
 
+  /** A proxy's 404, or that for a wrong path, says nothing about the post. */
+  boolean saysPostIsAbsent() {
+    return (status == 404 || status == 410)
+        && headers.firstValue(Transport.SESSION_HEADER).isPresent()
+        && !problem().path("detail").asString("").equals("there is no such path");
+  }
+
+  /** Whether the gateway has refused only this call, and serves others. */
+  boolean isFromReadyGateway() {
+    return headers.firstValue("Feedshift-Ready").isPresent();
+  }
+
   Duration retryAfter() {
     return seconds("Retry-After", "\\d{1,4}");
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Gathers events from many threads into few requests, in the order they were added. One request is
@@ -12,17 +13,17 @@ import java.util.concurrent.CompletableFuture;
 public final class Batcher implements AutoCloseable {
   private record Pending(Event event, CompletableFuture<String> outcome) {}
 
-  private final Session session;
+  private final Supplier<Session> newSession;
   private final Thread sender = new Thread(this::run, "feedshift-batcher");
   private final List<Pending> queue = new ArrayList<>();
   private boolean closed;
 
-  private Batcher(Session session) {
-    this.session = session;
+  private Batcher(Supplier<Session> newSession) {
+    this.newSession = newSession;
   }
 
-  static Batcher start(Session session) {
-    Batcher batcher = new Batcher(session);
+  static Batcher start(Supplier<Session> newSession) {
+    Batcher batcher = new Batcher(newSession);
     batcher.sender.setDaemon(true);
     batcher.sender.start();
     return batcher;
@@ -31,13 +32,14 @@ public final class Batcher implements AutoCloseable {
   /**
    * Queues an event, waiting while 10,000 are queued. Once it is durable, the future gives a
    * session token that includes it. An invalid or conflicting event fails only its own future.
-   * Callbacks run on the batcher's thread, so they must not block.
+   * Callbacks run on the batcher's thread, so they must not block. They may add events.
    */
   public synchronized CompletableFuture<String> add(Event event) throws InterruptedException {
-    while (!closed && queue.size() >= Session.MAX_EVENTS) {
+    // Only the sender makes room, so its own callbacks cannot wait for any.
+    while (!closed && queue.size() >= Session.MAX_EVENTS && !isSender()) {
       wait();
     }
-    if (closed) {
+    if (closed && !isSender()) {
       throw new IllegalStateException("the batcher is closed");
     }
     Pending pending = new Pending(Objects.requireNonNull(event), new CompletableFuture<>());
@@ -46,7 +48,10 @@ public final class Batcher implements AutoCloseable {
     return pending.outcome();
   }
 
-  /** Waits until every queued event has its outcome. If interrupted, the sending goes on. */
+  /**
+   * Waits until every queued event has its outcome, also those that callbacks add meanwhile. If it
+   * is interrupted, or called by a callback, the sending goes on without it.
+   */
   @Override
   public void close() {
     synchronized (this) {
@@ -54,10 +59,16 @@ public final class Batcher implements AutoCloseable {
       notifyAll();
     }
     try {
-      sender.join();
+      if (!isSender()) {
+        sender.join();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean isSender() {
+    return Thread.currentThread().equals(sender);
   }
 
   private void run() {
@@ -86,12 +97,15 @@ public final class Batcher implements AutoCloseable {
 
   /** Removes from the batch whatever gets its outcome. */
   private void send(List<Pending> batch) {
+    // A session that went on from earlier batches would hand their fate to this one's users.
+    Session session = newSession.get();
     try {
       for (int position : session.save(events(batch)).conflicts()) {
         batch.get(position).outcome().completeExceptionally(Session.conflict());
       }
       batch.forEach(pending -> pending.outcome().complete(session.token()));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
+      // If this thread ended, every later future would wait for ever.
       if (e instanceof RefusedException refusal && refusal.position() >= 0) {
         batch.remove(refusal.position()).outcome().completeExceptionally(refusal.at(0));
         return;

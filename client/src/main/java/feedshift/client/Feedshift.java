@@ -4,10 +4,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster, as an app reaches it. Thread-safe: make one and keep it. */
 public final class Feedshift {
+  private static final Pattern SENDABLE = Pattern.compile("[!-~]{0,16000}");
+
   private final Transport transport;
 
   private Feedshift(Transport transport) {
@@ -26,12 +29,13 @@ public final class Feedshift {
 
   /** Goes on with a session whose {@link Session#token} the app has kept. */
   public Session resume(String token) {
-    return new Session(transport, token);
+    // A cookie can hold anything, and the gateway must be the one to judge it.
+    return new Session(transport, SENDABLE.matcher(token).matches() ? token : "damaged");
   }
 
   /** Starts a batcher, which has a thread of its own until it is closed. */
   public Batcher batcher() {
-    return Batcher.start(session());
+    return Batcher.start(this::session);
   }
 
   /** The settings of a client. */

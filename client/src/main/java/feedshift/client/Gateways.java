@@ -41,6 +41,10 @@ final class Gateways {
         .toList();
   }
 
+  boolean isNearest(URI gateway) {
+    return nearest.contains(gateway);
+  }
+
   void requestBegan(URI gateway) {
     openRequests.merge(gateway, 1, Integer::sum);
   }

@@ -102,9 +102,7 @@ public final class Session {
   /** A post, unless it is unknown or deleted. */
   public Optional<Entry> post(PostId post) {
     Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), "");
-    return answer.status() == 404 || answer.status() == 410
-        ? Optional.empty()
-        : Optional.of(answer.expect(Entry.class));
+    return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(Entry.class));
   }
 
   public Rating rating(long restaurant) {
@@ -157,7 +155,10 @@ public final class Session {
   /** Tokens cannot be merged, so each call must start from the last one's. */
   private synchronized Answer send(String path, byte @Nullable [] lines) {
     Answer answer = transport.send(path, lines, token);
-    token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse(token);
+    // A gateway of release 0.4.0 answers these with an empty session.
+    if (answer.status() != 414 && answer.status() != 431) {
+      token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse(token);
+    }
     return answer;
   }
 

@@ -60,23 +60,28 @@ final class Transport {
           .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
     }
     try {
-      return retry(request, path);
+      return retry(request, path, lines == null);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
     }
   }
 
-  private Answer retry(HttpRequest.Builder request, String path) throws InterruptedException {
-    long deadline = System.nanoTime() + retryFor.toNanos();
+  private Answer retry(HttpRequest.Builder request, String path, boolean isRead)
+      throws InterruptedException {
+    long start = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
       int untrusted = 0;
       List<URI> round = gateways.inOrder();
+      boolean staysNear = false;
       for (URI gateway : round) {
+        if (staysNear && !gateways.isNearest(gateway)) {
+          continue;
+        }
         try {
-          Answer answer = attempt(gateway, request.uri(gateway.resolve(path)).build());
+          Answer answer = attempt(gateway, request.uri(locate(gateway, path)).build());
           if (answer.status() != 429 && answer.status() < 500) {
             gateways.answered(gateway);
             return answer;
@@ -85,6 +90,16 @@ final class Transport {
           waitMillis = Math.max(waitMillis, answer.retryAfter().toMillis());
           if (answer.status() == 429) {
             break; // the cluster asks for less load, and another gateway would only add to it
+          }
+          if (answer.isFromReadyGateway()) {
+            gateways.answered(gateway);
+            // The other side may lack the reader's own writes, unless its session asks for that
+            // side.
+            staysNear |=
+                isRead
+                    && gateways.isNearest(gateway)
+                    && !answer.refusal().field().equals(SESSION_HEADER);
+            continue;
           }
         } catch (ExecutionException e) {
           troubles.add(gateway + ": " + e.getCause());
@@ -102,12 +117,18 @@ final class Transport {
                 + String.join("; ", troubles)
                 + ")");
       }
-      if (deadline - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(waitMillis)) {
+      if (Duration.ofNanos(System.nanoTime() - start).plusMillis(waitMillis).compareTo(retryFor)
+          > 0) {
         throw new UnavailableException(
             "no gateway could answer (" + String.join("; ", troubles) + ")");
       }
       Thread.sleep(waitMillis + ThreadLocalRandom.current().nextLong(pause));
     }
+  }
+
+  /** A gateway behind a proxy may have a path of its own. */
+  private static URI locate(URI gateway, String path) {
+    return gateway.resolve(gateway.getRawPath().replaceFirst("/+$", "") + path);
   }
 
   private static boolean isAboutCertificate(Throwable failure) {
@@ -121,7 +142,8 @@ final class Transport {
     gateways.requestBegan(gateway);
     var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      HttpResponse<byte[]> response = pending.get(attemptTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      HttpResponse<byte[]> response =
+          pending.get(TimeUnit.NANOSECONDS.convert(attemptTimeout), TimeUnit.NANOSECONDS);
       return new Answer(response.statusCode(), response.headers(), response.body());
     } finally {
       gateways.requestEnded(gateway);

@@ -12,16 +12,23 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway that answers with the given statuses, and then with 200. */
 final class ScriptedGateway implements AutoCloseable {
   static final int HANG_UP = -1;
   static final int STALL = -2;
 
-  record Seen(String body, String session) {}
+  record Seen(String body, String session, String path) {}
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
   volatile String behind = "";
+
+  /** If it is set, refusals are those of a ready gateway, and name this field. */
+  volatile @Nullable String refusedField;
+
+  volatile boolean isProxy;
+
   private final Queue<Integer> statuses;
   private final HttpServer server;
 
@@ -38,7 +45,11 @@ final class ScriptedGateway implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-    seen.add(new Seen(body, exchange.getRequestHeaders().getFirst("Feedshift-Session")));
+    seen.add(
+        new Seen(
+            body,
+            exchange.getRequestHeaders().getFirst("Feedshift-Session"),
+            exchange.getRequestURI().getPath()));
     int status = statuses.isEmpty() ? 200 : statuses.remove();
     if (status == STALL) {
       exchange.sendResponseHeaders(200, 100);
@@ -49,8 +60,13 @@ final class ScriptedGateway implements AutoCloseable {
       String answer =
           status == 200
               ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
-              : "<h1>No</h1>";
-      exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
+              : refusedField == null ? "<h1>No</h1>" : "{\"field\":\"" + refusedField + "\"}";
+      if (!isProxy) {
+        exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
+      }
+      if (refusedField != null) {
+        exchange.getResponseHeaders().add("Feedshift-Ready", "true");
+      }
       if (!behind.isEmpty()) {
         exchange.getResponseHeaders().add("Feedshift-Behind", behind);
       }

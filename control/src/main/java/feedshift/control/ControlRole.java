@@ -132,7 +132,8 @@ public final class ControlRole {
         ControlApi.VISIBLE,
         (_, query) -> {
           warden.requireServing();
-          return CompletableFuture.completedFuture(register.answer(query));
+          int refills = Objects.requireNonNull(ledger.origin()).refills().size();
+          return CompletableFuture.completedFuture(register.answer(query, refills));
         });
     onLoop(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state()));
     onLoop(

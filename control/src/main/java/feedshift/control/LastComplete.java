@@ -1,5 +1,6 @@
 package feedshift.control;
 
+import feedshift.core.CompleteTimes;
 import feedshift.core.DcApi.CompleteAt;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
@@ -8,43 +9,95 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.SmallFile;
 import java.time.Duration;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers, through restarts, when this data center last had all of the other's events. An earlier
- * time only overstates how far behind it is, so each replica keeps its own, outside the log.
+ * Remembers, through restarts, when this data center had all that was saved. An earlier time only
+ * overstates how far behind it is, so each replica keeps its own, outside the log. The wall clock
+ * measures only how long this replica was down.
  */
 final class LastComplete {
   private static final Logger LOG = LoggerFactory.getLogger(LastComplete.class);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
+  /**
+   * The file's content.
+   *
+   * @param millis the Unix time at which the data center last had the other's events, or 0
+   * @param ages at the time of the save. Release 0.4.0 wrote none
+   */
+  record Saved(long millis, @Nullable CompleteTimes ages) {}
+
   private final Host host;
   private final Loop loop;
-  private final SmallFile<CompleteAt> file;
-  private CompleteAt latest = new CompleteAt(0);
+  private final SmallFile<Saved> file;
+
+  /** Stamps start at a random number, so that one from before a restart is not taken. */
+  private final long firstStamp;
+
+  private final long startMillis;
+
+  /** As stamps. */
+  private @Nullable CompleteTimes latest;
 
   LastComplete(Host host, Loop loop, Disk folder) {
     this.host = host;
     this.loop = loop;
-    file = new SmallFile<>(folder, "complete-at", 1, Codec.of(CompleteAt.class));
+    firstStamp = loop.random().nextLong(1L << 48, 1L << 62);
+    startMillis = ControlRole.millis(host);
+    file = new SmallFile<>(folder, "complete-at", 1, Codec.of(Saved.class).paddedWithZeros(1));
     try {
-      latest = Objects.requireNonNullElse(file.read(), latest);
+      Saved saved = file.read();
+      if (saved != null && saved.millis > 0) {
+        latest = restore(saved);
+      }
     } catch (DamagedData e) {
       LOG.warn("Waiting for a gateway's word, because {}", e.getMessage());
     }
   }
 
-  /** A time ahead of this clock would outlive the later, true ones. */
+  private CompleteTimes restore(Saved saved) {
+    if (saved.ages == null) {
+      return upToUnixTime(saved.millis);
+    }
+    long downMillis = Math.max(0, host.wallMillis() - (saved.millis + saved.ages.abroad()));
+    return saved.ages.before(stamp() - downMillis);
+  }
+
   CompleteAt merge(CompleteAt told) {
-    latest = new CompleteAt(Math.min(Math.max(latest.millis(), told.millis()), host.wallMillis()));
-    return latest;
+    long now = stamp();
+    CompleteTimes ages = told.ages();
+    if (ages != null && told.stamp() >= firstStamp && told.stamp() <= now) {
+      add(ages.before(told.stamp()));
+    } else if (told.millis() > 0) {
+      add(upToUnixTime(told.millis())); // from a gateway of release 0.4.0, during an upgrade
+    }
+    Saved known = known(now);
+    return new CompleteAt(known.millis, now, known.ages);
+  }
+
+  private void add(CompleteTimes times) {
+    latest = latest == null ? times : latest.later(times);
+  }
+
+  private CompleteTimes upToUnixTime(long millis) {
+    return CompleteTimes.upTo(stamp() - Math.max(0, host.wallMillis() - millis));
+  }
+
+  private Saved known(long now) {
+    CompleteTimes ages = latest == null ? null : latest.before(now);
+    return new Saved(ages == null ? 0 : host.wallMillis() - ages.abroad(), ages);
+  }
+
+  private long stamp() {
+    return firstStamp + ControlRole.millis(host) - startMillis;
   }
 
   /** Call once, on the loop. A save that fails is made good by the next. */
   void keepSaving() {
-    CompleteAt saving = latest;
+    Saved saving = known(stamp());
     loop.offload(
         host.background(),
         () -> {

@@ -41,12 +41,12 @@ final class VisibleRegister {
     return visible.updateAndGet(held -> held != null && held.number() < cut.number() ? cut : held);
   }
 
-  Visible answer(VisibleQuery query) {
+  Visible answer(VisibleQuery query, int refills) {
     DcState.requireLineage(query.lineage(), lineage());
     Cut cut = query.raiseTo() == null ? get() : raise(query.raiseTo());
     if (cut == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
-    return new Visible(cut.number(), cut.number() > query.known() ? cut : null);
+    return new Visible(cut.number(), cut.number() > query.known() ? cut : null, refills);
   }
 }

@@ -2,6 +2,7 @@ package feedshift.core;
 
 import feedshift.runtime.Bulk;
 import feedshift.runtime.Method;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class LogApi {
 
   /**
    * As {@link #APPEND}, but it also saves further contents of an identity, as the cluster may have
-   * done before a backup. A third post is a conflict, and so is a third content with the same time.
+   * done before a backup.
    */
   public static final Method<Append, Appended> RESTORE =
       Method.of(26, "restore", Append.class, Appended.class);
@@ -50,10 +51,22 @@ public final class LogApi {
    * The answer to an append.
    *
    * @param outcomes for each event, its {@link Outcome}'s ordinal
-   * @param homePosition a position of the home stream that, with the visible cut, holds every saved
-   *     or duplicate event of the append
+   * @param homePosition a position of the home stream that, with the mirrored one, holds every
+   *     saved or duplicate event of the append
+   * @param mirroredPosition how much of the other data center's stream is visible here. A duplicate
+   *     may be there alone
+   * @param refills how many precede these positions
    */
-  public record Appended(byte[] outcomes, long homePosition) {}
+  public record Appended(byte[] outcomes, long homePosition, long mirroredPosition, int refills) {
+    /** The answer to some of the append's events. */
+    public Appended part(int first, int count) {
+      return new Appended(
+          Arrays.copyOfRange(outcomes, first, first + count),
+          homePosition,
+          mirroredPosition,
+          refills);
+    }
+  }
 
   /**
    * A viewer's own recent writes, from one current replica. Any two replicas' answers together hold

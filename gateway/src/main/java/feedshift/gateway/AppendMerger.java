@@ -11,7 +11,6 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,11 +129,7 @@ final class AppendMerger {
     public void answered(LogApi.Appended appended) {
       int first = 0;
       for (Part part : parts) {
-        byte[] outcomes = Arrays.copyOfRange(appended.outcomes(), first, first + part.events());
-        part.job()
-            .add(
-                new Result(
-                    part.index(), new LogApi.Appended(outcomes, appended.homePosition()), null));
+        part.job().add(new Result(part.index(), appended.part(first, part.events()), null));
         first += part.events();
       }
       parts.clear();

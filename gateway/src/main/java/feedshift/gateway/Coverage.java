@@ -61,7 +61,7 @@ record Coverage(FeedKey floor, NavigableSet<Mark> marks) {
     Coverage seen = new Coverage(Cursor.readPlace(in));
     long time = seen.floor.time();
     for (int left = in.getIndex(MOST_MARKS + 1); left > 0; left--) {
-      time += in.getVarLong();
+      time += TokenFormat.upTo(Long.MAX_VALUE - time, in);
       seen.add(new Mark(time, in.getInt()));
     }
     return seen;

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param seen in a {@code top}, what the reader has; in the {@code next} of a refresh, what the
  *     rest of that refresh is to show
  * @param session what the next page must include, as a session's token, or empty
- * @param reloadAt in a {@code top} whose floor has passed posts that may still arrive, the Unix
- *     milliseconds from which the app must reload; otherwise 0
+ * @param guard 0, or what makes the app reload. In a {@code top} whose floor has passed posts that
+ *     may still arrive, it is the Unix milliseconds from which it must. In the {@code next} of a
+ *     home feed's refresh, it is one more than the reader's unfollows at the first page
  */
-record Cursor(FeedKey place, @Nullable Coverage seen, String session, long reloadAt) {
+record Cursor(FeedKey place, @Nullable Coverage seen, String session, long guard) {
   Cursor(FeedKey place, @Nullable Coverage seen, String session) {
     this(place, seen, session, 0);
   }
@@ -28,15 +29,15 @@ record Cursor(FeedKey place, @Nullable Coverage seen, String session, long reloa
 
   String encode() {
     return TokenFormat.CURSOR.seal(
-        seen == null ? 1 : reloadAt == 0 ? 2 : 3,
+        seen == null ? 1 : guard == 0 ? 2 : 3,
         out -> {
           write(place, out);
           if (seen != null) {
             seen.write(out);
             out.putSized(session.getBytes(US_ASCII));
           }
-          if (reloadAt != 0) {
-            out.putVarLong(reloadAt);
+          if (guard != 0) {
+            out.putVarLong(guard);
           }
         });
   }
@@ -52,7 +53,7 @@ record Cursor(FeedKey place, @Nullable Coverage seen, String session, long reloa
                     readPlace(in),
                     Coverage.read(in),
                     new String(in.getSized(), US_ASCII),
-                    version == 2 ? 0 : in.getVarLong()));
+                    version == 2 ? 0 : TokenFormat.natural(in)));
   }
 
   static ByteWriter write(FeedKey place, ByteWriter out) {
@@ -60,6 +61,6 @@ record Cursor(FeedKey place, @Nullable Coverage seen, String session, long reloa
   }
 
   static FeedKey readPlace(ByteReader in) {
-    return new FeedKey(in.getVarLong(), in.getVarLong(), in.getVarLong());
+    return new FeedKey(TokenFormat.natural(in), TokenFormat.natural(in), TokenFormat.natural(in));
   }
 }

@@ -68,10 +68,12 @@ final class CutBatcher {
   private void answer(List<Caller> callers, List<Visible> answers) {
     highest = VisibleCuts.highest(highest, answers);
     long lowest = answers.stream().mapToLong(Visible::number).min().orElseThrow();
+    int refills = VisibleCuts.refills(answers);
     for (Caller caller : callers) {
       caller
           .answer()
-          .complete(new Visible(lowest, highest.number() > caller.known() ? highest : null));
+          .complete(
+              new Visible(lowest, highest.number() > caller.known() ? highest : null, refills));
     }
   }
 }

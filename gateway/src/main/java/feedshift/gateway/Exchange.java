@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * One request on its way to its answer. Every answer leaves through here, with its session header.
  */
 final class Exchange {
+  /** Says of a 503 that it concerns this call, and that the gateway serves others. */
+  static final String READY_HEADER = "Feedshift-Ready";
+
   private final Request request;
   private final GatewayNode node;
   private final Loop loop;
@@ -18,6 +21,8 @@ final class Exchange {
   private @Nullable Runnable onOver;
   private @Nullable Consumer<Response> diversion;
   private @Nullable Problem sessionProblem;
+  private boolean isSessionUnread;
+  private boolean isAnswered;
   private GatewayMetrics.Kind kind = GatewayMetrics.Kind.OTHER;
 
   Exchange(
@@ -37,7 +42,7 @@ final class Exchange {
         sessionProblem = garbage;
       }
     }
-    session.follow(node::dcState);
+    session.follow(node);
   }
 
   Request request() {
@@ -66,6 +71,16 @@ final class Exchange {
     }
   }
 
+  /** The answer is to carry no session, since a new one would replace the client's. */
+  void leaveSessionOut() {
+    isSessionUnread = true;
+  }
+
+  /** Whether an answer has left, or another loop has the exchange. Call on its own loop. */
+  boolean isTakenCareOf() {
+    return isAnswered || diversion != null;
+  }
+
   void countAs(GatewayMetrics.Kind kind) {
     this.kind = kind;
   }
@@ -83,12 +98,19 @@ final class Exchange {
       return;
     }
     response = response.written(scratch);
+    if (!isSessionUnread) {
+      response.with(Session.HEADER, session.encode());
+    }
+    if (response.status() == 503 && node.isReady()) {
+      response.with(READY_HEADER, "true");
+    }
+    isAnswered = true;
     if (onOver != null && response.stream() != null) {
       response = response.onClose(onOver);
     } else if (onOver != null) {
       onOver.run();
     }
-    client.accept(response.with(Session.HEADER, session.encode()));
+    client.accept(response);
     node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
   }
 

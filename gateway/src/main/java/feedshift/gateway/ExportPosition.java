@@ -22,7 +22,7 @@ record ExportPosition(Dc dc, long[] positions, long checksum) {
             throw new DamagedData("another cluster's streams");
           }
           long[] positions = new long[layout.streams()];
-          Arrays.setAll(positions, _ -> in.getVarLong());
+          Arrays.setAll(positions, _ -> TokenFormat.natural(in));
           return new ExportPosition(dc, positions, in.getLong());
         });
   }

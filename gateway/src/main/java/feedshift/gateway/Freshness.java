@@ -1,7 +1,8 @@
 package feedshift.gateway;
 
+import feedshift.core.CompleteTimes;
 import feedshift.core.Cut;
-import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.PullWatch;
 import feedshift.core.Role;
 import feedshift.core.Silence;
@@ -10,6 +11,7 @@ import feedshift.runtime.Method;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps stale cuts from being shown as fresh. Under a fault or an overload the visible cut trails
@@ -29,7 +31,7 @@ public final class Freshness {
   private static final long PROMISE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration SILENT = Duration.ofMillis(1500);
 
-  private static final Duration TELL_CONTROL_EVERY = Duration.ofSeconds(1);
+  private static final long MILLI = 1_000_000;
 
   /** How long a report of a failing pull counts. */
   private static final long HEEDED_NANOS = Duration.ofMillis(600).toNanos();
@@ -47,6 +49,7 @@ public final class Freshness {
   private final LogSampler abroad;
   private final Silence silence;
   private final RefreshClock refreshClock = new RefreshClock();
+  private final CompleteTimesLink control;
   private long pullFailsUntil;
   private long mirroredEvents;
   private long cutOffAt;
@@ -58,6 +61,9 @@ public final class Freshness {
 
   /** Whether {@link #refreshClock} has a time at which this side was complete. */
   private volatile boolean isClockSet;
+
+  /** Whether this gateway has added a tick, after which control's word no longer counts. */
+  private boolean hasTicked;
 
   /**
    * When this side last had all of the other's events. Until this gateway has seen that, it is
@@ -81,9 +87,10 @@ public final class Freshness {
         new LogSampler(node, loop, node.dc().other(), () -> silence.end(node.host().nanoTime()));
     pullFailsUntil = now;
     catchUpBy = now;
-    completeAt = nanosAt(0);
+    completeAt = now - node.host().wallMillis() * MILLI;
     partedUntil = now;
-    refreshClock.restartAt(completeAt);
+    refreshClock.restartFrom(CompleteTimes.upTo(completeAt / MILLI));
+    control = new CompleteTimesLink(node, loop, this::ownTimes, this::heard);
   }
 
   /** Whether the cut may be shown: it holds every event that is due. Thread-safe. */
@@ -96,7 +103,7 @@ public final class Freshness {
   /** The time by which a page's recent entries go. Thread-safe. */
   RefreshClock.Reading refreshTime() {
     long now = node.host().nanoTime();
-    boolean isBehind = !isComplete(now, node.safeCut());
+    boolean isBehind = !control.hasHeardMajority() || !isComplete(now, node.safeCut());
     return new RefreshClock.Reading(
         node.status().earliestWallMillis(),
         isClockSet || isBehind ? refreshClock.lostMillis(now) : 0,
@@ -129,6 +136,9 @@ public final class Freshness {
    * Thread-safe.
    */
   boolean disproves(Session session, long arrivedNanos, Cut cut) {
+    if (session.isForeign()) {
+      return true;
+    }
     boolean holdsHome = home.holdsAllBefore(arrivedNanos, cut);
     boolean holdsAbroad = abroad.holdsAllBefore(arrivedNanos, cut);
     if (session.hasLoss()) {
@@ -136,6 +146,16 @@ public final class Freshness {
     }
     return (holdsHome && session.lacks(cut, node.dc()))
         || (holdsAbroad && session.lacks(cut, node.dc().other()));
+  }
+
+  /** Whether a refresh can know of the time behind before this gateway's start. Thread-safe. */
+  boolean hasHeardControl() {
+    return control.hasHeardMajority();
+  }
+
+  /** Whether the cluster has no other data center. */
+  boolean isAlone() {
+    return isAlone;
   }
 
   /** Whether the other side's events have stopped coming. Thread-safe. */
@@ -146,6 +166,7 @@ public final class Freshness {
   /** Call once, on the shared loop. */
   void start() {
     home.sample();
+    control.start();
     loop.every(Silence.LOOK_EVERY, this::tickIfComplete);
     if (isAlone) {
       return;
@@ -158,8 +179,7 @@ public final class Freshness {
               loop.execute(() -> pullFailsUntil = node.host().nanoTime() + HEEDED_NANOS);
               return CompletableFuture.completedFuture(Method.NONE);
             });
-    compareWithControl();
-    loop.every(TELL_CONTROL_EVERY, this::compareWithControl);
+
     loop.every(Silence.LOOK_EVERY, this::review);
   }
 
@@ -169,13 +189,18 @@ public final class Freshness {
 
   private void tickIfComplete() {
     long now = node.host().nanoTime();
-    if (!isComplete(now, node.safeCut())) {
+    if (!control.hasHeardMajority() || !isComplete(now, node.safeCut())) {
       return;
     }
-    if (!isClockSet) {
-      refreshClock.restartAt(now);
-      isClockSet = true;
+    // If control knows of no earlier time, the cluster is new, or this side was lost for a while.
+    if (!isClockSet && !DcState.isOfRefill(node.lineage())) {
+      refreshClock.restartFrom(CompleteTimes.upTo(Math.floorDiv(now, MILLI)));
     }
+    isClockSet = true;
+    if (isAlone) {
+      completeAt = now;
+    }
+    hasTicked = true;
     refreshClock.tick(now);
   }
 
@@ -183,29 +208,20 @@ public final class Freshness {
     return isAlone || abroad.holdsAllBefore(now - PROMISE_NANOS, cut);
   }
 
-  private void compareWithControl() {
-    long millis =
-        node.host().wallMillis() - Duration.ofNanos(node.host().nanoTime() - completeAt).toMillis();
-    var seen = new DcApi.CompleteAt(hasBeenComplete ? millis : 0);
-    for (int replica : node.layout().nodes(node.dc(), Role.CONTROL)) {
-      loop.call(replica, DcApi.COMPLETE_AT, seen, TELL_CONTROL_EVERY, this::heard, _ -> {});
-    }
+  private @Nullable CompleteTimes ownTimes() {
+    return hasTicked
+        ? new CompleteTimes(Math.floorDiv(completeAt, MILLI), refreshClock.ticks())
+        : null;
   }
 
-  private void heard(DcApi.CompleteAt known) {
-    long at = nanosAt(known.millis());
-    if (!hasBeenComplete && at - completeAt > 0) {
-      completeAt = at;
+  private void heard(CompleteTimes known) {
+    if (!hasBeenComplete) {
+      completeAt = known.abroad() * MILLI;
     }
-    if (!isClockSet && known.millis() > 0) {
-      refreshClock.restartAt(at);
+    if (!hasTicked) {
+      refreshClock.restartFrom(known);
       isClockSet = true;
     }
-  }
-
-  private long nanosAt(long unixMillis) {
-    return node.host().nanoTime()
-        - Duration.ofMillis(node.host().wallMillis() - unixMillis).toNanos();
   }
 
   private void review() {

@@ -102,6 +102,12 @@ public final class Gateway {
       route(exchange, isEager, identify);
     } catch (Problem problem) {
       exchange.fail(problem);
+    } catch (RuntimeException bug) {
+      // Only an answer gives back the memory and the places that the request holds.
+      LOG.error("Could not handle a request", bug);
+      if (!exchange.isTakenCareOf()) {
+        exchange.fail(Problem.ownFault());
+      }
     }
   }
 
@@ -129,8 +135,12 @@ public final class Gateway {
   }
 
   /** Answers a request that the transport has turned down. */
-  void refuse(Request head, Problem problem, Consumer<Response> onResponse) {
-    new Exchange(head, node, loop, scratch, onResponse).fail(problem);
+  void refuse(Request head, boolean isHeadWhole, Problem problem, Consumer<Response> onResponse) {
+    Exchange exchange = new Exchange(head, node, loop, scratch, onResponse);
+    if (!isHeadWhole) {
+      exchange.leaveSessionOut();
+    }
+    exchange.fail(problem);
   }
 
   private void addAppEndpoints() {
@@ -389,7 +399,7 @@ public final class Gateway {
         text -> exchange.send(Response.metrics(text)),
         failure -> {
           LOG.error("Could not collect the metrics", failure);
-          exchange.fail(new Problem(500, "the gateway failed: see its log"));
+          exchange.fail(Problem.ownFault());
         });
   }
 

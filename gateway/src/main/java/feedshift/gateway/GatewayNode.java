@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class GatewayNode {
   private final Freshness freshness;
   private final DcWatch watch;
   private final AtomicReference<Cut> safeCut;
+  private final AtomicInteger refillsHeardOf = new AtomicInteger();
   private volatile long cutReadNanos;
   private volatile int checksWithoutFreshCut;
 
@@ -100,6 +102,9 @@ public final class GatewayNode {
     if (shard >= 0) {
       return "shard " + shard + " has no live copy in its serving store";
     }
+    if (!freshness.hasHeardControl()) {
+      return "control has not said yet when this data center was behind";
+    }
     String why = whyNoFreshCut();
     return why != null || log.reachedAll() ? why : "a log partition has not answered yet";
   }
@@ -125,6 +130,25 @@ public final class GatewayNode {
   /** Null until control has answered. */
   @Nullable DcState dcState() {
     return watch.state();
+  }
+
+  /** Control and the log count the refills with the positions that they give. */
+  void heardOfRefills(int count) {
+    if (count > refillsHeardOf.get()) {
+      refillsHeardOf.accumulateAndGet(count, Math::max);
+    }
+  }
+
+  /** It may be ahead of {@link #dcState}, which only control's leader gives. */
+  int refillsHeardOf() {
+    DcState state = dcState();
+    return Math.max(refillsHeardOf.get(), state == null ? 0 : state.refills().size());
+  }
+
+  /** What names this data center in a session, or 0 while it is not known to serve. */
+  long issuer() {
+    DcState state = dcState();
+    return state == null || !state.isServing() ? 0 : Session.issuer(dc, state.lineage());
   }
 
   /** The history that this node's cuts are of. */

@@ -94,6 +94,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean oldProtocol;
   private boolean headOnly;
+  private boolean isHeadWhole;
   private boolean busy;
   private boolean draining;
   private boolean closing;
@@ -285,6 +286,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
       LOG.warn("Closing a client's connection", cause);
+      body.release(); // its request may never get the answer that would do so
     }
     channel.close();
   }
@@ -342,7 +344,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpRules.originForm(head.uri()),
             head.headers()::get,
             NO_BODY,
-            client);
+            client,
+            () -> inputEnded || !channel.isOpen());
     receiving = request;
     requestBytes = sizeOf(head);
     lastHeaders = head.headers();
@@ -352,7 +355,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     allow(limits.upload());
     isEager = sinceNanos - eagerUntilNanos < 0;
     hasShownToken = hasShownToken || gateway.knows(request);
-    if (head.decoderResult().isFailure()) {
+    isHeadWhole = head.decoderResult().isSuccess();
+    if (!isHeadWhole) {
       return;
     }
     oldProtocol = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
@@ -388,7 +392,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuse(Request request, Problem problem) {
     receiving = null;
     busy = true;
-    gateway.refuse(request, problem, this::send);
+    gateway.refuse(request, isHeadWhole, problem, this::send);
   }
 
   private void send(Response response) {

@@ -1,12 +1,17 @@
 package feedshift.gateway;
 
+import feedshift.core.Counters;
 import feedshift.core.Cut;
 import feedshift.core.Event;
+import feedshift.core.EventType;
 import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
+import feedshift.core.FeedKind;
 import feedshift.core.PostState;
 import feedshift.core.Role;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +24,7 @@ final class PageAnswer implements Answer {
   private static final int LARGE_BYTES = 192 * 1024;
 
   private static final int CHUNK_BYTES = 64 * 1024;
+  private static final int UNFOLLOWS = Counters.actorSlot(EventType.UNFOLLOW);
 
   private final Paging paging;
   private final Session session;
@@ -29,12 +35,16 @@ final class PageAnswer implements Answer {
   private final Cut cut;
   private final Values values;
   private final int[] authors;
+
+  /** The reader's place among the users, if the page needs their count of unfollows; or else -1. */
+  private final int reader;
+
   private String top = "";
   private @Nullable String next;
 
   /** Takes the entries that were read for the page, of which it shows some. */
-  PageAnswer(Paging paging, long[] read, int shard, Cut cut, Session session) {
-    this.paging = paging;
+  PageAnswer(Query.Page page, long[] read, int shard, Cut cut, Session session) {
+    paging = page.paging();
     this.read = read;
     this.shard = shard;
     this.cut = cut;
@@ -51,6 +61,8 @@ final class PageAnswer implements Answer {
         values.tags.add(FeedEntries.tag(entries, i));
       }
     }
+    boolean spansPages = paging.isLaterPageOfRefresh() || (paging.isRefresh() && hasNext());
+    reader = page.kind() == FeedKind.HOME && spansPages ? values.users.add(page.subject()) : -1;
   }
 
   @Override
@@ -59,20 +71,32 @@ final class PageAnswer implements Answer {
   }
 
   boolean isLarge() {
-    return values.expectedStateBytes() > LARGE_BYTES;
+    return shown > 0 && values.expectedStateBytes() > LARGE_BYTES;
+  }
+
+  private boolean hasNext() {
+    return FeedEntries.count(entries) > shown;
   }
 
   @Override
   public Response toResponse(JsonOut json) {
-    if (shown > 0) {
-      Cursor start = paging.top(read, key(0));
-      top = start.encode();
-      if (FeedEntries.count(entries) > shown) {
-        next = paging.next(start, key(shown - 1), session::encode).encode();
-      }
-    }
+    long unfollows = reader < 0 ? Paging.NOT_COUNTED : values.users.counter(reader, UNFOLLOWS);
+    List<FeedKey> keys =
+        paging.isRefresh() ? IntStream.range(0, shown).mapToObj(this::key).toList() : List.of();
     Response response;
     try {
+      paging.requireNoneSkipped(keys, hasNext(), unfollows);
+      if (shown > 0) {
+        Cursor start = paging.top(read, key(0));
+        top = start.encode();
+        if (hasNext()) {
+          next =
+              (paging.isRefresh()
+                      ? paging.nextOfRefresh(start, keys, session.encode(), unfollows)
+                      : new Cursor(key(shown - 1)))
+                  .encode();
+        }
+      }
       if (isLarge()) {
         long length = JsonOut.measure(out -> write(out, 0, Integer.MAX_VALUE));
         response =
@@ -81,8 +105,8 @@ final class PageAnswer implements Answer {
       } else {
         response = Response.unwrittenJson(out -> write(out, 0, Integer.MAX_VALUE));
       }
-    } catch (Problem disagreement) {
-      return disagreement.toResponse();
+    } catch (Problem problem) {
+      return problem.toResponse();
     }
     int epoch = cut.epochs()[shard];
     return response

@@ -4,9 +4,12 @@ import feedshift.core.FeedEntries;
 import feedshift.core.FeedKey;
 import feedshift.core.StoreApi.Stretch;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  * the page or below it. A refresh shows what its {@code top} does not cover. Its later pages keep
  * to the entries that the new {@code top} covers, and leave later arrivals to the next refresh.
  *
+ * <p>An unfollow between two pages can take away an entry that the new {@code top} has marked. A
+ * later follow would bring it back unseen, so the refresh is told to reload.
+ *
  * <p>Time in which this side was behind makes more entries recent. If a {@code top} cannot mark
  * them all, the chain goes on by the clock, and is told to reload once the missing posts are here.
  */
 final class Paging {
+  /** The unfollows of a feed's reader where they do not matter, or are not known. */
+  static final long NOT_COUNTED = -1;
+
   private static final long RECENT_MILLIS = RefreshClock.RECENT.toMillis();
 
   private final int limit;
@@ -42,25 +51,35 @@ final class Paging {
   /** From when the chain must reload, or 0. */
   private final long reloadAt;
 
+  /** On a later page of a home feed's refresh, the reader's unfollows at its first page. */
+  private final long unfollowsAtStart;
+
   Paging(
       int limit, @Nullable Cursor cursor, @Nullable Cursor newerThan, RefreshClock.Reading time) {
     this.limit = limit;
     this.time = time;
-    reloadAt = newerThan == null ? 0 : newerThan.reloadAt();
+    reloadAt = newerThan == null ? 0 : newerThan.guard();
     if (cursor == null && reloadAt != 0 && !time.isBehind() && time.nowMillis() >= reloadAt) {
-      throw new Problem(
-          410,
-          "newer_than cannot tell which posts are new, since a data center was behind for too long: reload the feed's first page, and keep its top",
-          -1,
-          "newer_than");
+      throw reload("a data center was behind for too long");
     }
     after = cursor == null ? null : cursor.place();
     planned = cursor == null || newerThan == null ? null : cursor.seen();
+    unfollowsAtStart = cursor == null || planned == null ? NOT_COUNTED : cursor.guard() - 1;
     Coverage seen = newerThan == null ? null : newerThan.seen();
     had = seen == null && newerThan != null ? new Coverage(newerThan.place()) : seen;
     horizonByClock = horizonAt(time.nowMillis(), seen);
     horizon =
         reloadAt != 0 ? horizonByClock : horizonAt(time.nowMillis() - time.lostMillis(), seen);
+  }
+
+  private static Problem reload(String why) {
+    return new Problem(
+        410,
+        "newer_than cannot tell which posts are new, since "
+            + why
+            + ": reload the feed's first page, and keep its top",
+        -1,
+        "newer_than");
   }
 
   private static FeedKey horizonAt(long millis, @Nullable Coverage seen) {
@@ -71,6 +90,14 @@ final class Paging {
 
   int limit() {
     return limit;
+  }
+
+  boolean isRefresh() {
+    return had != null;
+  }
+
+  boolean isLaterPageOfRefresh() {
+    return planned != null;
   }
 
   /** What to read first. One entry more than the page tells whether the feed goes on. */
@@ -139,23 +166,43 @@ final class Paging {
   }
 
   /**
-   * The {@code next} of a page that ends at {@code last}. In a refresh it carries the session, lest
-   * the other data center leave out an entry that {@code top} covers.
+   * Throws if the page passes over a recent entry that an unfollow may have hidden since the first
+   * page. Without one, a missing entry is deleted, and never returns.
    */
-  Cursor next(Cursor top, FeedKey last, Supplier<String> session) {
-    if (had == null) {
-      return new Cursor(last);
+  void requireNoneSkipped(List<FeedKey> shown, boolean hasNext, long unfollows) {
+    if (planned == null || unfollowsAtStart == NOT_COUNTED || unfollows <= unfollowsAtStart) {
+      return;
     }
+    long passedDownTo = hasNext ? shown.getLast().time() + 1 : 0;
+    long owedDownTo = Math.max(passedDownTo, horizon.time());
+    // Below the floor of a full top's plan there are marked entries that the cursor does not list.
+    if (planned.floor().time() > owedDownTo
+        || unshown(planned, shown).anyMatch(mark -> mark.time() >= owedDownTo)) {
+      throw reload("an unfollow came between two pages of this refresh");
+    }
+  }
+
+  /**
+   * The {@code next} of a refresh's page. It carries the session, lest the other data center leave
+   * out an entry that {@code top} covers.
+   */
+  Cursor nextOfRefresh(Cursor top, List<FeedKey> shown, String session, long unfollows) {
+    FeedKey last = shown.getLast();
     Coverage whole =
         Objects.requireNonNullElse(after == null ? top.seen() : planned, new Coverage(last));
     // A full top may have left out entries, from the millisecond of its last mark down.
     Coverage rest =
         new Coverage(
             whole.isFull() ? new FeedKey(whole.marks().getLast().time() + 1, 0, 0) : whole.floor());
-    whole.marks().stream()
-        .filter(mark -> mark.time() <= last.time() && !had.marks().contains(mark))
-        .forEach(rest::add);
-    return new Cursor(last, rest, session.get());
+    unshown(whole, shown).filter(mark -> mark.time() <= last.time()).forEach(rest::add);
+    return new Cursor(last, rest, session, 1 + (after == null ? unfollows : unfollowsAtStart));
+  }
+
+  /** The marks of entries that the reader had not got, and does not get with this page. */
+  private Stream<Coverage.Mark> unshown(Coverage plan, List<FeedKey> shown) {
+    Set<Coverage.Mark> onPage = shown.stream().map(Coverage.Mark::of).collect(Collectors.toSet());
+    Set<Coverage.Mark> before = Objects.requireNonNull(had).marks();
+    return plan.marks().stream().filter(mark -> !onPage.contains(mark) && !before.contains(mark));
   }
 
   private int usualCount() {

@@ -38,6 +38,10 @@ final class Problem extends RuntimeException {
     return new Problem(413, "the body exceeds 8 MiB: send it in several requests");
   }
 
+  static Problem ownFault() {
+    return new Problem(500, "the gateway failed: see its log");
+  }
+
   static Problem busy() {
     return new Problem(429, "too many writes are in flight: send the request again");
   }

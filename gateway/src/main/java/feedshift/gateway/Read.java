@@ -17,6 +17,8 @@ final class Read {
   /** Answers up to this size have a reserve that larger ones cannot use. */
   static final int MEDIUM_BYTES = 1 << 20;
 
+  static final String SESSIONS_EVENTS = "what this session has written or seen";
+
   private static final Duration DEADLINE = Duration.ofSeconds(2);
 
   /** With the deadline, this covers the three seconds that a saved event may take to be visible. */
@@ -40,6 +42,7 @@ final class Read {
   private final ReadAdmission.Ticket ticket;
   private Loop.Timer deadline = () -> {};
   private String obstacle = "control, the log or a store did not answer in time";
+  private boolean isSessionsObstacle;
   private Freshness.Start start;
   private boolean waitedForCut;
   private boolean hasPaused;
@@ -119,6 +122,7 @@ final class Read {
     }
     waitedForCut = true;
     obstacle = what + " is not visible in this data center yet";
+    isSessionsObstacle = what.equals(SESSIONS_EVENTS);
     GatewayNode node = reads.node;
     if (node.freshness().isCutOff()
         && node.host().nanoTime() - start.nanos() > CUT_OFF_WAIT_NANOS
@@ -134,6 +138,7 @@ final class Read {
       refuse("long_reads", StoreApi.TOO_MANY_LONG_READS);
       return;
     }
+    isSessionsObstacle = false;
     obstacle =
         "no replica could serve "
             + call
@@ -247,9 +252,15 @@ final class Read {
       fail(detail);
     } else if (!over) {
       end(
-          new Problem(503, detail).toResponse(),
+          unavailable(detail),
           response -> reads.admission.refusals.send(requestBytes(), () -> exchange.send(response)));
     }
+  }
+
+  /** It names the session if that is what the read lacks, so a client can try the other side. */
+  private Response unavailable(String detail) {
+    boolean isSessions = isSessionsObstacle && detail.equals(obstacle);
+    return new Problem(503, detail, -1, isSessions ? Session.HEADER : null).toResponse();
   }
 
   private int requestBytes() {
@@ -258,7 +269,7 @@ final class Read {
 
   private void fail(String detail) {
     if (!over) {
-      end(new Problem(503, detail).toResponse(), exchange::send);
+      end(unavailable(detail), exchange::send);
     }
   }
 }

@@ -71,11 +71,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
   public void offer(Cut offered) {
     read.gotCut();
     if (!read.session.isMetBy(offered, node.dc(), read.viewer)) {
-      if (node.freshness().disproves(read.session, startNanos, offered)) {
-        read.finish(read.session.startOverAt(offered).toResponse());
-      } else {
-        waitFor("what this session has written or seen");
-      }
+      awaitSession(offered);
       return;
     }
     if (!node.freshness().holdsAt(offered)) {
@@ -84,6 +80,14 @@ final class ReadAttempt implements VisibleCuts.Reader {
     }
     cut = offered;
     advance();
+  }
+
+  private void awaitSession(Cut lacking) {
+    if (node.freshness().disproves(read.session, startNanos, lacking)) {
+      read.finish(read.session.startOverAt(lacking).toResponse());
+    } else {
+      waitFor(Read.SESSIONS_EVENTS);
+    }
   }
 
   /**
@@ -186,6 +190,9 @@ final class ReadAttempt implements VisibleCuts.Reader {
             : Overlay.outside(viewersPlace(at), node.dc(), ownWrites);
     if (overlay.isIncomplete() || viewersPlace(at).position(node.dc()) < neededHomePosition) {
       waitFor("the viewer's latest write");
+    } else if (overlay.isEmpty() && read.session.lacks(at, node.dc())) {
+      // The session's last write was left to the overlay, but the log may not have it.
+      awaitSession(at);
     } else if (early != null && early.fits(at) && overlay.isEmpty()) {
       Answer answer = early.answer;
       early.adopt(() -> complete(answer, at, overlay), this::gatherFailed);
@@ -214,7 +221,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   private PageAnswer pageAnswer(Query.Page page, long[] entries, Cut at) {
     return new PageAnswer(
-        page.paging(), entries, node.layout().sharding().feedsOf(page.subject()), at, read.session);
+        page, entries, node.layout().sharding().feedsOf(page.subject()), at, read.session);
   }
 
   private void gatherFailed(Refused refusal) {

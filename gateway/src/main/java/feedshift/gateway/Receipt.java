@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Receipt {
   private final long soleActor;
   private final long[] homePositions;
+  private final long[] mirroredPositions;
   private final IntArrayList conflicts = new IntArrayList();
+  private int refills;
   private int saved;
   private int duplicates;
   private @Nullable Problem failure;
@@ -20,6 +22,7 @@ final class Receipt {
   Receipt(EventBatch batch, int partitions) {
     soleActor = batch.soleActor();
     homePositions = new long[partitions];
+    mirroredPositions = new long[partitions];
   }
 
   /**
@@ -28,13 +31,18 @@ final class Receipt {
    */
   int add(EventBatch.Part part, LogApi.Appended appended, int first) {
     int duplicatesBefore = duplicates;
-    homePositions[part.partition()] = appended.homePosition();
+    int partition = part.partition();
+    // A deposed leader may answer a later slice of duplicates from a shorter log.
+    homePositions[partition] = Math.max(homePositions[partition], appended.homePosition());
+    refills = Math.max(refills, appended.refills());
     for (int i = 0; i < part.positions().size(); i++) {
       int outcome = appended.outcomes()[first + i];
       if (outcome == Outcome.SAVED.ordinal()) {
         saved++;
       } else if (outcome == Outcome.DUPLICATE.ordinal()) {
         duplicates++;
+        mirroredPositions[partition] =
+            Math.max(mirroredPositions[partition], appended.mirroredPosition());
       } else {
         conflicts.add(part.positions().getInt(i));
       }
@@ -60,13 +68,25 @@ final class Receipt {
     metrics.events.labelValues("conflict").inc(conflicts.size());
   }
 
+  /** How many refills precede its positions. */
+  int refills() {
+    return refills;
+  }
+
   void recordIn(Session session, Layout layout, Dc home) {
+    recordIn(session, layout, home, homePositions);
+    recordIn(session, layout, home.other(), mirroredPositions);
+  }
+
+  private void recordIn(Session session, Layout layout, Dc home, long[] positions) {
     if (soleActor != Session.NOBODY) {
-      session.wrote(soleActor, home, homePositions[layout.partitionOf(soleActor)]);
+      session.wrote(soleActor, home, positions[layout.partitionOf(soleActor)]);
       return;
     }
-    for (int partition = 0; partition < homePositions.length; partition++) {
-      session.require(layout.stream(home, partition), homePositions[partition]);
+    for (int partition = 0; partition < positions.length; partition++) {
+      if (positions[partition] > 0) {
+        session.require(layout.stream(home, partition), positions[partition]);
+      }
     }
   }
 

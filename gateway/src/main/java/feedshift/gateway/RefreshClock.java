@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.CompleteTimes;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -9,8 +10,9 @@ import java.util.Arrays;
  */
 final class RefreshClock {
   /** The two minutes in which a post may arrive, and a margin for stale cuts and for clocks. */
-  static final Duration RECENT = Duration.ofSeconds(150);
+  static final Duration RECENT = Duration.ofSeconds(CompleteTimes.TICKS);
 
+  private static final long MILLI = 1_000_000;
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
 
   /** Ticks come a little late, which is no time behind. */
@@ -28,11 +30,19 @@ final class RefreshClock {
   private int newest;
   private volatile long oldestTick;
 
-  /** Takes this side to have been complete up to the time. */
-  void restartAt(long nanos) {
+  /** Goes on from the ticks of an account in milliseconds. */
+  void restartFrom(CompleteTimes times) {
     newest = ticks.length - 1;
-    Arrays.setAll(ticks, index -> nanos - (newest - index) * SECOND);
+    Arrays.setAll(ticks, index -> times.ticks()[index] * MILLI);
     oldestTick = ticks[0];
+  }
+
+  /** The ticks in milliseconds, oldest first. */
+  long[] ticks() {
+    long[] millis = new long[ticks.length];
+    Arrays.setAll(
+        millis, index -> Math.floorDiv(ticks[(newest + 1 + index) % ticks.length], MILLI));
+    return millis;
   }
 
   /** Notes that this side is complete now. */
@@ -48,6 +58,6 @@ final class RefreshClock {
 
   /** Thread-safe. */
   long lostMillis(long now) {
-    return Math.max(0, now - oldestTick - RECENT.toNanos() - SLACK_NANOS) / 1_000_000;
+    return Math.max(0, now - oldestTick - RECENT.toNanos() - SLACK_NANOS) / MILLI;
   }
 }

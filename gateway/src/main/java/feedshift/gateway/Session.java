@@ -8,7 +8,6 @@ import feedshift.core.Layout;
 import feedshift.runtime.DamagedData;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * centers. The latest writer's positions are kept apart: a read that has that writer as its viewer
  * gets the local ones from the overlay, and need not wait for a cut.
  *
- * <p>A refill uses a lost data center's last positions again, so a session also says how many
- * refills it has been checked against.
+ * <p>Positions mean something only in one history. So a session names its cluster, and since a
+ * refill uses a lost data center's last positions again, it counts the refills that it has been
+ * checked against.
  */
 final class Session {
   static final String HEADER = "Feedshift-Session";
@@ -25,21 +25,36 @@ final class Session {
 
   private static final Dc[] HOMES = Dc.values();
 
-  /** The refills of a session that a gateway began before it had heard from control. */
+  /** The refills of a session that a gateway of release 0.4.0 began before control had answered. */
   private static final int UNKNOWN = -1;
+
+  private static final long NO_ISSUER = 0;
+
+  /** What the next read has to report. The token stores ordinals, and the higher one wins. */
+  private enum Loss {
+    NONE,
+    /** It came from another cluster. Its positions from there are dropped. */
+    FOREIGN,
+    /**
+     * Some of what it had written or seen has lost its position. The refill may still save those
+     * events again, so no cut is known to be recent enough.
+     */
+    REFILL
+  }
 
   private final Layout layout;
   private final long[] required;
   private final long[] writtenByHome = new long[HOMES.length];
   private long writer = NOBODY;
   private int refills = UNKNOWN;
-  private Supplier<@Nullable DcState> dcState = () -> null;
 
   /**
-   * Some of what it had written or seen has lost its position, and no read has said so yet. The
-   * refill may still save those events again, so no cut is known to be recent enough.
+   * The data center that last checked it: the upper half of its lineage, and a bit for its name.
    */
-  private boolean hasLoss;
+  private long issuer = NO_ISSUER;
+
+  private Loss loss = Loss.NONE;
+  private @Nullable GatewayNode node;
 
   Session(Layout layout) {
     this.layout = layout;
@@ -47,28 +62,46 @@ final class Session {
   }
 
   static Session decode(Layout layout, String token) {
+    return decode(layout, HEADER, token);
+  }
+
+  private static Session decode(Layout layout, String field, String token) {
     return TokenFormat.SESSION.open(
+        field,
         token,
         (version, in) -> {
           Session session = new Session(layout);
-          session.refills = version == 1 ? 0 : (int) in.getSignedVarLong();
-          session.hasLoss = version > 1 && in.getByte() != 0;
+          session.readHistory(version == 1 ? 0 : in.getSignedVarLong());
+          session.loss =
+              version == 1 ? Loss.NONE : Loss.values()[in.getIndex(Loss.values().length)];
           if (in.getVarLong() != layout.streams()) {
             throw new DamagedData("another cluster's streams");
           }
-          Arrays.setAll(session.required, _ -> in.getVarLong());
+          Arrays.setAll(session.required, _ -> TokenFormat.natural(in));
           if (in.hasRemaining()) {
-            session.writer = in.getVarLong();
-            Arrays.setAll(session.writtenByHome, _ -> in.getVarLong());
+            session.writer = TokenFormat.natural(in);
+            Arrays.setAll(session.writtenByHome, _ -> TokenFormat.natural(in));
           }
           return session;
         });
   }
 
+  /**
+   * The issuer is in the upper half, which release 0.4.0 ignores, so it can read today's tokens.
+   */
+  private void readHistory(long history) {
+    refills = (int) history;
+    issuer = history == UNKNOWN ? NO_ISSUER : history >>> Integer.SIZE;
+    if (refills < 0 && history != UNKNOWN) {
+      throw new DamagedData("a negative count of refills");
+    }
+  }
+
   String encode() {
     dropWhatWasLost();
     return TokenFormat.SESSION.seal(out -> {
-      out.putSignedVarLong(refills).putByte(hasLoss ? 1 : 0).putVarLong(required.length);
+      out.putSignedVarLong((issuer << Integer.SIZE) | refills);
+      out.putByte(loss.ordinal()).putVarLong(required.length);
       for (long position : required) {
         out.putVarLong(position);
       }
@@ -78,21 +111,51 @@ final class Session {
     });
   }
 
-  /** Has the session checked against each refill that the gateway hears of, from now on. */
-  void follow(Supplier<@Nullable DcState> states) {
-    dcState = states;
-    dropWhatWasLost();
+  /** Has the session checked against what the gateway hears of its history, from now on. */
+  void follow(@Nullable GatewayNode node) {
+    this.node = node;
   }
 
   /**
    * It comes before any position is added or judged, since a request may outlast a whole refill.
    */
   private void dropWhatWasLost() {
-    DcState state = dcState.get();
-    if (state == null) {
+    if (node == null) {
       return;
     }
-    List<Refill> all = state.refills();
+    DcState state = node.dcState();
+    // A data center that does not serve may have started on empty disks, and know no history.
+    if (state != null && state.isServing()) {
+      dropIfForeign(node, state);
+      dropWhatRefillsLost(state.refills());
+    }
+    if (isEmpty()) {
+      refills = node.refillsHeardOf();
+      issuer = node.issuer();
+    }
+  }
+
+  private void dropIfForeign(GatewayNode node, DcState state) {
+    Dc issuedIn = HOMES[(int) (issuer & 1)];
+    long lineage = issuedIn == node.dc() ? state.lineage() : state.peerLineage();
+    if (issuer != NO_ISSUER && issuer != issuer(issuedIn, lineage)) {
+      if (lineage == 0 && !node.freshness().isAlone()) {
+        return; // only the first meeting of the data centers can tell
+      }
+      if (!isEmpty()) {
+        clear();
+        loss = Loss.FOREIGN;
+      }
+    }
+    issuer = node.issuer();
+  }
+
+  /** It stays the same through refills, which keep the upper half of a lineage. */
+  static long issuer(Dc dc, long lineage) {
+    return ((lineage >>> Integer.SIZE) << 1) | dc.ordinal();
+  }
+
+  private void dropWhatRefillsLost(List<Refill> all) {
     for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
       Refill refill = all.get(next);
       for (int partition = 0; partition < layout.partitions(); partition++) {
@@ -107,26 +170,59 @@ final class Session {
   }
 
   private void lower(long[] positions, int index, long kept) {
-    hasLoss |= positions[index] > kept;
-    positions[index] = Math.min(positions[index], kept);
+    if (positions[index] > kept) {
+      positions[index] = kept;
+      loss = Loss.REFILL;
+    }
+  }
+
+  private boolean isEmpty() {
+    for (long position : required) {
+      if (position > 0) {
+        return false;
+      }
+    }
+    return writtenByHome[0] == 0 && writtenByHome[1] == 0;
+  }
+
+  private void clear() {
+    Arrays.fill(required, 0);
+    Arrays.fill(writtenByHome, 0);
+    writer = NOBODY;
+  }
+
+  /**
+   * Whether the gateway has heard of a refill, but not yet of what it kept. Until then the session
+   * can take no position, since it would mix two histories.
+   */
+  boolean awaitsRefill() {
+    dropWhatWasLost();
+    return node != null && refills != UNKNOWN && refills < node.refillsHeardOf();
+  }
+
+  private boolean isChecked() {
+    return !awaitsRefill() && (node == null || issuer == NO_ISSUER || issuer == node.issuer());
   }
 
   boolean hasLoss() {
-    return hasLoss;
+    return loss == Loss.REFILL;
+  }
+
+  boolean isForeign() {
+    return loss == Loss.FOREIGN;
   }
 
   /** Goes on from a cut that is proven to hold all that remains, and gives the answer to that. */
   Problem startOverAt(Cut cut) {
     String fate =
-        hasLoss
+        hasLoss()
             ? "were lost with a data center"
             : "are not in this cluster, as after a restore from a backup";
-    Arrays.fill(required, 0);
-    Arrays.fill(writtenByHome, 0);
-    writer = NOBODY;
-    refills = UNKNOWN;
-    hasLoss = false;
-    saw(cut);
+    if (!isForeign()) {
+      clear();
+      saw(cut);
+    }
+    loss = Loss.NONE;
     return new Problem(
         409,
         "events that this session has written or seen %s: send its recent writes again, and go on with this answer's %s"
@@ -145,11 +241,15 @@ final class Session {
     }
   }
 
-  /** Adds what another session has written or seen, and its loss if a refill has caused one. */
+  /** Adds what a cursor's session has written or seen, and its loss if it has one. */
   void include(String token) {
-    Session other = decode(layout, token);
-    other.follow(dcState);
-    hasLoss |= other.hasLoss;
+    Session other = decode(layout, "cursor", token);
+    other.follow(node);
+    boolean isOtherChecked = other.isChecked();
+    if (!isChecked() || !isOtherChecked || (other.refills != refills && !other.isEmpty())) {
+      throw new Problem(503, "this gateway has yet to hear of the history that the cursor is of");
+    }
+    loss = other.loss.compareTo(loss) > 0 ? other.loss : loss;
     for (int stream = 0; stream < required.length; stream++) {
       require(stream, other.required[stream]);
     }
@@ -181,8 +281,7 @@ final class Session {
    * enough.
    */
   boolean isMetBy(Cut cut, Dc here, long viewer) {
-    dropWhatWasLost();
-    if (hasLoss) {
+    if (!isChecked() || loss != Loss.NONE) {
       return false;
     }
     for (int stream = 0; stream < required.length; stream++) {
@@ -202,7 +301,7 @@ final class Session {
         return true;
       }
     }
-    return hasLoss || (writer != NOBODY && !holdsWritten(cut, home));
+    return hasLoss() || (writer != NOBODY && !holdsWritten(cut, home));
   }
 
   private boolean holdsWritten(Cut cut, Dc home) {

@@ -70,6 +70,19 @@ enum TokenFormat {
     }
   }
 
+  /** A position or an id. Anyone can make a token, so decoders check the range of every number. */
+  static long natural(ByteReader in) {
+    return upTo(Long.MAX_VALUE, in);
+  }
+
+  static long upTo(long most, ByteReader in) {
+    long number = in.getVarLong();
+    if (number < 0 || number > most) {
+      throw new DamagedData("a number is out of range");
+    }
+    return number;
+  }
+
   private static Problem garbage(String name) {
     return Problem.invalid(name, "is not one that this cluster gave out: send it back unchanged");
   }

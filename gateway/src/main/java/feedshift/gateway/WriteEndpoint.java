@@ -1,17 +1,10 @@
 package feedshift.gateway;
 
 import feedshift.runtime.Loop;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * {@code POST /v1/events} and {@code /v1/admin/restore}: checks the whole body, and only then hands
@@ -21,16 +14,19 @@ final class WriteEndpoint {
   static final String RESTORE_PATH = "/v1/admin/restore";
   static final List<String> RESTORE_PARAMETERS = List.of("dc", "rivals");
 
-  private static final Logger LOG = LoggerFactory.getLogger(WriteEndpoint.class);
-
-  /** A larger body would hold the loop's pages up for longer than a hop to a worker takes. */
-  private static final int INLINE_BYTES = 16 * 1024;
-
   private static final int MAX_BYTES_IN_QUESTION = 1 << 20;
+
+  /**
+   * An answer waits for up to three seconds for control's word on a refill that the log knows of.
+   */
+  private static final Duration REFILL_CHECK = Duration.ofMillis(20);
+
+  private static final int REFILL_CHECKS = 150;
 
   private final GatewayNode node;
   private final Loop loop;
   private final Handover receipts;
+  private final BodyParser parser;
 
   /** The size of the batches that wait for the log's word on their {@link FutureEvents}. */
   private long bytesInQuestion;
@@ -39,6 +35,7 @@ final class WriteEndpoint {
     this.node = node;
     this.loop = loop;
     receipts = new Handover(loop);
+    parser = new BodyParser(node, loop);
   }
 
   void write(Exchange exchange) {
@@ -62,26 +59,12 @@ final class WriteEndpoint {
           }
           checkTimesAndSave(exchange, batch);
         };
-    Supplier<EventBatch> parse =
-        () ->
-            EventParser.parse(
-                gzip ? inflate(request.body()) : request.body(), lines, node.layout(), now);
-    if (!gzip && request.body().length <= INLINE_BYTES) {
-      onParsed.accept(parse.get());
-      return;
-    }
-    loop.offload(
-        node.host().workers(),
-        parse,
+    parser.parse(
+        request.body(),
+        gzip,
+        body -> EventParser.parse(body, lines, node.layout(), now),
         onParsed,
-        failure -> {
-          if (failure instanceof Problem problem) {
-            exchange.fail(problem);
-          } else {
-            LOG.error("Could not parse a write", failure);
-            exchange.fail(new Problem(500, "the gateway failed: see its log"));
-          }
-        });
+        exchange::fail);
   }
 
   private void checkTimesAndSave(Exchange exchange, EventBatch batch) {
@@ -113,9 +96,22 @@ final class WriteEndpoint {
             batch,
             receipts,
             receipt -> {
-              receipt.recordIn(exchange.session(), node.layout(), node.dc());
-              exchange.send(receipt.toResponse());
+              node.heardOfRefills(receipt.refills());
+              answer(exchange, receipt, REFILL_CHECKS);
             });
+  }
+
+  private void answer(Exchange exchange, Receipt receipt, int checksLeft) {
+    if (!exchange.session().awaitsRefill()) {
+      receipt.recordIn(exchange.session(), node.layout(), node.dc());
+      exchange.send(receipt.toResponse());
+    } else if (checksLeft > 0) {
+      loop.schedule(REFILL_CHECK, () -> answer(exchange, receipt, checksLeft - 1));
+    } else {
+      exchange.fail(
+          new Problem(
+              503, "control has not told this gateway of a refill yet: send the request again"));
+    }
   }
 
   private static boolean holdsLines(Request request) {
@@ -147,25 +143,5 @@ final class WriteEndpoint {
   private static String normalized(Request request, String header) {
     String value = request.header(header);
     return value == null ? "" : value.strip().toLowerCase(Locale.ROOT);
-  }
-
-  /** The JDK's decoder would ignore whatever follows a member and is not another. */
-  private static byte[] inflate(byte[] body) {
-    try (InputStream in =
-        GzipCompressorInputStream.builder()
-            .setInputStream(new ByteArrayInputStream(body))
-            .setDecompressConcatenated(true)
-            .get()) {
-      byte[] inflated = in.readNBytes(Request.MAX_BODY_BYTES + 1);
-      if (inflated.length > Request.MAX_BODY_BYTES) {
-        throw Problem.bodyTooLarge();
-      }
-      return inflated;
-    } catch (IOException e) {
-      throw new Problem(
-          400,
-          "the body is not valid gzip: "
-              + Objects.requireNonNullElse(e.getMessage(), "it is cut short"));
-    }
   }
 }

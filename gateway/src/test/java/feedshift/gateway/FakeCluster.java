@@ -5,6 +5,8 @@ import static feedshift.gateway.Fixtures.LAYOUT;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.Event;
 import feedshift.core.FlowApi;
 import feedshift.core.LogApi;
@@ -25,11 +27,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Log, control and stores over one shared memory. Nothing is visible until a test makes a cut. */
 final class FakeCluster {
@@ -61,6 +65,15 @@ final class FakeCluster {
   boolean doubtsOwnWrites;
   volatile long lastExportableOffset = Long.MAX_VALUE;
   long twinOffset = Long.MAX_VALUE;
+
+  /** What the log says with each append. */
+  long mirroredPosition;
+
+  /** How many refills control's replicas and the log know of. */
+  int refills;
+
+  /** What control's leader says, or null while it does not answer. */
+  volatile @Nullable DcState state;
 
   private final Map<String, Integer> calls = new HashMap<>();
 
@@ -106,6 +119,11 @@ final class FakeCluster {
                 new PlanApi.Stages(5, 4, 3, 2, 1),
                 List.of(new PlanApi.Peak(Fixtures.LIST, 7, 9)),
                 -1));
+    serve(host, DcApi.COMPLETE_AT, _ -> new DcApi.CompleteAt(0));
+    serve(
+        host,
+        DcApi.STATE,
+        _ -> Optional.ofNullable(state).orElseThrow(() -> new Refused(Reason.NOT_READY, "away")));
     serve(host, ControlApi.STATUS, _ -> status(node));
     serve(
         host,
@@ -169,7 +187,9 @@ final class FakeCluster {
       visibleAt[node] = Math.max(visibleAt[node], (int) query.raiseTo().number());
     }
     return new ControlApi.Visible(
-        visibleAt[node], visibleAt[node] > query.known() ? cuts.get(visibleAt[node]) : null);
+        visibleAt[node],
+        visibleAt[node] > query.known() ? cuts.get(visibleAt[node]) : null,
+        refills);
   }
 
   private ControlApi.Status status(int node) {
@@ -239,7 +259,7 @@ final class FakeCluster {
       }
       outcomes.putByte(outcome.ordinal());
     }
-    return new LogApi.Appended(outcomes.toArray(), home.size());
+    return new LogApi.Appended(outcomes.toArray(), home.size(), mirroredPosition, refills);
   }
 
   private LogApi.OwnWrites ownWrites(LogApi.OwnWritesQuery query) {

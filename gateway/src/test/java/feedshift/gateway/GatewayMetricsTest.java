@@ -27,7 +27,7 @@ class GatewayMetricsTest {
     GatewayNode node = GatewayNode.start(host, loop, Fixtures.LAYOUT);
     Gateway gateway = new Gateway(node, loop, new ReadLoop(node, loop));
     Request head = new Request(method, uri, _ -> null, new byte[0], "test");
-    gateway.refuse(head, new Problem(status, "refused"), _ -> {});
+    gateway.refuse(head, true, new Problem(status, "refused"), _ -> {});
     assertThat(MetricsText.of(host.metrics()))
         .contains("requests_total{kind=\"" + kind + "\",status=\"" + status + "\"} 1");
   }

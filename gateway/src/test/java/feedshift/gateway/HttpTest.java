@@ -216,8 +216,23 @@ class HttpTest {
     assertThat(send(request("/v1/counters?users=1&posts=" + posts)).statusCode()).isEqualTo(400);
     assertThat(gateway.exchange("GET /" + "a".repeat(40_000) + HEADERS + "\r\n"))
         .startsWith("HTTP/1.1 414 URI Too Long")
-        .contains("\"title\":\"URI Too Long\"", "application/problem+json", Session.HEADER);
+        .contains("\"title\":\"URI Too Long\"", "application/problem+json")
+        .doesNotContain(Session.HEADER);
     assertThat(statuses(gateway.exchange("not http\r\n\r\n"))).containsExactly("400");
+  }
+
+  @Test
+  void onlyAnAnswerToAHeadThatWasReadCarriesASession() throws IOException {
+    String get = "GET /v1/users/1/feed" + HEADERS;
+    assertThat(gateway.exchange(get + "Cookie: " + "x".repeat(33_000) + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 431")
+        .doesNotContain(Session.HEADER);
+    assertThat(gateway.exchange(get + "no colon\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .doesNotContain(Session.HEADER);
+    assertThat(gateway.exchange(get + "Host: y\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains(Session.HEADER);
   }
 
   @Test

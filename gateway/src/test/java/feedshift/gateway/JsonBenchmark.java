@@ -8,6 +8,7 @@ import feedshift.core.Cut;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.FeedEntries;
+import feedshift.core.FeedKind;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
@@ -68,7 +69,11 @@ final class JsonBenchmark {
         () -> {
           PageAnswer page =
               new PageAnswer(
-                  new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false)),
+                  new Query.Page(
+                      FeedKind.HOME,
+                      1,
+                      new Paging(50, null, null, new RefreshClock.Reading(TIME, 0, false)),
+                      false),
                   row,
                   0,
                   Cut.first(LAYOUT),

@@ -58,6 +58,7 @@ final class Leadership {
   private final Inbox inbox;
   private final DiskReserve diskReserve;
   private final Witnesses witnesses;
+  private final Provenance provenance;
   private final ControlLink control;
 
   /** Whether a member has started since control last said how far it has seen the partition. */
@@ -103,6 +104,7 @@ final class Leadership {
     homeLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
 
+    this.provenance = provenance;
     control = new ControlLink(partition, loop, recent, witnesses, provenance);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirrorLookups = new MirrorLookups(partition, loop, indexKeeper, this::appendWaiting);
@@ -238,12 +240,13 @@ final class Leadership {
     LogEntry.Builder entry = new LogEntry.Builder(partition.home(), tail, bytes);
     List<Answer> answers = new ArrayList<>(requests.size());
     Judge judge = judge(index, entry, events);
+    long mirrored = control.visibleMirrored();
+    int refills = provenance.refills();
     for (Pending each : requests) {
       Inbox.Request request = each.request();
-      byte[] outcomes =
-          judge.home(
-              request.events(), each.found(), request.isRestore(), control.visibleMirrored());
-      answers.add(new Answer(request, new Appended(outcomes, entry.nextOffset())));
+      byte[] outcomes = judge.home(request.events(), each.found(), request.isRestore(), mirrored);
+      answers.add(
+          new Answer(request, new Appended(outcomes, entry.nextOffset(), mirrored, refills)));
     }
     if (!entry.isEmpty()) {
       append(entry, judge.added(), answers);

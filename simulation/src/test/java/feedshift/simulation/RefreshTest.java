@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -224,6 +225,72 @@ class RefreshTest {
         show(s, post(s, AUTHOR, id, -15_000 * id));
         assertThat(screen.refresh(Dc.values()[(int) id % 2])).containsExactly(id);
       }
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPostThatLeavesBetweenTwoPagesIsAnErrorOnlyIfItCanReturn(boolean isUnfollowed) {
+    play(s -> {
+      long other = Scenario.CROWD;
+      show(s, s.app.follow(READER, 1, other), post(s, AUTHOR, 2, -9000));
+      Screen screen = new Screen(s, READERS_FEED, 1);
+      show(s, post(s, AUTHOR, 5, 0), post(s, AUTHOR, 4, -1000), post(s, other, 3, -2000));
+      assertThat(screen.nextPage(EAST)).containsExactly(5L);
+      show(s, isUnfollowed ? s.app.unfollow(READER, 6, other) : s.app.delete(other, 6, 3));
+      Http.Reply second = s.app.get(WEST, screen.path());
+      assertThat(second.status()).as(second::text).isEqualTo(isUnfollowed ? 410 : 200);
+    });
+  }
+
+  @Test
+  void anUnfollowThatHidesNothingOfARefreshLetsItGoOn() {
+    play(s -> {
+      show(s, post(s, AUTHOR, 1, -9000));
+      Screen screen = new Screen(s, READERS_FEED, 1);
+      show(s, App.each(2, 4, id -> post(s, AUTHOR, id, 0)));
+      assertThat(screen.nextPage(EAST)).containsExactly(5L);
+      s.app.save(EAST, s.app.unfollow(READER, 6, Scenario.CROWD));
+      assertThat(screen.refresh(EAST)).containsExactly(4L, 3L, 2L);
+    });
+  }
+
+  @Test
+  void gatewaysThatStartAfterAPartitionKnowOfIt() {
+    play(s -> {
+      s.clients.setRate(1);
+      show(s, post(s, AUTHOR, 0, 0));
+      String heldUp = post(s, AUTHOR, 100, -85_000);
+      inPartition(s, () -> s.runMillis(75_000));
+      s.runMillis(10_000);
+      s.clients.excusing(() -> {
+        s.cluster.kill(s.east(Role.GATEWAY));
+        s.cluster.start(s.east(Role.GATEWAY));
+      });
+      Screen screen = new Screen(s, READERS_FEED, 50);
+      show(s, heldUp);
+      assertThat(screen.refresh(EAST)).containsExactly(100L);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GATEWAY, 0, 5", "GATEWAY, 1, -5", "CONTROL, 0, 5", "CONTROL, 0, -5"})
+  void noWrongClockHidesHowLongASideHasBeenBehind(Role role, int index, int minutes) {
+    play(s -> {
+      s.clients.setRate(1);
+      int restarted = s.east(Role.GATEWAY)[1];
+      s.world.jumpClock(s.east(role)[index], Duration.ofMinutes(minutes));
+      s.runMillis(3000);
+      s.clients.excusing(() -> {
+        s.cluster.cutLink();
+        s.runMillis(30_000);
+        s.cluster.kill(restarted);
+        s.cluster.start(restarted);
+        s.runMillis(5000);
+        Http.Reply reply = s.cluster.call(restarted, App.read(READERS_FEED));
+        assertThat(Integer.valueOf(reply.headerMap().get("Feedshift-Behind"))).isBetween(35, 38);
+        s.world.heal();
+      });
     });
   }
 

@@ -105,7 +105,7 @@ public final class Checker {
         exports.check(exchange);
       } else if (call.needsAdminToken()) {
         epochs.checkStatus(exchange);
-      } else {
+      } else if (exchange.reply().status() != 410 || !refreshes.mayBeToldToReload(exchange)) {
         checkRead(new Read(exchange));
       }
     } catch (JacksonException | IllegalArgumentException e) {

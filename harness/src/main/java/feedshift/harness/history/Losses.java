@@ -28,10 +28,7 @@ public final class Losses {
         history.faults().stream().filter(fault -> fault.reach() == Fault.Reach.LOSS).toList();
     List<Exchange> doubtful =
         history.exchanges().stream()
-            .filter(exchange ->
-                losses.stream()
-                    .anyMatch(loss ->
-                        isVoidedBy(loss, exchange) || mayHaveMissed(loss, exchange, history)))
+            .filter(exchange -> losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange)))
             .toList();
     return new History(
         history.exchanges().stream()
@@ -57,20 +54,6 @@ public final class Losses {
 
   private static boolean isVoidedBy(Fault loss, Exchange exchange) {
     return mayBeVoidedBy(loss, exchange) && !exchange.reply().isUnknown();
-  }
-
-  /**
-   * A gateway that a further fault has kept from hearing of the refill dates sessions before it.
-   */
-  private static boolean mayHaveMissed(Fault loss, Exchange exchange, History history) {
-    return exchange.end() > loss.end()
-        && history.faults().stream()
-            .anyMatch(fault ->
-                fault.dc() == null
-                    && fault.reach() == Fault.Reach.OUTAGE
-                    && fault.end() > loss.end()
-                    && exchange.end() >= fault.start()
-                    && exchange.start() <= fault.end());
   }
 
   /** A session that had a doubtful answer may be told so, and an export may have to start over. */

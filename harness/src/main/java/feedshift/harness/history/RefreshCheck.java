@@ -47,6 +47,27 @@ final class RefreshCheck {
     }
   }
 
+  /**
+   * Whether a 410 is due: the reader may have unfollowed someone since the refresh's first page.
+   */
+  boolean mayBeToldToReload(Exchange refusal) {
+    Call call = refusal.call();
+    Call.Chain tag = call.chain();
+    Chain chain = tag == null ? null : chains.remove(tag.id());
+    if (chain == null) {
+      return tag != null && call.path().contains("cursor="); // one of its answers was lost
+    }
+    Exchange first = chain.first.exchange;
+    return chain.origin.isHome
+        && !chain.cursor.isEmpty()
+        && World.USERS.stream()
+            .flatMap(user -> ledger.follows(chain.origin.owner, user).stream())
+            .anyMatch(fate ->
+                fate.event.type() == Event.Type.UNFOLLOW
+                    && fate.firstOffered() <= refusal.end()
+                    && fate.visible(first.dc()) >= first.start());
+  }
+
   private final class Chain {
     /** The ordinary page that began the chain. */
     private final Read origin;
@@ -130,9 +151,9 @@ final class RefreshCheck {
     private boolean mayHaveLeftInMidRefresh(Fate post) {
       Identity identity = post.event.identity();
       return post.firstOffered() <= lastLaterPageEnd
-          && Stream.of(ledger.deletes(identity), ledger.versions(identity), follows(post))
+          && Stream.of(ledger.deletes(identity), ledger.versions(identity))
               .flatMap(List::stream)
-              .filter(other -> other != post && other.event.type() != Event.Type.FOLLOW)
+              .filter(other -> other != post)
               .anyMatch(other -> other.firstOffered() <= lastLaterPageEnd);
     }
 

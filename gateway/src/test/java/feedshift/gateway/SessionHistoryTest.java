@@ -1,0 +1,54 @@
+package feedshift.gateway;
+
+import static feedshift.gateway.Fixtures.checkin;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Dc;
+import feedshift.core.DcState;
+import feedshift.gateway.SimulatedGateway.Reply;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A session takes no position of a history that its gateway has not heard of. */
+class SessionHistoryTest {
+  private final SimulatedGateway api = new SimulatedGateway(1);
+
+  @Test
+  void aSessionWaitsForWhatARefillKept() {
+    api.keepSessionOf(api.write(checkin(1, 1)));
+    api.cluster.show();
+    api.cluster.refills = 1;
+    assertThat(api.write(checkin(1, 2)).status()).isEqualTo(503);
+    assertThat(api.get("/v1/users/1/posts").status()).isEqualTo(503);
+
+    var refill = new DcState.Refill(Dc.EAST, new long[] {1, 1});
+    api.world.after(
+        Duration.ofMillis(100),
+        () ->
+            api.cluster.state =
+                new DcState(1, 5L << 32, DcState.Phase.SERVING, "", 0, true, List.of(refill)));
+    api.keepSessionOf(api.write(checkin(1, 2)));
+    assertThat(api.getBeforeCut("/v1/users/1/posts").ids()).containsExactly("2", "1");
+  }
+
+  @Test
+  void theOverlayStandsInForNoWriteThatTheLogLacks() {
+    SimulatedGateway earlier = new SimulatedGateway(2);
+    api.keepSessionOf(earlier.write(checkin(1, 1)));
+    assertThat(api.get("/v1/users/1/feed").status()).isEqualTo(409);
+  }
+
+  @Test
+  void aRefusalSaysIfItConcernsOnlyItsOwnCall() {
+    api.cluster.costlyUser = 3;
+    Reply costly = api.get("/v1/users/3/feed");
+    assertThat(costly.headers()).containsKey("Feedshift-Ready");
+    assertThat(costly.json().has("field")).isFalse();
+
+    api.keepSessionOf(api.write(checkin(1, 1)));
+    api.cluster.refills = 1;
+    assertThat(api.get("/v1/users/1/posts").json().path("field").asString())
+        .isEqualTo(Session.HEADER);
+  }
+}

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
+import feedshift.core.Fence;
 import feedshift.host.RealHost;
 import feedshift.runtime.NewerFormat;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -24,15 +25,17 @@ final class ClusterWatch {
 
   private final Path file;
   private final RealHost host;
+  private final Fence fence;
   private ClusterConfig followed;
   private byte[] seen = new byte[0];
   private Deadline nextTry = Deadline.after(Duration.ZERO);
   private volatile String lastTrouble = "";
 
-  ClusterWatch(Path file, ClusterConfig followed, RealHost host) {
+  ClusterWatch(Path file, ClusterConfig followed, RealHost host, Fence fence) {
     this.file = file;
     this.followed = followed;
     this.host = host;
+    this.fence = fence;
     if (!followed.adminToken().isEmpty() && !LocalPlan.isLocal(followed)) {
       LOG.warn(
           "{} has the tokens themselves; feedshift tokens hash leaves only their hashes", file);
@@ -68,8 +71,10 @@ final class ClusterWatch {
   }
 
   private void follow(ClusterConfig next) {
+    fence.check(next);
     if (!next.equals(followed)) {
       host.follow(next);
+      fence.follow(next);
       followed = next;
       LOG.info("Following a new version of {}", file);
     }

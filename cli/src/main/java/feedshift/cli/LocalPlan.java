@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of a local cluster, and their share of this machine. */
 final class LocalPlan {
-  static final String HOST = "127.0.0.1";
+  static final String HOST = ClusterConfig.LOCAL_HOST;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final boolean SMALL_MACHINE = CORES <= 4;
   private static final int PORTS_PER_NODE = 3;
@@ -67,8 +67,7 @@ final class LocalPlan {
   }
 
   static boolean isLocal(ClusterConfig config) {
-    return config.nodes().stream()
-        .allMatch(node -> node.host().equals(HOST) && node.relayPort() != 0);
+    return config.runsLocally();
   }
 
   /** With one more node, sized like the others of its kind. It is last in the list. */

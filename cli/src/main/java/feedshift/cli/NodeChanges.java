@@ -63,7 +63,8 @@ final class NodeChanges {
   static ClusterConfig move(ClusterConfig config, String name, String host) {
     int number = Target.nodeNumber(config, name);
     List<Node> nodes = new ArrayList<>(config.nodes());
-    nodes.set(number, placed(config, nodes.get(number), host));
+    Node old = nodes.get(number);
+    nodes.set(number, placed(config, old, host).withIncarnation(old.incarnation() + 1));
     return config.withNodes(nodes);
   }
 

@@ -3,6 +3,7 @@ package feedshift.cli;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
+import feedshift.core.Fence;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.GatewayRole;
@@ -87,7 +88,16 @@ final class NodeCommand implements Callable<Integer> {
     if (flags.newCluster) {
       Roles.markNewCluster(node, host.disk());
     }
-    Roles roles = Roles.start(host, layout, archive -> ObjectStores.open(archive, host::crash));
+    Fence fence =
+        new Fence(
+            host,
+            layout,
+            why -> {
+              log.error("The node stops: {}", why);
+              Runtime.getRuntime().halt(Failure.USAGE);
+            });
+    Roles roles =
+        Roles.start(host, layout, fence, archive -> ObjectStores.open(archive, host::crash));
     BooleanSupplier gatewayIsReady =
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();
@@ -95,7 +105,7 @@ final class NodeCommand implements Callable<Integer> {
     if (flags.metrics) {
       host.serveMetrics(metricsPort(node), isReady);
     }
-    ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host);
+    ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host, fence);
     isRunning.set(true);
     try {
       for (boolean wasReady = false; ; Thread.sleep(250)) {

@@ -4,6 +4,7 @@ import feedshift.consensus.RaftGroups;
 import feedshift.control.ControlRole;
 import feedshift.core.ArchiveConfig;
 import feedshift.core.ClusterConfig;
+import feedshift.core.Fence;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.HubRole;
@@ -28,14 +29,16 @@ public final class Roles {
   /**
    * Starts the roles that the layout gives this node, except a gateway, which needs real sockets.
    */
-  public static Roles start(Host host, Layout layout, Function<ArchiveConfig, ObjectStore> stores) {
+  public static Roles start(
+      Host host, Layout layout, Fence fence, Function<ArchiveConfig, ObjectStore> stores) {
     FolderLabel.claim(host.disk(), layout, host.node());
+    fence.start();
     RefillOrders.carryOut(host.disk());
     RefillOrders.serve(host);
     ClusterConfig.Node node = layout.node(host.node());
     List<BooleanSupplier> readiness = new ArrayList<>();
     if (usesRaft(node)) {
-      RaftGroups groups = new RaftGroups(host, layout.config().id(), _ -> true);
+      RaftGroups groups = new RaftGroups(host, layout.config().id(), fence::hasMet);
       if (node.roles().contains(Role.LOG)) {
         ArchiveConfig archive = layout.config().archiveOf(node.dc());
         ObjectStore store = archive == null ? null : stores.apply(archive);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster file, which every node reads. A node's number is its place in {@code nodes}.
  *
  * @param id tells this cluster's data folders from any other's; fixed for the cluster's life
+ * @param generation how many edits commands have made, by which a node knows an older file
  * @param appToken empty, like {@code adminToken}, if the file has only its hash
  * @param tokenHashes the tokens whose text the file does not have
  * @param secret proves to a node that a peer belongs to the cluster
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterConfig(
     int format,
     String id,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String appToken,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String adminToken,
     @Nullable List<Token> tokenHashes,
@@ -49,6 +51,10 @@ public record ClusterConfig(
     @Nullable Long recentIdentities,
     ArchiveConfig.@Nullable PerDc archive) {
   public static final int FORMAT = 2;
+
+  /** The host of every node of a local cluster. */
+  public static final String LOCAL_HOST = "127.0.0.1";
+
   private static final long RECENT_IDENTITIES = 1_000_000_000;
 
   public ClusterConfig {
@@ -102,6 +108,7 @@ public record ClusterConfig(
     this(
         format,
         "",
+        0,
         appToken,
         adminToken,
         null,
@@ -147,6 +154,7 @@ public record ClusterConfig(
    * @param cacheMb the cache of a log or row node, beside its heap; null to size it by the machine
    * @param pid its process, kept current by {@code feedshift local}; else 0
    * @param holds the only kind of shard that a store node of a split cluster takes; null for both
+   * @param incarnation how often it has been replaced
    */
   public record Node(
       String name,
@@ -161,7 +169,8 @@ public record ClusterConfig(
       int heapMb,
       @Nullable Integer cacheMb,
       long pid,
-      Sharding.@Nullable Kind holds) {
+      Sharding.@Nullable Kind holds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int incarnation) {
     /** A node that takes every kind of shard, if it is a store node. */
     public Node(
         String name,
@@ -175,7 +184,7 @@ public record ClusterConfig(
         int cores,
         int heapMb,
         long pid) {
-      this(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, null, pid, null);
+      this(name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, null, pid, null, 0);
     }
 
     /** A node that has yet to get its address and its folder. */
@@ -189,22 +198,74 @@ public record ClusterConfig(
 
     public Node withAddress(String host, int port, int relayPort, @Nullable String url) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
 
     public Node withDataDir(String dataDir) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
 
     public Node withHeapMb(int heapMb) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
 
     public Node withCacheMb(@Nullable Integer cacheMb) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
 
     /** Whether it keeps its data on disk, behind a cache. */
@@ -218,12 +279,56 @@ public record ClusterConfig(
 
     public Node holding(Sharding.@Nullable Kind holds) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
+    }
+
+    public Node withIncarnation(int incarnation) {
+      return new Node(
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
 
     public Node withPid(long pid) {
       return new Node(
-          name, dc, roles, host, port, relayPort, url, dataDir, cores, heapMb, cacheMb, pid, holds);
+          name,
+          dc,
+          roles,
+          host,
+          port,
+          relayPort,
+          url,
+          dataDir,
+          cores,
+          heapMb,
+          cacheMb,
+          pid,
+          holds,
+          incarnation);
     }
   }
 
@@ -246,6 +351,11 @@ public record ClusterConfig(
         + (sharding().isSplit() ? ", content_shards " + contentShards : "");
   }
 
+  /** Whether {@code feedshift local} runs it. */
+  public boolean runsLocally() {
+    return nodes.stream().allMatch(node -> node.host().equals(LOCAL_HOST) && node.relayPort() != 0);
+  }
+
   /** The roles that a node should have work in. */
   public List<Role> activeRoles(Node node) {
     return node.roles().stream()
@@ -255,6 +365,10 @@ public record ClusterConfig(
 
   public ClusterConfig withId(String id) {
     return copy(it -> it.id = id);
+  }
+
+  public ClusterConfig withGeneration(long generation) {
+    return copy(it -> it.generation = generation);
   }
 
   public ClusterConfig withTokens(Tokens tokens, @Nullable Tokens previous) {
@@ -285,6 +399,7 @@ public record ClusterConfig(
   /** The fields that a copy may change. */
   private final class Draft {
     String id = id();
+    long generation = generation();
     Tokens tokens = tokens();
     @Nullable List<Token> tokenHashes = tokenHashes();
     List<Node> nodes = nodes();
@@ -302,6 +417,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         format,
         draft.id,
+        draft.generation,
         draft.tokens.appToken(),
         draft.tokens.adminToken(),
         draft.tokenHashes,

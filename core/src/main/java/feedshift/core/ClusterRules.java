@@ -27,6 +27,7 @@ final class ClusterRules {
 
   static void check(ClusterConfig config) {
     inRange("format", config.format(), 1, ClusterConfig.FORMAT);
+    inRange("generation", config.generation(), 0, Integer.MAX_VALUE);
     token("secret", config.secret());
     checkTokens(config);
     checkTls("tls", config.tls());
@@ -177,6 +178,7 @@ final class ClusterRules {
     require(node.dataDir() != null && !node.dataDir().isBlank(), prefix + "data_dir is missing");
     inRange(prefix + "port", node.port(), 1, MAX_PORT);
     inRange(prefix + "relay_port", node.relayPort(), 0, MAX_PORT);
+    inRange(prefix + "incarnation", node.incarnation(), 0, Machines.MOST_INCARNATIONS);
     inRange(prefix + "cores", node.cores(), 1, 1024);
     inRange(prefix + "heap_mb", node.heapMb(), 64, 16 << 20);
     if (node.cacheMb() != null) {

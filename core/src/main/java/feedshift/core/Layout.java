@@ -4,6 +4,7 @@ import feedshift.runtime.Bytes;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Which partition and shard hold a subject, and which nodes hold those. */
 public final class Layout {
@@ -22,6 +23,7 @@ public final class Layout {
   private final Sharding sharding;
   private volatile ClusterConfig config;
   private volatile int[][][] nodesByDcAndRole;
+  private volatile Revocations revocations = Revocations.NONE;
 
   public Layout(ClusterConfig config) {
     partitions = config.partitions();
@@ -59,6 +61,50 @@ public final class Layout {
   /** Whether this node's file has the node, which another may have learned of first. */
   public boolean knows(int node) {
     return node >= 0 && node < config.nodes().size();
+  }
+
+  /** The {@link Machines#idOf} the machine that the file gives a node. */
+  public long machineOf(int node) {
+    return Machines.idOf(node(node));
+  }
+
+  /** Whether a process on a machine may speak as a node. Two must never speak as one. */
+  public boolean admits(int node, long machine) {
+    return !revocations.hasMachine(node, machine) && (!knows(node) || machine == machineOf(node));
+  }
+
+  /** What is out although the file may list it. */
+  public Revocations revocations() {
+    return revocations;
+  }
+
+  void revoke(Revocations all) {
+    if (!all.equals(revocations)) {
+      revocations = all;
+    }
+  }
+
+  /** Why a process may not make a call, or null. */
+  public @Nullable String whyNotToCall(int self, long ownMachine, int callee, long methodId) {
+    if (revocations.machines().isEmpty() || methodId == NodeApi.GREET.id()) {
+      return null;
+    }
+    if (revocations.hasMachine(self, ownMachine)) {
+      return "this machine was replaced";
+    }
+    return knows(callee) && revocations.hasMachine(callee, machineOf(callee))
+        ? "it was replaced, and this node lacks the new cluster file"
+        : null;
+  }
+
+  /** Why a process may not answer a call, or null. */
+  public @Nullable String whyNotToAnswer(int caller, long callersMachine, long methodId) {
+    if (admits(caller, callersMachine) || methodId == NodeApi.GREET.id()) {
+      return null;
+    }
+    return revocations.hasMachine(caller, callersMachine)
+        ? "the caller's machine was replaced"
+        : "its cluster file puts the caller at another address";
   }
 
   /** Also for a node that this node's file does not have yet. */

@@ -31,6 +31,26 @@ public final class NodeApi {
   /** The {@link ClusterFile#digest} of the cluster file that the node follows. */
   public record FileVersion(long digest) {}
 
+  /** Trades {@link Revocations}. It is the one call that a replaced machine may make or get. */
+  public static final Method<Greeting, Greeted> GREET =
+      Method.of(99, "greet", Greeting.class, Greeted.class);
+
+  /**
+   * Who calls, and what it knows.
+   *
+   * @param machine the caller's {@link Machines#idOf}, as it started
+   * @param process a random number, new at each start; or 0 in a call back, which gets none itself
+   */
+  public record Greeting(long machine, long process, Revocations known) {}
+
+  /**
+   * What the callee makes of the caller, and what it knows.
+   *
+   * @param isAdmitted whether the callee takes the caller's machine for that node's
+   * @param isDouble whether the callee has called that node back, and another process has answered
+   */
+  public record Greeted(long process, boolean isAdmitted, boolean isDouble, Revocations known) {}
+
   public static final Method<Method.None, Metrics> METRICS =
       Method.of(81, "metrics", Method.None.class, Metrics.class);
 

@@ -22,6 +22,8 @@ public record Token(String name, Scope scope, String sha256) {
   /** Ends the names of those two between a rotation and their retirement. */
   public static final String PREVIOUS = "-previous";
 
+  private static final int FINGERPRINT_DIGITS = 16;
+
   /** What a token may do. */
   public enum Scope {
     /** Every call outside {@code /v1/admin}. */
@@ -38,6 +40,15 @@ public record Token(String name, Scope scope, String sha256) {
 
   public static Token of(String name, Scope scope, String text) {
     return new Token(name, scope, hash(text));
+  }
+
+  /**
+   * Names a token in {@link Revocations}. A rotation does not change it, and another name does,
+   * which is how an operator brings a removed token back on purpose.
+   */
+  String fingerprint() {
+    return hash(name.replaceFirst(PREVIOUS + "$", "") + " " + scope + " " + sha256)
+        .substring(0, FINGERPRINT_DIGITS);
   }
 
   public static String hash(String text) {

@@ -1,6 +1,8 @@
 package feedshift.gateway;
 
 import feedshift.core.ClusterConfig;
+import feedshift.core.Layout;
+import feedshift.core.Revocations;
 import feedshift.core.Token;
 import feedshift.core.Token.Scope;
 import java.util.HashMap;
@@ -19,12 +21,16 @@ final class Access {
 
   private static final String SCHEME = "Bearer ";
 
-  /** The tokens of one version of the cluster file. */
-  private record Accepted(ClusterConfig config, Map<String, Token> byHash) {
-    static Accepted by(ClusterConfig config) {
+  /** The tokens of one version of the cluster file, less those that were removed since. */
+  private record Accepted(ClusterConfig config, Revocations revoked, Map<String, Token> byHash) {
+    static Accepted by(Layout layout) {
+      ClusterConfig config = layout.config();
+      Revocations revoked = layout.revocations();
       Map<String, Token> byHash = new HashMap<>();
-      Token.acceptedBy(config).forEach(token -> byHash.putIfAbsent(token.sha256(), token));
-      return new Accepted(config, byHash);
+      Token.acceptedBy(config).stream()
+          .filter(token -> !revoked.hasToken(token))
+          .forEach(token -> byHash.putIfAbsent(token.sha256(), token));
+      return new Accepted(config, revoked, byHash);
     }
   }
 
@@ -33,7 +39,7 @@ final class Access {
 
   Access(GatewayNode node) {
     this.node = node;
-    accepted = Accepted.by(node.layout().config());
+    accepted = Accepted.by(node.layout());
   }
 
   /** The request's token. It throws a {@link Problem} if the cluster has no such token. */
@@ -43,8 +49,9 @@ final class Access {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Problem(401, "send the header Authorization: Bearer TOKEN");
     }
-    if (accepted.config() != node.layout().config()) {
-      accepted = Accepted.by(node.layout().config());
+    if (accepted.config() != node.layout().config()
+        || accepted.revoked() != node.layout().revocations()) {
+      accepted = Accepted.by(node.layout());
     }
     String hash = Token.hash(header.substring(SCHEME.length()).strip());
     Token token = accepted.byHash().get(hash);

@@ -37,9 +37,9 @@ final class Handshake {
 
   /**
    * Who calls whom. {@code loop} is the same for all connections that one loop ever makes. {@code
-   * place} is the caller's {@link Transport#placeOf}, by its own cluster file.
+   * machine} is the caller's {@link Transport#ownMachine}.
    */
-  record Caller(int from, long place, int to, long loop, String shape, byte[] nonce) {}
+  record Caller(int from, long machine, int to, long loop, String shape, byte[] nonce) {}
 
   private record Hello(Caller caller, byte[] proof) {}
 

@@ -101,9 +101,6 @@ final class IncomingConnection extends Connection {
       throw new DamagedData("a request came before the welcome");
     }
     Handshake.Caller proven = transport.handshake().checkHello(challenge, transport.self(), frame);
-    if (transport.isDisplaced(proven)) {
-      throw new DamagedData("its cluster file puts the caller at another address");
-    }
     Layout layout = transport.layout();
     if (!proven.shape().equals(layout.config().shape())) {
       throw new DamagedData("its cluster file has " + layout.config().shape());
@@ -123,15 +120,6 @@ final class IncomingConnection extends Connection {
     server.supersede(proven.loop(), channel, () -> server.latency().after(() -> onThread(welcome)));
   }
 
-  /** Safe on any thread. */
-  void closeIfDisplaced() {
-    onThread(() -> {
-      if (caller != null && transport.isDisplaced(caller)) {
-        close();
-      }
-    });
-  }
-
   @Override
   void onFrame(ByteReader frame) {
     boolean isOverBudget = isOverBudget();
@@ -141,6 +129,20 @@ final class IncomingConnection extends Connection {
     }
     long callId = frame.getVarLong();
     long methodId = frame.getVarLong();
+    Handshake.Caller from = Objects.requireNonNull(caller);
+    // Checked at each call, so that nothing gets through once the caller's successor is known.
+    String objection = transport.layout().whyNotToAnswer(from.from(), from.machine(), methodId);
+    if (objection != null) {
+      if (callId != Frames.ONE_WAY) {
+        String name = transport.layout().nameOf(transport.self());
+        send(
+            Frames.refusal(
+                callId,
+                new Refused(Refused.Reason.UNREACHABLE, name + " is unreachable: " + objection)));
+      }
+      return;
+    }
+
     Server.Service<?, ?> service = server.service(methodId);
     if (service != null && (callId == Frames.ONE_WAY || !isOverBudget)) {
       handle(callId, service, frame);

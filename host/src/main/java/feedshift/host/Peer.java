@@ -26,7 +26,7 @@ final class Peer {
   private @Nullable OutgoingConnection connection;
   private @Nullable Refused backingOff;
   private String lastTrouble = "";
-  private long place;
+  private long machine;
   private int failures;
   private boolean warm;
   private int idleTicks;
@@ -43,6 +43,14 @@ final class Peer {
 
   /** Queues a request, or says why it cannot go. */
   <Q> @Nullable Refused send(long callId, Method<Q, ?> method, Q request) {
+    String objection =
+        transport
+            .layout()
+            .whyNotToCall(transport.self(), transport.ownMachine(), node, method.id());
+    if (objection != null) {
+      return unreachable(objection);
+    }
+    dropIfMoved();
     connectIfIdle();
     if (connection == null) {
       return backingOff;
@@ -64,11 +72,16 @@ final class Peer {
   }
 
   void tick() {
-    if (connection != null && place != transport.placeOf(node)) {
-      lost(connection, "it has a new address");
-    } else if (connection != null) {
+    dropIfMoved();
+    if (connection != null) {
       pingIfIdle(connection);
       connection.tick(waitingCalls > 0);
+    }
+  }
+
+  private void dropIfMoved() {
+    if (connection != null && machine != transport.layout().machineOf(node)) {
+      lost(connection, "it has a new address");
     }
   }
 
@@ -106,11 +119,11 @@ final class Peer {
       backOff("this node's cluster file does not list it yet");
       return;
     }
-    place = transport.placeOf(node);
+    machine = transport.layout().machineOf(node);
     var caller =
         new Handshake.Caller(
             transport.self(),
-            transport.ownPlace(),
+            transport.ownMachine(),
             node,
             loop.id(),
             transport.layout().config().shape(),
@@ -124,8 +137,12 @@ final class Peer {
     }
   }
 
+  private Refused unreachable(String why) {
+    return new Refused(Refused.Reason.UNREACHABLE, name() + " is unreachable: " + why);
+  }
+
   private void backOff(String why) {
-    Refused refusal = new Refused(Refused.Reason.UNREACHABLE, name() + " is unreachable: " + why);
+    Refused refusal = unreachable(why);
     backingOff = refusal;
     if (loop.eventLoop().isShuttingDown()) {
       return;

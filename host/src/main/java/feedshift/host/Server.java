@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -126,14 +125,6 @@ final class Server implements AutoCloseable {
     } else {
       earlier.close().addListener(_ -> then.run());
     }
-  }
-
-  /** Ends the connections from machines that have been replaced. */
-  void closeDisplaced() {
-    newestByLoop.values().stream()
-        .map(channel -> channel.pipeline().get(IncomingConnection.class))
-        .filter(Objects::nonNull)
-        .forEach(IncomingConnection::closeIfDisplaced);
   }
 
   @Override

@@ -16,7 +16,7 @@ final class Transport implements AutoCloseable {
 
   private final Layout layout;
   private final int self;
-  private final long ownPlace;
+  private final long ownMachine;
   private final Threads threads;
   private final Handshake handshake;
   private final Encryption encryption;
@@ -27,7 +27,7 @@ final class Transport implements AutoCloseable {
     this.layout = layout;
     this.self = self;
     this.threads = threads;
-    ownPlace = self == TOOL ? 0 : placeOf(self);
+    ownMachine = self == TOOL ? 0 : layout.machineOf(self);
     handshake = new Handshake(layout.config().secret());
     encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
@@ -62,25 +62,9 @@ final class Transport implements AutoCloseable {
     return chores;
   }
 
-  /** Tells apart the machines that a node has been on, by their addresses. */
-  long placeOf(int node) {
-    ClusterConfig.Node placed = layout.node(node);
-    return ((long) placed.host().hashCode() << Integer.SIZE) | placed.port();
-  }
-
   /** Where this process started, whatever its file has said since. */
-  long ownPlace() {
-    return ownPlace;
-  }
-
-  /**
-   * Whether a caller has the number of a node that is now elsewhere. Two processes must never speak
-   * as one replica.
-   */
-  boolean isDisplaced(Handshake.Caller caller) {
-    return caller.from() != TOOL
-        && layout.knows(caller.from())
-        && caller.place() != placeOf(caller.from());
+  long ownMachine() {
+    return ownMachine;
   }
 
   /** Whether both this process and the other are nodes, and of different data centers. */

@@ -39,8 +39,9 @@ final class SimCall<Q, R> {
       return;
     }
     world.tap().sent(connection.callerNode(), connection.target(), method.name(), bytes.length);
-    SimHost target = world.runningHost(connection.target());
-    if (target == null) {
+    SimHost target = world.hostAt(connection.caller(), connection.target());
+    if (target == null
+        || connection.caller().whyNotToCall(connection.target(), method.id()) != null) {
       unreachable();
       return;
     }
@@ -65,6 +66,11 @@ final class SimCall<Q, R> {
   private void arrive(SimHost target, byte[] request) {
     Consumer<Refused> onRefusal =
         refusal -> respond(target, 0, waiting -> waiting.refused(refusal));
+    String objection = target.whyNotToAnswer(connection.caller(), method.id());
+    if (objection != null) {
+      onRefusal.accept(new Refused(Refused.Reason.UNREACHABLE, objection));
+      return;
+    }
     Service<?, ?> service = target.service(method.id());
     if (service == null) {
       onRefusal.accept(new Refused(Refused.Reason.NOT_READY, method.name() + " is not served"));

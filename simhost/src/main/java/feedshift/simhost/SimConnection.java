@@ -18,6 +18,10 @@ final class SimConnection {
     back = world.network().link(target, caller.node());
   }
 
+  SimHost caller() {
+    return caller;
+  }
+
   int callerNode() {
     return caller.node();
   }

@@ -28,7 +28,7 @@ final class SimLoop implements Loop {
     this.world = world;
     this.host = host;
     random = world.random().split();
-    volume = world.disk(host.node()).volume();
+    volume = host.disk().volume();
   }
 
   @Override

@@ -5,8 +5,11 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -34,6 +37,42 @@ public final class SimWorld {
     boolean loses(int from, int to, String method);
   }
 
+  /** One process's view of the machines, as its cluster file and its transport would give it. */
+  public interface Directory {
+    /** The machine that this process runs on. */
+    long ownMachine();
+
+    /** The machine at which it calls a node. */
+    long machineOf(int node);
+
+    @Nullable String whyNotToCall(int node, int methodId);
+
+    @Nullable String whyNotToAnswer(int node, long machine, int methodId);
+  }
+
+  /**
+   * A machine whose node has gone to another one. Its process runs on, with the disk that it had.
+   */
+  public static final class OldMachine {
+    private final SimHost host;
+
+    private OldMachine(SimHost host) {
+      this.host = host;
+    }
+
+    public SimDisk disk() {
+      return host.disk();
+    }
+
+    public boolean isUp() {
+      return host.isAlive();
+    }
+
+    public void resume() {
+      host.resume();
+    }
+  }
+
   private Loss loss = (_, _, _) -> false;
   private Tap tap = (_, _, _, _) -> {};
   private final long seed;
@@ -41,6 +80,7 @@ public final class SimWorld {
   private final Agenda agenda = new Agenda();
   private final SimNetwork network;
   private final Map<Integer, SimHost> running = new HashMap<>();
+  private final List<SimHost> displaced = new ArrayList<>();
   private final Map<Integer, SimDisk> disks = new HashMap<>();
   private final Map<Integer, Long> clockShifts = new HashMap<>();
   private BiConsumer<Integer, Throwable> onCrash = this::failRun;
@@ -113,6 +153,27 @@ public final class SimWorld {
     if (host != null) {
       host.die();
     }
+  }
+
+  /** Ends one process, which may be on an old machine. */
+  public void kill(Host host) {
+    running.remove(host.node(), host);
+    displaced.remove(host);
+    ((SimHost) host).die();
+  }
+
+  /** Routes and checks a process's calls. Without this, it reaches each node's newest machine. */
+  public void setDirectory(Host host, Directory directory) {
+    ((SimHost) host).setDirectory(directory);
+  }
+
+  /** Freezes a running node, and leaves its number to a new machine with an empty disk. */
+  public OldMachine replace(int node) {
+    SimHost old = Objects.requireNonNull(running.remove(node));
+    old.pause();
+    displaced.add(old);
+    disks.remove(node);
+    return new OldMachine(old);
   }
 
   /** Kills the node, and loses or tears what it had not synced. */
@@ -253,8 +314,20 @@ public final class SimWorld {
     return network;
   }
 
-  @Nullable SimHost runningHost(int node) {
-    return running.get(node);
+  /** The process at the address that a caller has for a node. */
+  @Nullable SimHost hostAt(SimHost caller, int node) {
+    Directory directory = caller.directory();
+    SimHost newest = running.get(node);
+    if (directory == null) {
+      return newest;
+    }
+    long machine = directory.machineOf(node);
+    for (SimHost old : displaced) {
+      if (old.node() == node && old.isOn(machine)) {
+        return old;
+      }
+    }
+    return newest != null && newest.isOn(machine) ? newest : null;
   }
 
   long wallMillis(int node) {
@@ -268,12 +341,17 @@ public final class SimWorld {
   void crashed(SimHost host, Throwable cause) {
     if (host.isAlive() && cause instanceof SimDisk.PowerCut) {
       // A future has caught it on its way to runOn.
-      powerLoss(host.node());
+      powerLoss(host);
     } else if (host.isAlive()) {
-      kill(host.node());
+      kill(host);
       // Not called in place, where the crashing code could catch the test's failure.
       agenda.addFirst(() -> onCrash.accept(host.node(), cause));
     }
+  }
+
+  private void powerLoss(SimHost host) {
+    kill(host);
+    host.disk().powerLoss(random);
   }
 
   private SimHost simHost(int node) {
@@ -294,10 +372,10 @@ public final class SimWorld {
     try {
       task.run();
     } catch (SimDisk.PowerCut _) {
-      powerLoss(host.node());
+      powerLoss(host);
     } catch (RuntimeException | Error failure) {
       if (host.isAlive()) {
-        kill(host.node());
+        kill(host);
         onCrash.accept(host.node(), failure);
       }
     }

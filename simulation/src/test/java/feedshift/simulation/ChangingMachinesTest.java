@@ -44,7 +44,7 @@ class ChangingMachinesTest {
           rebalanceWithout(trial, rows[0], rows[1], rows[2]);
           assertThat(settledHolders(trial)).isEqualTo(names(trial, rows[3], rows[4], rows[5]));
           trial.world.runFor(Duration.ofSeconds(1));
-          assertThat(trial.world.disk(rows[0]).files()).containsExactly("label");
+          assertThat(trial.world.disk(rows[0]).files()).containsExactly("label", "roster");
 
           rebalanceWithout(trial);
           assertThat(settledHolders(trial)).isEqualTo(names(trial, rows));

@@ -41,6 +41,7 @@ final class Cluster {
   final Shape shape;
   final Layout layout;
   final Diary diary;
+  final MachineFiles files;
 
   /** Used only if the cluster file names an archive. */
   final SimObjectStore archive = new SimObjectStore();
@@ -75,6 +76,7 @@ final class Cluster {
     layout = new Layout(config);
     clusterFile = layout;
     this.diary = diary;
+    files = new MachineFiles(world, diary, config);
     LogTap.listen(diary::log);
     readiness = new BooleanSupplier[layout.config().nodes().size()];
     world.setMachine(shape.cores(), shape.heapBytes());
@@ -341,7 +343,7 @@ final class Cluster {
         });
     Roles roles;
     try {
-      roles = Roles.start(host, clusterFile, _ -> archive.connect(host));
+      roles = Roles.start(host, clusterFile, files.fenceFor(host), _ -> archive.connect(host));
     } catch (ForeignData refusal) {
       diary.note(name(node) + " refuses to start: " + refusal.getMessage());
       readiness[node] = () -> false;

@@ -1,5 +1,6 @@
 package feedshift.simulation;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
@@ -44,7 +45,9 @@ final class Nemesis {
     DAMAGE,
     FOREIGN_FOLDER,
     HUNG_DISK,
-    STARVE
+    STARVE,
+    /** A node gets a new machine. The old one returns, and some nodes get the old file again. */
+    REPLACE
   }
 
   private static final long UNLIMITED = 1L << 40;
@@ -117,6 +120,7 @@ final class Nemesis {
     cluster.resetDelays();
     mendArchive();
     stalls.forEach(Runnable::run);
+    cluster.files.copy(cluster.files.newest(), cluster.all());
     List.copyOf(refusing).forEach(this::empty);
     for (int node : cluster.all()) {
       world.disk(node).setCapacity(UNLIMITED);
@@ -148,6 +152,7 @@ final class Nemesis {
           case CLOCK_JUMP -> jumpClock(node);
           case EMPTY_DISK -> replaceDisk(node, SimDisk::wipe);
           case OLD_DISK -> restoreOldDisk(local);
+          case REPLACE -> replaceMachine(node);
           case FOREIGN_FOLDER -> giveForeignFolder(node);
           case FULL_DISK -> fillDisks(sometimesAll(local, node));
           case HUNG_DISK -> stall(Stall.HUNG_DISKS, sometimesAll(local, node));
@@ -242,6 +247,30 @@ final class Nemesis {
     String what = takeDown(world::kill, node);
     how.accept(world.disk(node));
     return what;
+  }
+
+  private String replaceMachine(int node) {
+    if (!world.isUp(node) || refusing.contains(node) || !dataLoss.allowsNewDisk(node)) {
+      return "";
+    }
+    ClusterConfig stale = cluster.files.newest();
+    SimWorld.OldMachine old = cluster.files.replace(node, random.nextBoolean());
+    cluster.files.copy(cluster.files.newest(), cluster.all());
+    cluster.start(node);
+    stalls.add(old::resume);
+    undoLater(old::resume);
+    later(
+        random.nextInt(2000),
+        () -> {
+          if (cluster.isReady(node)) {
+            int[] others =
+                Arrays.stream(some(cluster.all())).filter(other -> other != node).toArray();
+            cluster.diary.note("an older file for " + names(others));
+            cluster.files.copy(stale, others);
+            undoLater(() -> cluster.files.copy(cluster.files.newest(), others));
+          }
+        });
+    return names(node);
   }
 
   private String restoreOldDisk(int[] nodes) {

@@ -1,0 +1,146 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig;
+import feedshift.core.Dc;
+import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld.OldMachine;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A machine that was replaced comes back, and finds nodes that have the cluster file of its time.
+ */
+class ReplacedMachineTest {
+  private static final long HEAP = 256 << 10;
+  private static final String POST = Scenario.OF_AUTHOR + "/posts/1";
+
+  /** How the old file gets to a node. */
+  enum Slip {
+    WHILE_IT_RUNS,
+    AT_A_RESTART,
+    WITH_AN_EMPTY_DISK
+  }
+
+  /** The old machine and one peer would be a majority, and the new machine and the other too. */
+  @ParameterizedTest
+  @CsvSource({
+    "WHILE_IT_RUNS,false",
+    "WHILE_IT_RUNS,true",
+    "AT_A_RESTART,false",
+    "AT_A_RESTART,true",
+    "WITH_AN_EMPTY_DISK,false",
+    "WITH_AN_EMPTY_DISK,true"
+  })
+  void anOlderFileGivesAGroupNoSecondMajority(Slip slip, boolean byHand) {
+    Scenario.play(
+        1,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int[] logs = s.east(Role.LOG);
+          int misled = logs[1];
+          ClusterConfig stale = cluster.files.newest();
+          s.clients.excusing(() -> {
+            OldMachine old = cluster.files.replace(logs[0], byHand);
+            cluster.files.copy(cluster.files.newest(), cluster.all());
+            cluster.start(logs[0]);
+            cluster.awaitReady(Duration.ofSeconds(20));
+
+            s.world.partition(new int[] {misled}, new int[] {logs[0], logs[2]});
+            s.app.save(EAST, likes(s, 0));
+            s.world.heal();
+            if (slip != Slip.WHILE_IT_RUNS) {
+              cluster.kill(misled);
+            }
+            if (slip == Slip.WITH_AN_EMPTY_DISK) {
+              s.world.disk(misled).wipe();
+            }
+            cluster.files.copy(stale, misled);
+            cluster.start(misled);
+            old.resume();
+            s.runMillis(3000);
+            assertThat(old.isUp()).as("the old machine runs").isFalse();
+            assertThat(cluster.isReady(misled)).isEqualTo(slip == Slip.WHILE_IT_RUNS);
+
+            s.app.save(EAST, likes(s, 10));
+            cluster.files.copy(cluster.files.newest(), misled);
+          });
+          s.inBothOnceFresh(dc -> assertThat(s.app.counter(dc, POST, "likes")).isEqualTo(20));
+        });
+  }
+
+  /** Its last writes never left it, as when it comes back while the link is still cut. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedDataCenterStopsAndItsLastWritesAreRecovered(boolean byHand) {
+    Scenario.play(
+        2,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int[] west = cluster.nodes(WEST);
+          TreeMap<Integer, OldMachine> old = new TreeMap<>();
+          s.clients.awaitSettled();
+          s.clients.losing(
+              WEST,
+              () -> {
+                cluster.cutLink();
+                s.app.save(WEST, likes(s, 0));
+                Arrays.stream(west)
+                    .forEach(node -> old.put(node, cluster.files.replace(node, byHand)));
+              },
+              () -> {
+                s.world.heal();
+                cluster.files.copy(cluster.files.newest(), cluster.all());
+                cluster.start(west);
+                s.runMillis(1000);
+                cluster.refill(WEST);
+              });
+          assertThat(s.app.counter(WEST, POST, "likes")).isZero();
+
+          old.values().forEach(OldMachine::resume);
+          s.runMillis(1500);
+          for (Role role : List.of(Role.GATEWAY, Role.LOG, Role.CONTROL)) {
+            assertThat(
+                    Arrays.stream(cluster.nodes(WEST, role)).filter(node -> old.get(node).isUp()))
+                .as("old %s nodes that run", role)
+                .isEmpty();
+          }
+
+          s.clients.setRate(0);
+          for (int node : cluster.nodes(WEST, Role.LOG)) {
+            s.clients.excusing(() -> handOverLogs(cluster, old.get(node).disk(), node));
+          }
+          s.runMillis(3000);
+          for (Dc dc : Dc.values()) {
+            assertThat(s.app.counter(dc, POST, "likes")).isEqualTo(10);
+          }
+        });
+  }
+
+  /** The runbook's step. */
+  private static void handOverLogs(Cluster cluster, SimDisk oldDisk, int node) {
+    StoredCluster files = new StoredCluster(new TreeMap<>());
+    files.copyFrom("old", oldDisk);
+    Folders folders = new Folders(files);
+    cluster.kill(node);
+    for (String log : folders.within("old", "log-\\d+")) {
+      folders.put("old/" + log, cluster, node, "before-refill-old-" + log);
+    }
+    cluster.start(node);
+  }
+
+  private static List<String> likes(Scenario s, int first) {
+    return App.each(first, 10, n -> s.app.like(Scenario.CROWD + n, 1, Scenario.AUTHOR, 1));
+  }
+}

@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -67,12 +69,19 @@ final class Certificates {
             config.tls(), authority(gateways, clusterFile).issueForGateways(httpsHosts(config)));
   }
 
-  static boolean hasEnded(@Nullable Tls tls) {
-    return tls != null
-        && Pem.certificate(tls.certificate()).getNotAfter().toInstant().isBefore(Instant.now());
+  /** Why a gateway could not start with its certificate for apps. */
+  static Optional<String> troubleOf(Node node, ClusterConfig config) {
+    return Optional.ofNullable(config.gatewayTls())
+        .filter(tls ->
+            node.servesHttps()
+                && Pem.certificate(tls.certificate())
+                    .getNotAfter()
+                    .toInstant()
+                    .isBefore(Instant.now()))
+        .map(tls -> "the certificate for apps has ended; " + Authority.howToRenew(tls));
   }
 
-  /** Makes this process accept the gateways' authority, and no other. */
+  /** Makes this process accept the gateways' authorities, and no other. */
   static void trust(@Nullable String authority) {
     if (authority == null) {
       return;
@@ -80,7 +89,9 @@ final class Certificates {
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
-      anchors.setCertificateEntry("cluster", Pem.certificate(authority));
+      for (X509Certificate root : Pem.certificates(authority)) {
+        anchors.setCertificateEntry("root-" + anchors.size(), root);
+      }
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(anchors);

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** Hands a running node each new version of its cluster file. A bad version changes nothing. */
 final class ClusterWatch {
+  static final String REFUSED_GAUGE = "feedshift_node_cluster_file_refused";
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterWatch.class);
 
   /** A refused file may become usable as it is, once its certificate's start has come. */
@@ -26,7 +28,7 @@ final class ClusterWatch {
   private final Path file;
   private final RealHost host;
   private final Fence fence;
-  private ClusterConfig followed;
+  private volatile ClusterConfig followed;
   private byte[] seen = new byte[0];
   private Deadline nextTry = Deadline.after(Duration.ZERO);
   private volatile String lastTrouble = "";
@@ -41,9 +43,14 @@ final class ClusterWatch {
           "{} has the tokens themselves; feedshift tokens hash leaves only their hashes", file);
     }
     GaugeWithCallback.builder()
-        .name("feedshift_node_cluster_file_refused")
+        .name(REFUSED_GAUGE)
         .help("1 while the node cannot read or follow its cluster file, and keeps an earlier one")
         .callback(out -> out.call(lastTrouble.isEmpty() ? 0 : 1))
+        .register(host.metrics());
+    GaugeWithCallback.builder()
+        .name("feedshift_node_cluster_file_generation")
+        .help("The generation of the cluster file that the node follows")
+        .callback(out -> out.call((double) this.followed.generation()))
         .register(host.metrics());
   }
 
@@ -73,6 +80,7 @@ final class ClusterWatch {
   private void follow(ClusterConfig next) {
     fence.check(next);
     if (!next.equals(followed)) {
+      host.checkFits(next);
       host.follow(next);
       fence.follow(next);
       followed = next;

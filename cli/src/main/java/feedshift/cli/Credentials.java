@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Tokens;
 import feedshift.core.PrivateFiles;
+import feedshift.core.Token;
 import feedshift.runtime.NewerFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,6 +84,37 @@ record Credentials(
 
   void writeBeside(Path clusterFile) {
     PrivateFiles.replace(file(clusterFile), JSON.writeValueAsString(this) + "\n");
+  }
+
+  /**
+   * Keeps a rotation's tokens apart until the cluster file has them, since only the old ones work.
+   */
+  void writeDraft(Path clusterFile) {
+    writeBeside(draftOf(clusterFile));
+  }
+
+  /**
+   * Puts a draft in place if the cluster file has its tokens, also after an interrupted rotation.
+   */
+  static void adoptDraft(ClusterConfig config, Path clusterFile) {
+    Path draft = file(draftOf(clusterFile));
+    if (!Files.exists(draft)) {
+      return;
+    }
+    Credentials drafted = readBeside(draftOf(clusterFile));
+    if (Token.acceptedBy(config)
+        .contains(Token.of(Token.ADMIN, Token.Scope.ADMIN, drafted.adminToken))) {
+      drafted.writeBeside(clusterFile);
+      try {
+        Files.deleteIfExists(draft);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot delete " + draft, e);
+      }
+    }
+  }
+
+  private static Path draftOf(Path clusterFile) {
+    return Path.of(clusterFile + ".next");
   }
 
   /** The current one first. */

@@ -34,7 +34,8 @@ final class DeployCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description = "Replace FILE, and with it the id, secrets and layout of its cluster.")
+      description =
+          "Replace FILE and the two files beside it, and with them the id, secrets and layout of its cluster.")
   boolean force;
 
   @Option(
@@ -46,8 +47,10 @@ final class DeployCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.exists(out) && !force) {
-      throw Failure.usage(out + " exists, and a cluster may depend on it; --force replaces it");
+    for (Path file : List.of(out, Credentials.file(out), Certificates.keyFile(out))) {
+      if (Files.exists(file) && !force) {
+        throw Failure.usage(file + " exists, and a cluster may depend on it; --force replaces it");
+      }
     }
     planner.https = Objects.requireNonNullElse(planner.https, !noTls);
     List<String> lines =

@@ -10,13 +10,17 @@ import feedshift.core.Role;
 import feedshift.host.ToolClient;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,9 +33,6 @@ final class Inventory implements AutoCloseable {
    *
    * @param pid its process, or 0 if it is silent or still starting
    * @param stale it follows another version of the cluster file
-   * @param copies the shards that it should hold, or -1 if its data center gave no status
-   * @param live those of them that keep up
-   * @param serving those of them that only it can serve
    * @param trouble why it gave no answer, or empty
    */
   record Entry(
@@ -39,18 +40,16 @@ final class Inventory implements AutoCloseable {
       Probe.Health health,
       long pid,
       boolean stale,
-      int copies,
-      int live,
-      int serving,
+      NodeCopies copies,
       String release,
       String trouble) {
     /** A store node that holds nothing may be stopped for good. */
     boolean isNeeded() {
-      return copies != 0 || !List.of(Role.LIST, Role.ROW).containsAll(node.roles());
+      return copies.held() != 0 || !List.of(Role.LIST, Role.ROW).containsAll(node.roles());
     }
 
     boolean isSound() {
-      return health == Probe.Health.READY && live == copies;
+      return health == Probe.Health.READY && copies.behind() == 0;
     }
   }
 
@@ -58,6 +57,7 @@ final class Inventory implements AutoCloseable {
   private final List<String> tokens;
   private final long digest;
   private final ToolClient client;
+  private final Map<Dc, Failure> statusFailures = new EnumMap<>(Dc.class);
 
   Inventory(Target target) {
     config = target.read();
@@ -71,11 +71,18 @@ final class Inventory implements AutoCloseable {
 
   /** In the file's order. The nodes are asked all at once. */
   List<Entry> take(Dc dc) throws InterruptedException {
-    JsonNode shards = shards(dc);
+    JsonNode status = status(dc);
+    return atOnce(
+        config.nodes().stream().filter(node -> node.dc() == dc).toList(),
+        node ->
+            ask(node, status == null ? NodeCopies.UNKNOWN : NodeCopies.of(config, node, status)));
+  }
+
+  /** So that a frozen node delays no other. */
+  static <T, R> List<R> atOnce(List<T> items, Function<T, R> question) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      return config.nodes().stream()
-          .filter(node -> node.dc() == dc)
-          .map(node -> CompletableFuture.supplyAsync(() -> ask(node, shards), threads))
+      return items.stream()
+          .map(item -> CompletableFuture.supplyAsync(() -> question.apply(item), threads))
           .toList()
           .stream()
           .map(CompletableFuture::join)
@@ -83,9 +90,34 @@ final class Inventory implements AutoCloseable {
     }
   }
 
+  /** Why the last {@link #take} of a data center got no status from its gateways. */
+  Optional<Failure> whyNoStatus(Dc dc) {
+    return Optional.ofNullable(statusFailures.get(dc));
+  }
+
+  /** Whether a node runs on an earlier file than its machine has. Every release has this gauge. */
+  boolean refusesFile(Node node) {
+    try {
+      return client
+          .call(config.nodes().indexOf(node), NodeApi.METRICS, Method.NONE, TIMEOUT)
+          .text()
+          .lines()
+          .anyMatch(line -> line.startsWith(ClusterWatch.REFUSED_GAUGE + " 1"));
+    } catch (Refused silent) {
+      return false;
+    }
+  }
+
+  /** Why a node that was stopped would not start again. */
+  Optional<String> whyNoStart(Node node) {
+    return refusesFile(node)
+        ? Optional.of("it refuses the cluster file on its machine, and its log says why")
+        : Certificates.troubleOf(node, config);
+  }
+
   /** One node, without its copies. */
   Entry ask(Node node) {
-    return ask(node, null);
+    return ask(node, NodeCopies.UNKNOWN);
   }
 
   void stop(Node node) {
@@ -96,19 +128,8 @@ final class Inventory implements AutoCloseable {
     }
   }
 
-  private Entry ask(Node node, @Nullable JsonNode shards) {
+  private Entry ask(Node node, NodeCopies copies) {
     int number = config.nodes().indexOf(node);
-    int copies = count(shards, "holders", node, _ -> true);
-    int live = count(shards, "live", node, _ -> true);
-    int serving =
-        node.roles().contains(Role.LIST)
-            ? count(
-                shards,
-                "holders",
-                node,
-                shard ->
-                    shard.path("serving").asString().equals("list") && !hasStandIn(shard, node))
-            : 0;
     try {
       NodeApi.Info info = client.call(number, NodeApi.INFO, Method.NONE, TIMEOUT);
       boolean stale =
@@ -119,72 +140,40 @@ final class Inventory implements AutoCloseable {
           info.pid(),
           stale,
           copies,
-          live,
-          serving,
           info.release(),
           "");
     } catch (Refused e) {
       return new Entry(
-          node,
-          Probe.Health.of(e),
-          0,
-          false,
-          copies,
-          live,
-          serving,
-          "?",
-          String.valueOf(e.getMessage()));
+          node, Probe.Health.of(e), 0, false, copies, "?", String.valueOf(e.getMessage()));
     }
   }
 
-  /** Whether another list node has a live copy, as it can have of a content shard. */
-  private boolean hasStandIn(JsonNode shard, Node node) {
-    List<String> live = shard.path("live").valueStream().map(JsonNode::asString).toList();
-    return config.nodes().stream()
-        .anyMatch(other ->
-            !other.equals(node)
-                && other.roles().contains(Role.LIST)
-                && live.contains(other.name()));
-  }
-
-  private static int count(
-      @Nullable JsonNode shards, String field, Node node, Predicate<JsonNode> test) {
-    return shards == null
-        ? -1
-        : (int)
-            shards
-                .valueStream()
-                .filter(test)
-                .filter(shard ->
-                    shard
-                        .path(field)
-                        .valueStream()
-                        .anyMatch(name -> name.asString().equals(node.name())))
-                .count();
-  }
-
   /** The previous token is tried too, for gateways that have yet to get a rotation. */
-  private @Nullable JsonNode shards(Dc dc) throws InterruptedException {
+  private @Nullable JsonNode status(Dc dc) throws InterruptedException {
+    statusFailures.remove(dc);
     for (String token : tokens) {
-      JsonNode shards = shards(dc, token);
-      if (shards != null) {
-        return shards;
+      try {
+        JsonNode status =
+            new Gateways(Gateways.urls(config, dc), token, TIMEOUT, Duration.ZERO)
+                .get("/v1/admin/migration", Inventory::freshStatus);
+        statusFailures.remove(dc);
+        return status;
+      } catch (Failure e) {
+        statusFailures.putIfAbsent(dc, e);
       }
     }
     return null;
   }
 
-  private @Nullable JsonNode shards(Dc dc, String token) throws InterruptedException {
-    try {
-      JsonNode status =
-          new Gateways(Gateways.urls(config, dc), token, TIMEOUT, Duration.ZERO)
-              .get("/v1/admin/migration", Gateways.Answer::json);
-      return status.path("age_ms").asLong(Long.MAX_VALUE) < TIMEOUT.toMillis()
-          ? status.get("shards")
-          : null;
-    } catch (Failure e) {
-      return null;
+  private static JsonNode freshStatus(Gateways.Answer answer) throws IOException {
+    if (answer.status() != 200) {
+      throw answer.refusal();
     }
+    JsonNode status = answer.json();
+    if (status.path("age_ms").asLong(Long.MAX_VALUE) >= TIMEOUT.toMillis()) {
+      throw new IOException("it has not heard from control lately");
+    }
+    return status;
   }
 
   @Override

@@ -26,6 +26,9 @@ final class NodeChanges {
 
   static ClusterConfig add(ClusterConfig config, Machine machine) {
     List<Role> roles = machine.roles().isEmpty() ? List.of(Role.ROW) : machine.roles();
+    if (!List.of(Role.ROW, Role.GATEWAY).containsAll(roles)) {
+      throw Failure.usage("only row nodes and gateways can be added, unlike " + machine.name());
+    }
     Node model =
         config.nodes().stream()
             .filter(node -> node.roles().contains(roles.getFirst()))
@@ -79,7 +82,7 @@ final class NodeChanges {
     return config.withDrained(List.copyOf(all));
   }
 
-  /** Its own former ports count as taken, so that its address always changes. */
+  /** A node keeps its ports if they are free. On its own host they count as taken. */
   private static Node placed(ClusterConfig config, Node node, String host) {
     Set<Integer> taken = new HashSet<>();
     config.nodes().stream()
@@ -90,14 +93,17 @@ final class NodeChanges {
             taken.add(URI.create(other.url()).getPort());
           }
         });
-    int port = firstFree(config.nodes().stream().mapToInt(Node::port).min().orElseThrow(), taken);
+    int lowest = config.nodes().stream().mapToInt(Node::port).min().orElseThrow();
+    int port = firstFree(node.port() == 0 ? lowest : node.port(), taken);
     URI model =
-        config.nodes().stream()
-            .map(Node::url)
-            .filter(Objects::nonNull)
-            .map(URI::create)
-            .min(Comparator.comparingInt(URI::getPort))
-            .orElseThrow();
+        node.url() != null
+            ? URI.create(node.url())
+            : config.nodes().stream()
+                .map(Node::url)
+                .filter(Objects::nonNull)
+                .map(URI::create)
+                .min(Comparator.comparingInt(URI::getPort))
+                .orElseThrow();
     taken.add(port);
     String url =
         node.roles().contains(Role.GATEWAY)

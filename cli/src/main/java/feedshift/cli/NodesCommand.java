@@ -55,7 +55,13 @@ final class NodesCommand {
                 List.of("node", "dc", "roles", "address", "release", "state", "live/copies", "")));
     try (Inventory inventory = new Inventory(scope.target)) {
       for (Dc dc : scope.dcs()) {
-        inventory.take(dc).forEach(entry -> rows.add(describe(config, entry)));
+        List<Entry> entries = inventory.take(dc);
+        rows.addAll(Inventory.atOnce(entries, entry -> describe(config, inventory, entry)));
+        inventory
+            .whyNoStatus(dc)
+            .ifPresent(why ->
+                System.err.println(
+                    "The copies in the " + dc + " are not known: " + why.getMessage()));
       }
     }
     String format =
@@ -162,6 +168,12 @@ final class NodesCommand {
             : names.stream()
                 .map(name -> config.nodes().get(Target.nodeNumber(config, name)))
                 .toList();
+    for (Node node : names == null ? List.<Node>of() : named) {
+      if (!scope.dcs().contains(node.dc())) {
+        throw Failure.usage(
+            node.name() + " is in the " + node.dc() + ", and not in the " + scope.dc);
+      }
+    }
     Credentials _ = scope.target.credentials(); // it must see the copies catch up
     RollingRestart.Starter starter =
         LocalPlan.isLocal(config)
@@ -250,19 +262,28 @@ final class NodesCommand {
     System.out.printf(
         "%s now has %s at %s, with its data in %s.%n",
         target.file(), name, DeployPlanner.address(node.host(), node.port()), node.dataDir());
+    if (node.url() != null) {
+      System.out.println(
+          "Its URL is now "
+              + node.url()
+              + ". Put that in the apps' lists of gateways, in load balancers and in client files.");
+    }
     Target.printHowToSpread(config);
     System.out.println(
         "Then start it, without --new-cluster: feedshift node --config FILE --name " + name);
   }
 
-  private static List<String> describe(ClusterConfig config, Entry entry) {
+  private static List<String> describe(ClusterConfig config, Inventory inventory, Entry entry) {
     Node node = entry.node();
     List<String> notes = new ArrayList<>();
     if (config.drained().contains(node.name())) {
-      notes.add(entry.copies() == 0 ? "drained" : "draining");
+      notes.add(entry.copies().isEmptied() ? "drained" : "draining");
     }
     if (node.holds() != null) {
       notes.add("holds " + node.holds());
+    }
+    if (entry.pid() != 0 && inventory.refusesFile(node)) {
+      notes.add("refuses the cluster file on its machine; its log says why");
     }
     if (entry.stale()) {
       notes.add("has another cluster file");
@@ -272,9 +293,7 @@ final class NodesCommand {
     } else if (entry.health() == Probe.Health.SILENT && entry.isNeeded()) {
       notes.add(Gateways.printable(entry.trouble()));
     }
-    if (node.servesHttps() && Certificates.hasEnded(config.gatewayTls())) {
-      notes.add("the certificate for apps has ended; run feedshift tls renew");
-    }
+    Certificates.troubleOf(node, config).ifPresent(notes::add);
     boolean stores = node.roles().contains(Role.LIST) || node.roles().contains(Role.ROW);
     return List.of(
         node.name(),
@@ -283,7 +302,7 @@ final class NodesCommand {
         DeployPlanner.address(node.host(), node.port()),
         Gateways.printable(entry.release()),
         entry.health().name().toLowerCase(Locale.ROOT),
-        !stores ? "" : entry.copies() < 0 ? "?" : entry.live() + "/" + entry.copies(),
+        !stores ? "" : entry.copies().toString(),
         String.join(", ", notes));
   }
 

@@ -45,7 +45,8 @@ final class RollingRestart {
       List<Entry> left =
           old.stream()
               .filter(entry ->
-                  !nodes.contains(entry.node()) || (entry.serving() != 0 && !withServingLists))
+                  !nodes.contains(entry.node())
+                      || (entry.copies().serving() != 0 && !withServingLists))
               .toList();
       if (nodes.stream().anyMatch(node -> node.dc() == dc && isControl(node))) {
         requireNone(
@@ -61,10 +62,10 @@ final class RollingRestart {
         requireNone(
             oldListNodes(node.dc()), "Install this release on their machines, and run this again");
       }
-      if (before.serving() > 0 && !withServingLists) {
+      if (before.copies().serving() > 0 && !withServingLists) {
         System.out.printf(
             "%s is skipped: it has the only copy of %d shards, whose reads would fail. --with-list restarts it anyway.%n",
-            node.name(), before.serving());
+            node.name(), before.copies().serving());
       } else if (before.health() == Probe.Health.SILENT) {
         System.out.println(node.name() + " is skipped: it is stopped and holds nothing.");
       } else {
@@ -103,6 +104,12 @@ final class RollingRestart {
   }
 
   private void restart(Node node, long pid) throws IOException, InterruptedException {
+    inventory
+        .whyNoStart(node)
+        .ifPresent(why -> {
+          throw Failure.failed(
+              node.name() + " is left running, since it might not start again: " + why);
+        });
     long start = System.nanoTime();
     inventory.stop(node);
     if (!Deadline.after(STOP_WAIT).await(() -> inventory.ask(node).pid() != pid)) {
@@ -114,17 +121,30 @@ final class RollingRestart {
         Locale.ROOT, "%s is back after %.1f s.%n", node.name(), (System.nanoTime() - start) / 1e9);
   }
 
-  private Entry awaitSound(Node node, boolean mustRun) throws InterruptedException {
+  /** Before its stop, the node itself only has to answer: the restart may be what mends it. */
+  static boolean holdsUp(Entry entry, Node restarted, boolean isBack) {
+    if (!entry.node().equals(restarted)) {
+      return entry.isNeeded() && !entry.isSound();
+    }
+    return isBack ? !entry.isSound() : entry.isNeeded() && entry.pid() == 0;
+  }
+
+  private Entry awaitSound(Node node, boolean isBack) throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
     try (ProgressLine progress = new ProgressLine()) {
       while (true) {
         List<Entry> entries = inventory.take(node.dc());
+        Failure noStatus = inventory.whyNoStatus(node.dc()).orElse(null);
+        if (noStatus != null && noStatus.exitCode() != Failure.UNREACHABLE) {
+          throw Failure.failed("stopped at " + node.name() + ", since " + noStatus.getMessage());
+        }
         List<String> behind =
-            entries.stream()
-                .filter(entry ->
-                    (entry.isNeeded() || (mustRun && entry.node().equals(node)))
-                        && (!entry.isSound() || entry.copies() < 0))
-                .map(entry -> entry.node().name())
+            Stream.concat(
+                    entries.stream()
+                        .filter(entry -> holdsUp(entry, node, isBack))
+                        .map(entry -> entry.node().name()),
+                    Stream.ofNullable(noStatus)
+                        .map(why -> "the gateways' status (" + why.getMessage() + ")"))
                 .toList();
         if (behind.isEmpty()) {
           return entries.stream()
@@ -136,7 +156,7 @@ final class RollingRestart {
           throw Failure.failed(
               "stopped at "
                   + node.name()
-                  + ", since these nodes are down or behind: "
+                  + ", since these are down or behind: "
                   + String.join(", ", behind));
         }
         progress.show("waiting for " + String.join(", ", behind));

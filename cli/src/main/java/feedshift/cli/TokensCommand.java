@@ -49,8 +49,12 @@ final class TokensCommand {
     if (FIRST_PAIR.contains(name) || PREVIOUS_PAIR.contains(name)) {
       throw Failure.usage("the name " + name + " is kept for the tokens that rotate changes");
     }
-    if (clientFile != null && Files.exists(clientFile)) {
-      throw Failure.usage(clientFile + " exists");
+    if (clientFile != null) {
+      for (Path file : List.of(clientFile, Credentials.file(clientFile))) {
+        if (Files.exists(file)) {
+          throw Failure.usage(file + " exists");
+        }
+      }
     }
     String text = Secrets.next();
     Token token = Token.of(name, scope, text);
@@ -92,6 +96,7 @@ final class TokensCommand {
     Path file = target.file();
     ClusterConfig rotated =
         target.edit(config -> {
+          Credentials.adoptDraft(config, file);
           if (Token.acceptedBy(config).stream().anyMatch(isNamed(PREVIOUS_PAIR))) {
             throw Failure.usage(
                 "apps may still use the tokens before the last rotation; run tokens retire first");
@@ -103,10 +108,11 @@ final class TokensCommand {
               Files.exists(Credentials.file(file))
                   ? Credentials.of(config, file).adminToken()
                   : null;
-          new Credentials(fresh, previous).writeBeside(file);
+          new Credentials(fresh, previous).writeDraft(file);
           return config.withTokenHashes(
               plus(Token.of(fresh, ""), hashes(config).stream().map(TokensCommand::aged).toList()));
         });
+    Credentials.adoptDraft(rotated, file);
     System.out.println(
         "New tokens are in "
             + (rotated.adminToken().isEmpty() ? Credentials.file(file) : file)
@@ -116,6 +122,7 @@ final class TokensCommand {
 
   @Command(description = "Stops accepting the tokens before the last rotation.")
   void retire(@Mixin Target target) throws IOException {
+    Credentials.adoptDraft(target.read(), target.file());
     ClusterConfig retired =
         target.edit(config ->
             config
@@ -133,7 +140,14 @@ final class TokensCommand {
       throw Failure.usage("a local cluster keeps its tokens in its file");
     }
     Path file = target.file();
-    ClusterConfig hashed = target.edit(config -> moveOut(config, file));
+    ClusterConfig hashed =
+        target.edit(config -> {
+          if (Files.exists(Credentials.file(file))
+              && !Credentials.readBeside(file).equals(Credentials.of(config, file))) {
+            throw Failure.usage(Credentials.file(file) + " has other tokens; move it away first");
+          }
+          return moveOut(config, file);
+        });
     System.out.println("The tokens are in " + Credentials.file(file) + ". Keep it off the nodes.");
     Target.printHowToSpread(hashed);
   }

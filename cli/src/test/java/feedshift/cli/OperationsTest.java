@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateParsingException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -212,6 +213,74 @@ class OperationsTest {
         "needs at least 3", "nodes", "drain", layout.nameOf(layout.nodes(Dc.EAST, Role.ROW)[0]));
     assertRefused("only row nodes", "nodes", "drain", layout.nameOf(layout.listNode(Dc.EAST, 0)));
     assertRefused("no node is named", "nodes", "drain", "nobody");
+  }
+
+  @Test
+  void noCommandReplacesAKeyOrTokensUnasked() throws IOException {
+    deploy();
+    Path moved = Files.move(file, dir.resolve("moved.json"));
+    assertThat(
+            execute(
+                Stream.of(
+                    "tokens",
+                    "add",
+                    "x",
+                    "--scope=read",
+                    "--config=" + moved,
+                    "--client-file=" + file)))
+        .isEqualTo(Failure.USAGE);
+    for (Path kept : List.of(Credentials.file(file), Certificates.keyFile(file))) {
+      String before = Files.readString(kept);
+      assertThat(execute(Stream.of("deploy", dir.resolve("hosts").toString(), "--out=" + file)))
+          .isEqualTo(Failure.USAGE);
+      assertThat(errors.toString()).contains(kept + " exists");
+      assertThat(kept).hasContent(before);
+      Files.delete(kept);
+    }
+  }
+
+  @Test
+  void anInterruptedRotationLosesNoToken() throws IOException {
+    deploy();
+    Credentials first = credentials();
+    // The cluster file cannot be written, since its generation can rise no further.
+    ClusterFile.write(file, read().withGeneration(Integer.MAX_VALUE));
+    assertRefused("generation", "tokens", "rotate");
+    assertThat(credentials()).isEqualTo(first);
+
+    ClusterFile.write(file, read().withGeneration(1));
+    assertThat(run("tokens", "rotate")).isZero();
+    Credentials second = credentials();
+    second.writeDraft(file);
+    first.writeBeside(file);
+    assertThat(run("tokens", "retire")).isZero();
+    assertThat(credentials()).isEqualTo(second);
+  }
+
+  @Test
+  void aReplacedGatewayKeepsItsPorts() {
+    deploy();
+    ClusterConfig config = read();
+    int number = new Layout(config).nodes(Dc.EAST, Role.GATEWAY)[0];
+    Node gateway = config.nodes().get(number);
+    List<Node> nodes = new ArrayList<>(config.nodes());
+    nodes.set(number, gateway.withAddress(gateway.host(), 7405, 0, "https://old:8405"));
+
+    Node moved =
+        NodeChanges.move(config.withNodes(nodes), gateway.name(), "new").nodes().get(number);
+    assertThat(moved.url()).isEqualTo("https://new:8405");
+    assertThat(moved.port()).isEqualTo(7405);
+    assertThat(moved.incarnation()).isOne();
+  }
+
+  @Test
+  void slipsInANodesCommandAreNamed() {
+    deploy();
+    assertRefused("only row nodes and gateways", "nodes", "add", "h1", "east", "1", "hub");
+    assertRefused("without a port", "nodes", "add", "r9", "east", "1", "host=192.0.2.9:7400");
+    assertRefused(
+        "is in the east", "nodes", "restart", read().nodes().getFirst().name(), "--dc=west");
+    assertThat(run("nodes", "add", "r9", "east", "1", "host=2001:db8::9")).isZero();
   }
 
   private void deploy(String... flags) {

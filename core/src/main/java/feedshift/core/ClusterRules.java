@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** What makes a cluster file usable. Fields that the file left out arrive here as null or 0. */
 final class ClusterRules {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+  /** An IPv6 address has at least two colons, and none after a bracket. */
+  private static final Pattern NOT_A_HOST = Pattern.compile(".*[\\s/].*|[^:]*:[^:]*|.*]:.*");
+
   private static final Pattern TOKEN = Pattern.compile("[!-~]+");
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
   private static final int MAX_TOKEN_NAME = 64;
@@ -175,6 +179,9 @@ final class ClusterRules {
         !(node.roles().contains(Role.LIST) && node.roles().contains(Role.ROW)),
         prefix + "list and row cannot share a process");
     require(node.host() != null && !node.host().isBlank(), prefix + "host is missing");
+    require(
+        !NOT_A_HOST.matcher(node.host()).matches(),
+        prefix + "host must be a name or an IP address, without a port, unlike " + node.host());
     require(node.dataDir() != null && !node.dataDir().isBlank(), prefix + "data_dir is missing");
     inRange(prefix + "port", node.port(), 1, MAX_PORT);
     inRange(prefix + "relay_port", node.relayPort(), 0, MAX_PORT);

@@ -68,6 +68,13 @@ public final class Authority {
     return Pem.certificate(tls.certificate()).getIssuerX500Principal().equals(NAME);
   }
 
+  /** What to do about a certificate that has ended. */
+  public static String howToRenew(Tls tls) {
+    return isOwn(tls)
+        ? "run feedshift tls renew"
+        : "put a new one from its issuer in the cluster file";
+  }
+
   public String certificate() {
     return certificate;
   }

@@ -33,7 +33,8 @@ record CertificateCheck(String field, Tls tls) {
     Instant start = own.getNotBefore().toInstant();
     Instant end = own.getNotAfter().toInstant();
     Instant now = Instant.now();
-    require(!now.isAfter(end), "the certificate ended at " + end + "; run feedshift tls renew");
+    require(
+        !now.isAfter(end), "the certificate ended at " + end + "; " + Authority.howToRenew(tls));
     require(!now.isBefore(start), "the certificate starts only at " + start + "; check the clock");
     require(hasKeyOf(own), "the key does not belong to the certificate");
     require(

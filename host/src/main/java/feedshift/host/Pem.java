@@ -44,7 +44,7 @@ public final class Pem {
   }
 
   /** Every certificate in the text, which must have at least one. */
-  static List<X509Certificate> certificates(String text) {
+  public static List<X509Certificate> certificates(String text) {
     try {
       List<X509Certificate> all =
           CertificateFactory.getInstance("X.509").generateCertificates(stream(text)).stream()

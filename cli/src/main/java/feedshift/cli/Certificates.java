@@ -87,20 +87,24 @@ final class Certificates {
       return;
     }
     try {
-      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-      anchors.load(null, null);
-      for (X509Certificate root : Pem.certificates(authority)) {
-        anchors.setCertificateEntry("root-" + anchors.size(), root);
-      }
       TrustManagerFactory trust =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(anchors);
+      trust.init(anchors(authority));
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       HttpsURLConnection.setDefaultSSLSocketFactory(context.getSocketFactory());
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  static KeyStore anchors(String authority) throws GeneralSecurityException, IOException {
+    KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+    anchors.load(null, null);
+    for (X509Certificate root : Pem.certificates(authority)) {
+      anchors.setCertificateEntry("root-" + anchors.size(), root);
+    }
+    return anchors;
   }
 
   private static Authority authority(Tls issued, Path clusterFile) {

@@ -24,7 +24,7 @@ enum Plant {
   /** A store's position is saved one step after its data. */
   POSITION_APART_FROM_DATA("feedshift.store.Step"),
   /** A restarted replica trusts its disk, even an empty one, and votes at once. */
-  WIPED_REPLICA_VOTES("feedshift.consensus.Replica");
+  WIPED_REPLICA_VOTES("feedshift.consensus.(Replica|Rejoin)");
 
   private static final ClassDesc BUGS = ClassDesc.of(PlantedBugs.class.getName());
 
@@ -52,6 +52,9 @@ enum Plant {
             if (element instanceof FieldInstruction field
                 && field.opcode() == Opcode.GETFIELD
                 && field.name().equalsString("remembersPromises")) {
+              code.pop().iconst_1();
+            } else if (element instanceof InvokeInstruction call
+                && call.name().equalsString("hasMetPeers")) {
               code.pop().iconst_1();
             } else {
               code.with(element);
@@ -115,7 +118,7 @@ enum Plant {
     protected Class<?> findClass(String name) throws ClassNotFoundException {
       try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
         byte[] bytes = in.readAllBytes();
-        if (name.equals(plant.className)) {
+        if (name.matches(plant.className)) {
           ClassFile files =
               ClassFile.of(
                   ClassFile.ClassHierarchyResolverOption.of(

@@ -160,6 +160,11 @@ final class Deployment implements AutoCloseable {
     return JsonMapper.shared().readTree(Path.of(path() + ".tokens")).path(field).asString();
   }
 
+  /** The name of the node behind {@link #gateway}. */
+  String firstGateway() {
+    return file().findParent("url").path("name").asString();
+  }
+
   /** The first gateway, with the token that the file now has. */
   Gateway gateway() {
     return new Gateway(https, URI.create(file().findValue("url").asString()), Map.of())

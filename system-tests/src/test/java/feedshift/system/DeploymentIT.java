@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The steps of docs/deploying.md and the runbook, on a cluster with TLS. */
 @Order(SharedCluster.LAST)
@@ -40,6 +41,7 @@ class DeploymentIT {
       String oldToken = cluster.token("app_token");
       rotateSecrets(cluster);
       useNamedTokens(cluster, dir.resolve("backup.json"));
+      leaveANodeThatCannotStartRunning(cluster);
       moveShardsToANewNode(cluster);
       replaceANodeWhileAnotherRestarts(cluster);
       cluster.command("migrate", "rollback", "--wait").succeeded();
@@ -71,14 +73,33 @@ class DeploymentIT {
                 .hasMessageContaining("no gateway's certificate is trusted"));
   }
 
-  private void rotateSecrets(Deployment cluster) {
+  private static void leaveANodeThatCannotStartRunning(Deployment cluster) throws IOException {
+    int heapMb = cluster.file().at("/nodes/0/heap_mb").asInt();
+    cluster.editFile(file -> ((ObjectNode) file.at("/nodes/0")).put("heap_mb", 16 << 20));
+    eventually(() ->
+        assertThat(cluster.command("nodes", "list").succeeded().out())
+            .containsPattern("east1 .* refuses the cluster file"));
+    cluster.command("nodes", "restart", "east1", "--with-list").failed(1, "is left running");
+    cluster.editFile(file -> ((ObjectNode) file.at("/nodes/0")).put("heap_mb", heapMb));
+  }
+
+  private void rotateSecrets(Deployment cluster) throws IOException {
     Gateway withOldToken = cluster.gateway();
     cluster.command("tls", "renew").succeeded();
     cluster.command("tokens", "rotate").succeeded();
     eventually(() -> cluster.gateway().get("/v1/users/1/feed").ok());
     town.writeAndCheck(withOldToken);
+    ObjectNode older = (ObjectNode) cluster.file();
     cluster.command("tokens", "retire").succeeded();
     eventually(() -> withOldToken.get("/v1/users/1/feed").problem(401));
+
+    ObjectNode newest = (ObjectNode) cluster.file();
+    cluster.editFile(file -> file.removeAll().setAll(older));
+    cluster.kill(cluster.firstGateway());
+    cluster.start(cluster.firstGateway());
+    cluster.awaitReady();
+    withOldToken.get("/v1/users/1/feed").problem(401);
+    cluster.editFile(file -> file.removeAll().setAll(newest));
   }
 
   private static void useNamedTokens(Deployment cluster, Path backup) {

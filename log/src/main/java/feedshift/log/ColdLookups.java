@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.log.IdentityIndex.Found;
+import feedshift.log.identity.OldIdentities.Prefetch;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import feedshift.runtime.archive.Archive;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * archive.
  */
 final class ColdLookups {
-  /** A gateway waits longer. A lookup goes on, and leaves its pages cached for the next attempt. */
+  /** A gateway waits longer. What has been read by then is kept for the next attempt. */
   private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(4);
 
   private static final Duration QUEUE_RETRY = Duration.ofMillis(100);
@@ -38,22 +40,23 @@ final class ColdLookups {
   /** These have their own limit, so that a slow archive leaves room for the others. */
   private long bytesAtArchive;
 
+  /** When a lookup that was still wanted last finished a turn at the archive. */
+  private long lastTurnNanos;
+
   ColdLookups(Partition partition, Loop loop, IndexKeeper indexKeeper, Runnable onFound) {
     this.partition = partition;
     this.loop = loop;
     this.indexKeeper = indexKeeper;
     this.onFound = onFound;
     maxBytes = Math.clamp(partition.heapShare(16), 1 << 20, 16 << 20);
+    lastTurnNanos = partition.host().nanoTime() - ARCHIVE_PATIENCE.toNanos();
   }
 
   /** Starts the lookup for an append, which {@link #takeDone} gives back later, or refuses it. */
   void start(Inbox.Request request) {
     // Imports get half the room, so that they cannot crowd out ordinary posts.
     if (heldBytes > (request.isBulk() ? maxBytes / 2 : maxBytes)) {
-      request
-          .answer()
-          .completeExceptionally(
-              new Refused(Refused.Reason.OVERLOADED, "too many writes wait for old identities"));
+      slowDown(request);
       return;
     }
     heldBytes += request.weight();
@@ -82,49 +85,98 @@ final class ColdLookups {
     Archive archive = partition.archive();
     if (archive == null || !(failure instanceof Archived)) {
       request.answer().completeExceptionally(failure);
-    } else if (!request.mayWait() || bytesAtArchive > maxBytes) {
+    } else if (!request.mayWait()) {
       refuse(request);
+    } else if (bytesAtArchive > (request.isBulk() ? maxBytes / 2 : maxBytes)) {
+      turnAway(request, archiveWorks());
     } else {
-      askArchive(request, archive);
+      new AtArchive(request, archive).takeTurn();
     }
   }
 
-  private void askArchive(Inbox.Request request, Archive archive) {
-    bytesAtArchive += request.weight();
-    underWay.add(request);
-    lookUpInArchive(request, archive, loop.schedule(ARCHIVE_PATIENCE, () -> giveUp(request)));
+  /** A lookup that waits for the archive. It goes to the back of the queue after each turn. */
+  private final class AtArchive {
+    private final Inbox.Request request;
+    private final Archive archive;
+    private final IdentityIndex index = indexKeeper.index();
+    private final Prefetch prefetch;
+    private final Loop.Timer timer;
+
+    AtArchive(Inbox.Request request, Archive archive) {
+      this.request = request;
+      this.archive = archive;
+      prefetch = index.prefetchOld(request.events());
+      bytesAtArchive += request.weight();
+      underWay.add(request);
+      timer = loop.schedule(ARCHIVE_PATIENCE, () -> giveUp(archiveWorks()));
+    }
+
+    void takeTurn() {
+      if (!underWay.contains(request)) {
+        leave();
+        return;
+      }
+      loop.offload(
+          archive.threads(),
+          () ->
+              prefetch.takeTurn()
+                  ? Optional.of(index.lookUpOld(request.events(), true))
+                  : Optional.<Found>empty(),
+          found -> {
+            if (underWay.contains(request)) {
+              lastTurnNanos = partition.host().nanoTime();
+            }
+            found.ifPresentOrElse(this::finish, this::takeTurn);
+          },
+          failure -> {
+            if (failure instanceof Archived) {
+              // The archive's queue was full. It is far shorter than a burst of small appends.
+              loop.schedule(QUEUE_RETRY, this::takeTurn);
+            } else {
+              leave();
+              giveUp(false);
+            }
+          });
+    }
+
+    private void finish(Found found) {
+      leave();
+      if (underWay.remove(request)) {
+        heldBytes += request.weight();
+        done.add(new Pending(request, found));
+        onFound.run();
+      }
+    }
+
+    private void leave() {
+      timer.cancel();
+      bytesAtArchive -= request.weight();
+    }
+
+    private void giveUp(boolean archiveWorks) {
+      if (underWay.remove(request)) {
+        turnAway(request, archiveWorks);
+      }
+    }
   }
 
-  private void lookUpInArchive(Inbox.Request request, Archive archive, Loop.Timer timer) {
-    IdentityIndex index = indexKeeper.index();
-    loop.offload(
-        archive.threads(),
-        () -> index.lookUpOld(request.events(), true),
-        found -> {
-          timer.cancel();
-          bytesAtArchive -= request.weight();
-          if (underWay.remove(request)) {
-            heldBytes += request.weight();
-            done.add(new Pending(request, found));
-            onFound.run();
-          }
-        },
-        failure -> {
-          if (failure instanceof Archived && underWay.contains(request)) {
-            // The archive's queue was full. It is far shorter than a burst of small appends.
-            loop.schedule(QUEUE_RETRY, () -> lookUpInArchive(request, archive, timer));
-          } else {
-            timer.cancel();
-            bytesAtArchive -= request.weight();
-            giveUp(request);
-          }
-        });
+  private boolean archiveWorks() {
+    return partition.host().nanoTime() - lastTurnNanos < ARCHIVE_PATIENCE.toNanos();
   }
 
-  private void giveUp(Inbox.Request request) {
-    if (underWay.remove(request)) {
+  private static void turnAway(Inbox.Request request, boolean archiveWorks) {
+    if (archiveWorks) {
+      slowDown(request);
+    } else {
       refuse(request);
     }
+  }
+
+  private static void slowDown(Inbox.Request request) {
+    request
+        .answer()
+        .completeExceptionally(
+            new Refused(Refused.Reason.OVERLOADED, "too many writes wait for old identities"));
   }
 
   private static void refuse(Inbox.Request request) {

@@ -448,7 +448,14 @@ final class IdentityIndex {
     return lookUpOld(events, checksPosts, () -> true);
   }
 
-  /** The same for mirrored events. It passes over the archive if their home knew all of that. */
+  OldIdentities.Prefetch prefetchOld(SizedEvents events) {
+    return old.new Prefetch(events.bytes());
+  }
+
+  /**
+   * As {@link #lookUpOld}, for mirrored events. It passes over the archive if their home knew all
+   * of that.
+   */
   Found lookUpMirrored(SizedEvents events, MirrorApi.Verdicts verdicts) {
     Found found = lookUpOld(events, false, () -> verdicts.seen() < archivedEnd);
     EventView event = new EventView();

@@ -144,6 +144,29 @@ class ArchivedLogTest {
   }
 
   @Test
+  void aLargeRequestOfScatteredOldEventsTakesShortTurnsAndGoesOnWhenItIsSentAgain() {
+    fill();
+    world.runFor(Duration.ofSeconds(30));
+    cluster.archive.takeMostReadsInATask();
+    cluster.archive.setDelay(Duration.ofMillis(500));
+    int leader = cluster.leader(EAST);
+    List<Event> scattered = IntStream.range(0, 3000).mapToObj(i -> sent.get(10 * i + 1)).toList();
+    List<Outcome> outcomes = List.of();
+    int attempts = 0;
+    while (outcomes.isEmpty() && attempts++ < 20) {
+      try {
+        outcomes = sendAlone(leader, scattered);
+      } catch (Refused refusal) {
+        assertEquals(Refused.Reason.OVERLOADED, refusal.reason());
+      }
+    }
+    assertEquals(Set.of(DUPLICATE), Set.copyOf(outcomes));
+    int reads = cluster.archive.takeMostReadsInATask();
+    assertTrue(reads <= 16, reads + " reads in one task");
+    assertTrue(attempts > 1, "the request is meant to outlast one attempt");
+  }
+
+  @Test
   void aSideThatHasLongWrittenNothingNeedsNoArchiveToBeMirrored() {
     cluster.append(WEST, List.of(event(MANY + 1)));
     fill();

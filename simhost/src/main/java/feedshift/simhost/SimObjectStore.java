@@ -29,6 +29,8 @@ public final class SimObjectStore {
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private State state = State.UP;
   private Duration delay = Duration.ofMillis(2);
+  private int readsInThisTask;
+  private int mostReadsInATask;
 
   public void setState(State state) {
     this.state = state;
@@ -37,6 +39,13 @@ public final class SimObjectStore {
   /** How long each task that uses the store waits before it runs. */
   public void setDelay(Duration delay) {
     this.delay = delay;
+  }
+
+  /** The most reads that one task has made since the last call. Each takes time on a real store. */
+  public int takeMostReadsInATask() {
+    int most = mostReadsInATask;
+    mostReadsInATask = 0;
+    return most;
   }
 
   public List<String> keys() {
@@ -79,6 +88,7 @@ public final class SimObjectStore {
       @Override
       public void read(String key, long position, byte[] into, int offset, int length) {
         requireUp();
+        mostReadsInATask = Math.max(mostReadsInATask, ++readsInThisTask);
         byte[] bytes = objects.get(key);
         if (bytes == null || position + length > bytes.length || state == State.HIDES_OBJECTS) {
           throw new DamagedData(key + " is missing");
@@ -91,7 +101,14 @@ public final class SimObjectStore {
 
       @Override
       public Executor threads() {
-        return task -> loop.execute(() -> loop.schedule(delay, task));
+        return task ->
+            loop.execute(() ->
+                loop.schedule(
+                    delay,
+                    () -> {
+                      readsInThisTask = 0;
+                      task.run();
+                    }));
       }
     };
   }

@@ -196,6 +196,31 @@ class ArchiveScenariosTest {
         });
   }
 
+  @Test
+  void aWriteThatWaitsForTheArchiveFollowsAChangeOfLeader() {
+    play(
+        -2,
+        s -> {
+          s.clients.stop();
+          s.runMillis(1000);
+          s.cluster.archive.setDelay(Duration.ofMillis(200));
+          for (int node : s.east(Role.LOG)) {
+            List<Integer> statuses = new ArrayList<>();
+            // The likes have the time of id 1.
+            Http.Call old = App.write(List.of(s.app.checkin(CROWD - 1 - node, 1, 7777777)));
+            s.cluster.send(s.app.gateway(EAST), old, reply -> statuses.add(reply.status()));
+            s.runMillis(100);
+            assertThat(statuses).isEmpty();
+            s.world.kill(node);
+            s.world.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(10));
+            assertThat(statuses).containsExactly(200);
+            s.cluster.start(node);
+            s.cluster.awaitReady(Duration.ofSeconds(60));
+          }
+          s.cluster.archive.setDelay(Duration.ofMillis(2));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-1, -2, -3, -4})
   void everyPromiseHoldsUnderRandomFaults(long seed) {

@@ -17,6 +17,7 @@ import feedshift.runtime.Pacer;
 import feedshift.runtime.SmallFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archived;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class OldIdentities {
   private static final String LASTING = "lasting";
   private static final String SCRATCH = "sorting";
+  private static final int PAGES_PER_TURN = 8;
 
   /**
    * What has been retired.
@@ -104,6 +106,7 @@ public final class OldIdentities {
   private final Host host;
   private final Disk folder;
   private final @Nullable Remote remote;
+  private final @Nullable ArchivedCells archivedCells;
   private final long memory;
   private final Consumer<DamagedData> onDamage;
   private final SmallFile<Catalog> catalogFile;
@@ -120,6 +123,7 @@ public final class OldIdentities {
       long memory,
       Consumer<DamagedData> onDamage) {
     this.remote = remote;
+    archivedCells = remote == null ? null : new ArchivedCells(remote, memory);
     this.host = host;
     this.folder = folder;
     this.memory = memory;
@@ -176,15 +180,11 @@ public final class OldIdentities {
   public IdentityTable lookUp(
       Contents in, byte[] events, boolean checksPosts, BooleanSupplier needsArchive) {
     IdentityTable found = new IdentityTable(0);
-    List<Wanted> wanted = new ArrayList<>();
     EventView event = new EventView();
     try (Snapshot posts = lasting()) {
       for (ByteReader next = new ByteReader(events); next.hasRemaining(); ) {
         long actor = event.wrapNext(next).actor();
         long id = event.id();
-        if (in.coverage.covers(event.time())) {
-          wanted.add(new Wanted(event.time(), TimeSort.keyOf(actor, id), actor, id));
-        }
         ByteReader cell =
             checksPosts && event.type().isPost() ? posts.get(Tables.IDENTITIES, actor, id) : null;
         while (cell != null && cell.hasRemaining()) {
@@ -192,9 +192,9 @@ public final class OldIdentities {
         }
       }
     }
-    wanted.sort(Comparator.comparingLong(Wanted::time).thenComparingLong(Wanted::key));
+    List<Wanted> wanted = wantedOf(in, events);
     for (TimeFile file : wanted.isEmpty() ? List.<TimeFile>of() : contents.catalog.files()) {
-      List<Wanted> covered = wanted.stream().filter(each -> file.covers(each.time())).toList();
+      List<Wanted> covered = coveredBy(file, wanted);
       if (covered.isEmpty() || (file.isArchived() && !needsArchive.getAsBoolean())) {
         continue;
       }
@@ -202,23 +202,93 @@ public final class OldIdentities {
         lookUpArchived(file, covered, found);
       } else {
         try (DiskFile open = openLocal(file)) {
-          lookUp(file.new Reader(open::read), covered, found);
+          TimeFile.Reader reader = file.new Reader(open::read);
+          covered.forEach(each -> note(each, reader.get(each.time(), each.key()), found));
         }
       }
     }
     return found;
   }
 
+  private static List<Wanted> wantedOf(Contents in, byte[] events) {
+    List<Wanted> wanted = new ArrayList<>();
+    EventView event = new EventView();
+    for (ByteReader next = new ByteReader(events); next.hasRemaining(); ) {
+      long actor = event.wrapNext(next).actor();
+      if (in.coverage.covers(event.time())) {
+        wanted.add(new Wanted(event.time(), TimeSort.keyOf(actor, event.id()), actor, event.id()));
+      }
+    }
+    wanted.sort(Comparator.comparingLong(Wanted::time).thenComparingLong(Wanted::key));
+    return wanted;
+  }
+
+  private static List<Wanted> coveredBy(TimeFile file, List<Wanted> wanted) {
+    return wanted.stream().filter(each -> file.covers(each.time())).toList();
+  }
+
   private void lookUpArchived(TimeFile file, List<Wanted> wanted, IdentityTable found) {
-    Remote at = Objects.requireNonNull(remote);
-    at.archive().requireOwnThread(file.name());
-    Archive.Copy copy =
-        new Archive.Copy(at.folder() + "/" + file.name(), file.bytes(), file.hash());
+    var reader = Objects.requireNonNull(archivedCells).new Reader(file, wanted.size());
     try {
-      lookUp(file.new Reader(at.archive().forLookups(copy)), wanted, found);
+      wanted.forEach(each -> note(each, reader.get(each.time(), each.key()), found));
+    } catch (Archived wrongThread) {
+      throw wrongThread;
     } catch (DamagedData e) {
-      at.archive().reportDamage();
+      Objects.requireNonNull(remote).archive().reportDamage();
       throw new DamagedCopy(e);
+    }
+  }
+
+  /**
+   * Fetches what a lookup of some events needs from the archive, in short turns. So a large request
+   * holds a thread no longer than a small one, and stops when nobody waits for it.
+   */
+  public final class Prefetch {
+    private record Part(ArchivedCells.Reader reader, ArrayDeque<Wanted> left) {}
+
+    private final byte[] events;
+    private @Nullable ArrayDeque<Part> parts;
+
+    public Prefetch(byte[] events) {
+      this.events = events;
+    }
+
+    /** Call on the archive's threads. True once only the lookup itself is left to do. */
+    public boolean takeTurn() {
+      if (parts == null) {
+        parts = plan();
+      }
+      for (int pages = 0; pages < PAGES_PER_TURN && !parts.isEmpty(); ) {
+        Part part = parts.element();
+        int before = part.reader.pagesRead();
+        try {
+          part.reader.get(part.left.element().time(), part.left.element().key());
+        } catch (Archived wrongThread) {
+          throw wrongThread;
+        } catch (DamagedData damage) {
+          return true; // the lookup meets it too, and reports it
+        }
+        pages += part.reader.pagesRead() - before;
+        part.left.remove();
+        if (part.left.isEmpty()) {
+          parts.remove();
+        }
+      }
+      return parts.isEmpty();
+    }
+
+    private ArrayDeque<Part> plan() {
+      Contents in = contents;
+      List<Wanted> wanted = wantedOf(in, events);
+      ArrayDeque<Part> plan = new ArrayDeque<>();
+      for (TimeFile file : in.catalog.files()) {
+        List<Wanted> covered = file.isArchived() ? coveredBy(file, wanted) : List.of();
+        if (!covered.isEmpty()) {
+          var reader = Objects.requireNonNull(archivedCells).new Reader(file, covered.size());
+          plan.add(new Part(reader, new ArrayDeque<>(covered)));
+        }
+      }
+      return plan;
     }
   }
 
@@ -274,17 +344,14 @@ public final class OldIdentities {
     contents = new Contents(next);
   }
 
-  private static void lookUp(TimeFile.Reader file, List<Wanted> wanted, IdentityTable found) {
-    for (Wanted each : wanted) {
-      ByteReader cell = file.get(each.time(), each.key());
-      while (cell != null && cell.hasRemaining()) {
-        found.add(
-            each.actor(),
-            each.id(),
-            cell.getLong(),
-            cell.getSignedVarLong(),
-            each.time() << 1 | cell.getVarLong());
-      }
+  private static void note(Wanted wanted, @Nullable ByteReader cell, IdentityTable found) {
+    while (cell != null && cell.hasRemaining()) {
+      found.add(
+          wanted.actor(),
+          wanted.id(),
+          cell.getLong(),
+          cell.getSignedVarLong(),
+          wanted.time() << 1 | cell.getVarLong());
     }
   }
 

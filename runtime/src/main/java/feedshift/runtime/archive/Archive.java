@@ -162,6 +162,11 @@ public final class Archive {
         System.arraycopy(part(copy, position, length), 0, into, offset, length);
   }
 
+  /** How many calls {@link #forScans} takes for a whole copy. */
+  public long blocksOf(Copy copy) {
+    return Math.ceilDiv(copy.size(), blockBytes);
+  }
+
   /** Reads and caches large blocks. The bytes are not checked. */
   public Source forScans(Copy copy) {
     return (position, into, offset, length) -> {

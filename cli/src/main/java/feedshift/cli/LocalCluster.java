@@ -151,14 +151,6 @@ final class LocalCluster {
     }
   }
 
-  /** Stops the nodes and starts them again, as a supervisor would. */
-  void relaunch(List<Node> nodes) throws IOException {
-    Map<String, ProcessHandle> running = processes.running();
-    running.keySet().retainAll(nodes.stream().map(Node::name).toList());
-    processes.stop(running.values(), STOP_GRACE);
-    launch(nodes);
-  }
-
   private static List<Node> withSameNames(ClusterConfig config, List<Node> nodes) {
     return nodes.stream()
         .map(node -> config.nodes().get(Target.nodeNumber(config, node.name())))

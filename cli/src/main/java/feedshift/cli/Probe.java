@@ -67,26 +67,37 @@ final class Probe implements AutoCloseable {
     return firstAnswer(new Layout(config).nodes(dc, Role.CONTROL), DcApi.STATE, Method.NONE);
   }
 
-  /** Whether some replica of every partition serves. */
+  /** Whether a majority of every partition's replicas serves. */
   boolean hasWholeLog(Dc dc) {
     Layout layout = new Layout(config);
     return IntStream.range(0, layout.partitions())
         .allMatch(partition ->
-            firstAnswer(
-                    layout.logReplicas(dc, partition),
-                    LogApi.SAVED,
-                    new LogApi.SavedQuery(partition))
-                != null);
+            IntStream.of(layout.logReplicas(dc, partition))
+                    .filter(node ->
+                        firstAnswer(
+                                new int[] {node}, LogApi.SAVED, new LogApi.SavedQuery(partition))
+                            != null)
+                    .count()
+                > Layout.RAFT_REPLICAS / 2);
+  }
+
+  /** Whether a log node has a log of this data center that its group keeps out. */
+  boolean hasStrayLog(Dc dc, long lineage) {
+    return IntStream.of(new Layout(config).nodes(dc, Role.LOG))
+        .mapToObj(node ->
+            firstAnswer(new int[] {node}, DcApi.HOLDS_STRAY_LOG, new DcApi.Lineage(lineage)))
+        .anyMatch(verdict -> verdict != null && verdict.isTrue());
+  }
+
+  /** Gives control's leader an operator's word for its data center's disks. */
+  boolean vouch(Dc dc) {
+    return firstAnswer(new Layout(config).nodes(dc, Role.CONTROL), DcApi.VOUCH, Method.NONE)
+        != null;
   }
 
   /** Throws {@link Refused}. */
   <Q, R> R call(Node node, Method<Q, R> method, Q request) {
     return client.call(config.nodes().indexOf(node), method, request, TIMEOUT);
-  }
-
-  /** Asks a node to stop. Its answer may be lost as it goes, so the caller must look later. */
-  void stop(Node node) {
-    firstAnswer(new int[] {config.nodes().indexOf(node)}, NodeApi.STOP, Method.NONE);
   }
 
   <Q, R> @Nullable R firstAnswer(int[] nodes, Method<Q, R> method, Q request) {

@@ -5,13 +5,16 @@ import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
 import feedshift.core.DcState;
+import feedshift.core.NodeApi;
 import feedshift.core.Role;
+import feedshift.host.Release;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,9 @@ final class RefillCommand implements Callable<Integer> {
 
   @Mixin OldLogWatch oldLogs = new OldLogWatch();
 
+  /** When to give up on a source that does not serve, or null while it does. */
+  private @Nullable Deadline sourceDeadline;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = target.read();
@@ -83,7 +89,7 @@ final class RefillCommand implements Callable<Integer> {
       } else {
         requireLost(probe, before, running);
         lineage = DcApi.RefillOrder.draw(new SecureRandom(), source).lineage();
-        restartEmpty(probe, running, lineage, local);
+        restartEmpty(probe, running, lineage);
       }
       report(awaitRefilled(probe, running, lineage));
     }
@@ -145,7 +151,8 @@ final class RefillCommand implements Callable<Integer> {
     if (state != null
         && state.isServing()
         && !isUnderWay(probe, state, running)
-        && !Deadline.after(DISCOVERY_WAIT).await(() -> hasStopped(probe.state(lost)))
+        && !Deadline.after(DISCOVERY_WAIT)
+            .await(() -> hasStopped(probe.state(lost)) || probe.hasStrayLog(lost, state.lineage()))
         && Deadline.after(VERDICT_WAIT).await(() -> probe.hasWholeLog(lost))) {
       throw Failure.failed(
           "the " + lost + " is serving and has its whole log, so it is left alone");
@@ -166,17 +173,22 @@ final class RefillCommand implements Callable<Integer> {
     return state[0];
   }
 
-  private void restartEmpty(
-      Probe probe, List<Node> nodes, long lineage, @Nullable LocalCluster local)
-      throws IOException {
+  /** A node obeys at once, so none gets the order until all have shown that they can take it. */
+  private void restartEmpty(Probe probe, List<Node> nodes, long lineage) {
+    for (Node node : nodes) {
+      String release = ask(probe, node, NodeApi.INFO, Method.NONE).release();
+      if (!release.equals(Release.NAME)) {
+        throw Failure.failed(
+            "%s runs release %s, and this command is of %s: a refill needs them to be the same"
+                .formatted(node.name(), release, Release.NAME));
+      }
+    }
     System.out.printf(
         "Restarting the %d nodes of the %s without their data.%n", nodes.size(), lost);
-    nodes.forEach(node -> ask(probe, node, DcApi.PREPARE_REFILL, new DcApi.RefillOrder(lineage)));
-    if (local != null) {
-      local.relaunch(nodes);
-    } else {
-      nodes.forEach(probe::stop);
-    }
+    var order = new DcApi.RefillOrder(lineage);
+    nodes.stream()
+        .sorted(Comparator.comparing(node -> !hasRaftLog(node)))
+        .forEach(node -> ask(probe, node, DcApi.PREPARE_REFILL, order));
   }
 
   private <Q, R> R ask(Probe probe, Node node, Method<Q, R> method, Q request) {
@@ -212,6 +224,7 @@ final class RefillCommand implements Callable<Integer> {
           throw Failure.failed(state.why());
         } else if (!state.isServing()) {
           progress.show("copying the log from the " + lost.other());
+          watchSource(probe);
         } else if (!waiting.isEmpty()) {
           oldLogs.check(probe, waiting, lost);
           progress.show(
@@ -222,6 +235,24 @@ final class RefillCommand implements Callable<Integer> {
         }
         Thread.sleep(POLL);
       }
+    }
+  }
+
+  /** A source that restarts or stops meanwhile gives nothing, and the lost side is no witness. */
+  private void watchSource(Probe probe) {
+    DcState source = probe.state(lost.other());
+    if (source == null || source.isServing()) {
+      sourceDeadline = null;
+      return;
+    }
+    if (fromStopped && source.phase() == DcState.Phase.FOUNDING) {
+      probe.vouch(lost.other());
+    }
+    if (sourceDeadline == null) {
+      sourceDeadline = Deadline.after(START_WAIT);
+    } else if (sourceDeadline.hasPassed()) {
+      throw Failure.failed(
+          "the refill stands still, and goes on once its source serves: " + source.why());
     }
   }
 

@@ -2,11 +2,11 @@ package feedshift.cli;
 
 import feedshift.consensus.RaftGroups;
 import feedshift.core.DcApi;
-import feedshift.core.DcApi.RefillOrder;
 import feedshift.log.OldLogFolders;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.SmallFile;
 import java.util.List;
@@ -15,12 +15,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's part in a refill of its data center. It notes the order while it runs, and carries it
- * out at its next start, before any role has a file open.
+ * A node's part in a refill of its data center. It notes the order and restarts at once, so that no
+ * order lies in wait for a later start. It carries it out before any role has a file open.
  */
 final class RefillOrders {
   private static final Logger LOG = LoggerFactory.getLogger(RefillOrders.class);
   private static final String ORDER = "refill-order";
+  private static final int VERSION = 2;
+
+  /** Version 1 ends after the lineage. Such an order may be left from a refill that failed. */
+  public record Saved(long lineage, boolean isBinding) {}
 
   private RefillOrders() {}
 
@@ -39,7 +43,9 @@ final class RefillOrders {
         (_, order) ->
             CompletableFuture.supplyAsync(
                 () -> {
-                  file(host.disk()).replaceDurably(order);
+                  file(host.disk()).replaceDurably(new Saved(order.lineage(), true));
+                  Loop loop = host.newLoop("refill");
+                  loop.execute(() -> loop.send(host.node(), DcApi.RESTART, Method.NONE));
                   return Method.NONE;
                 },
                 host.workers()));
@@ -50,8 +56,13 @@ final class RefillOrders {
    * deleted. The order goes last, so a crash midway only repeats the work.
    */
   static void carryOut(Disk disk) {
-    RefillOrder order = file(disk).read();
+    Saved order = file(disk).read();
     if (order == null) {
+      return;
+    }
+    if (!order.isBinding()) {
+      LOG.warn("Dropping the order of a refill that an earlier release did not carry out");
+      disk.delete(ORDER);
       return;
     }
     for (String name : raftOwners(disk)) {
@@ -80,7 +91,7 @@ final class RefillOrders {
         || OldLogFolders.reachedIn(disk.folder(name)) > 0;
   }
 
-  private static SmallFile<RefillOrder> file(Disk disk) {
-    return new SmallFile<>(disk, ORDER, 1, Codec.of(RefillOrder.class));
+  private static SmallFile<Saved> file(Disk disk) {
+    return new SmallFile<>(disk, ORDER, VERSION, Codec.of(Saved.class).paddedWithZeros(1));
   }
 }

@@ -1,5 +1,7 @@
 package feedshift.consensus;
 
+import java.util.List;
+
 /** Tells the listener of each entry once, whether it came through Raft or was copied. */
 final class Delivery {
   private final SegmentLog log;
@@ -63,6 +65,14 @@ final class Delivery {
     truncatedFrom(delivered + 1);
     listener.restore(index, snapshot);
     delivered = index;
+  }
+
+  void cuttingOff(List<byte[]> entries) {
+    listener.cuttingOff(entries);
+  }
+
+  boolean isInDoubt() {
+    return listener.isInDoubt();
   }
 
   long newLineage() {

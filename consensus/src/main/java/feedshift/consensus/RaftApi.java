@@ -68,6 +68,7 @@ final class RaftApi {
    * @param isBlank it has no ballot, so its disk has not been in Raft yet
    * @param mayFound the node is marked as part of a new cluster
    * @param lineage see {@link ReplicatedLog#lineage}
+   * @param isInDoubt see {@link ReplicatedLog.Listener#isInDoubt}
    */
   record Status(
       Standing standing,
@@ -77,9 +78,10 @@ final class RaftApi {
       long committed,
       boolean isBlank,
       boolean mayFound,
-      long lineage) {
+      long lineage,
+      boolean isInDoubt) {
     static final Status OF_EMPTY_DISK =
-        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0);
+        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0, false);
 
     boolean isOfOtherLineageThan(long other) {
       return lineage != other && lineage != 0 && other != 0;

@@ -69,10 +69,11 @@ public final class RaftGroups {
 
   /**
    * Lets this node's groups start from nothing. A group does so only when all its members answer
-   * and none has any data, so a marker that is left over does no harm. On an empty disk, it also
-   * lets a group that has lost two disks go on from the third.
+   * and none has any data, and the mark is spent for a group once the node has joined it. On an
+   * empty disk, it also lets a group that has lost two disks go on from the third.
    */
   public static void markNewCluster(Disk nodeDisk) {
+    JoinedGroups.forgetAll(nodeDisk);
     marker(nodeDisk).replaceDurably(Method.NONE);
   }
 
@@ -81,6 +82,7 @@ public final class RaftGroups {
    * then never copies from a member that still has the log of an earlier one.
    */
   public static void markRefill(Disk nodeDisk, long lineage) {
+    JoinedGroups.forgetAll(nodeDisk);
     refillMarker(nodeDisk).replaceDurably(new RefillMarker(lineage));
   }
 

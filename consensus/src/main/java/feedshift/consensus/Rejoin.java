@@ -9,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class Rejoin {
     boolean isMakingRoom();
 
     void mustWait(String reason);
+
+    /** It must wait, because its log is of another history. */
+    void wentAstray();
 
     void storageFailed(RuntimeException cause);
 
@@ -110,6 +115,9 @@ final class Rejoin {
       int vote = own.term() == state.ballot().term() ? state.ballot().vote() : Ballot.NO_VOTE;
       switch (RejoinPlan.of(new Answer(group.self(), own, false), vote, answers, patient)) {
         case RejoinPlan.Wait(String reason) -> owner.mustWait(reason);
+        case RejoinPlan.Astray() -> owner.wentAstray();
+        case Adopt plan when plan.source().status().last().index() < log.committed() ->
+            owner.wentAstray();
         case Adopt plan -> adopt(plan);
       }
     }
@@ -207,7 +215,47 @@ final class Rejoin {
             COPY_TIMEOUT,
             copied -> copied(plan, agreed, copied),
             refusal ->
-                mustWait("it cannot copy from node " + source + ": " + refusal.getMessage()));
+                copyFromThird(
+                    plan,
+                    agreed,
+                    "it cannot copy from node " + source + ": " + refusal.getMessage()));
+  }
+
+  /** The source may be unable to read an entry. If that is committed, any member's copy will do. */
+  private void copyFromThird(Adopt plan, Position agreed, String otherwise) {
+    Optional<Answer> third =
+        answers.stream()
+            .filter(
+                peer -> peer.node() != plan.source().node() && !peer.conflictsWith(owner.status()))
+            .filter(peer -> peer.status().committed() > agreed.index())
+            .findAny();
+    if (third.isEmpty() || cancelled) {
+      mustWait(otherwise);
+      return;
+    }
+    group
+        .loop()
+        .call(
+            third.get().node(),
+            RaftApi.COPY,
+            new RaftApi.Copy(group.id(), agreed),
+            COPY_TIMEOUT,
+            copied -> {
+              Status source = copied.source();
+              List<Entry> entries =
+                  copied.entries().stream()
+                      .filter(entry -> entry.index() <= source.committed())
+                      .toList();
+              if (entries.isEmpty() || source.isOfOtherLineageThan(state.ballot().lineage())) {
+                mustWait(otherwise);
+              } else if (store(entries, source, false)) {
+                Position reached =
+                    new Position(entries.getLast().term(), entries.getLast().index());
+                log.commitThrough(reached.index());
+                deliverBacklog(() -> copy(plan, reached), owner::storageFailed);
+              }
+            },
+            _ -> mustWait(otherwise));
   }
 
   private void copied(Adopt plan, Position before, Entries copied) {
@@ -225,7 +273,7 @@ final class Rejoin {
         entries.isEmpty()
             ? before
             : new Position(entries.getLast().term(), entries.getLast().index());
-    if (store(entries)) {
+    if (store(entries, source, agreed.equals(source.last()))) {
       log.commitThrough(Math.min(source.committed(), agreed.index()));
       deliverBacklog(
           agreed.equals(source.last()) ? () -> finish(plan) : () -> copy(plan, agreed),
@@ -234,26 +282,74 @@ final class Rejoin {
   }
 
   /** Keeps the entries that match, so that a crash midway loses nothing committed. */
-  private boolean store(List<Entry> entries) {
+  private boolean store(List<Entry> entries, Status source, boolean areLast) {
     ArrayDeque<Entry> missing = new ArrayDeque<>(entries);
-    boolean madeRoom =
-        onDisk(() -> {
-          while (!missing.isEmpty() && missing.getFirst().index() <= log.last().index()) {
-            if (log.termAt(missing.getFirst().index()) == missing.getFirst().term()) {
-              missing.removeFirst();
-            } else {
-              log.truncateFrom(missing.getFirst().index());
-            }
-          }
-        });
-    if (!madeRoom || missing.isEmpty()) {
-      return madeRoom;
+    if (!onDisk(() -> removeHeld(missing))) {
+      return false;
     }
-    delivery.truncatedFrom(missing.getFirst().index());
-    return onDisk(() -> {
-      log.append(List.copyOf(missing));
-      log.sync();
-    });
+    if (missing.isEmpty()) {
+      return !areLast || cutOff(source.last().index() + 1, source);
+    }
+    return cutOff(missing.getFirst().index(), source)
+        && onDisk(() -> {
+          log.append(List.copyOf(missing));
+          log.sync();
+        });
+  }
+
+  /** A group that has gone back uses its terms again, so an equal term proves nothing. */
+  private void removeHeld(ArrayDeque<Entry> entries) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    long through = Math.min(entries.getLast().index(), log.last().index());
+    for (Entry own : log.entries(entries.getFirst().index(), through)) {
+      Entry theirs = entries.getFirst();
+      if (own.term() != theirs.term() || !Arrays.equals(own.bytes(), theirs.bytes())) {
+        return;
+      }
+      entries.removeFirst();
+    }
+  }
+
+  /**
+   * Removes the entries from an index on, or gives up the attempt. A restarted replica cannot tell
+   * a deposed leader's last entries from acknowledged ones that both its peers have lost. So it
+   * waits while the group may have gone back, and otherwise has the listener keep them.
+   */
+  private boolean cutOff(long from, Status source) {
+    if (from > log.last().index()) {
+      return true;
+    }
+
+    List<byte[]> lost = new ArrayList<>();
+    boolean isRestarted = owner.status().standing() == RaftApi.Standing.RESTARTED;
+    if (isRestarted
+        && !onDisk(() ->
+            log.entries(from, log.last().index()).stream()
+                .filter(entry -> !entry.internal())
+                .forEach(entry -> lost.add(entry.bytes())))) {
+      return false;
+    }
+    // The others have gone on without this replica only if they have committed something here.
+    boolean hasGoneOn = source.committed() >= Math.min(from, source.last().index());
+    if (!lost.isEmpty() && source.isInDoubt() && hasGoneOn) {
+      mustWait(
+          "it has entries that the other members lack, and they may be on old disks: put back their newest ones, if they exist");
+      return false;
+    }
+
+    boolean isCut =
+        onDisk(() -> {
+          if (!lost.isEmpty()) {
+            delivery.cuttingOff(lost);
+          }
+          log.truncateFrom(from);
+        });
+    if (isCut) {
+      delivery.truncatedFrom(from);
+    }
+    return isCut;
   }
 
   private void finish(Adopt plan) {
@@ -275,6 +371,7 @@ final class Rejoin {
           markerTerm[0] = log.termAt(markerIndex);
           tail.addAll(log.entries(markerIndex + 1, log.last().index()));
           state.ballot().replaceDurably(term, term == plan.term() ? plan.vote() : Ballot.NO_VOTE);
+          JoinedGroups.note(group);
         });
     if (saved) {
       tail.forEach(delivery::appended);
@@ -318,8 +415,8 @@ final class Rejoin {
   }
 
   /**
-   * Whether the work was done. The listener's failures must stop the node, so only its restore is
-   * called here.
+   * Whether the work was done. The listener's failures must stop the node, so only those of its
+   * methods that may throw are called here.
    */
   private boolean onDisk(Runnable work) {
     if (cancelled) {

@@ -13,6 +13,9 @@ sealed interface RejoinPlan {
   /** The replica must stay out, and ask again. */
   record Wait(String reason) implements RejoinPlan {}
 
+  /** The same, because its log is of another history. Only an operator knows which is right. */
+  record Astray() implements RejoinPlan {}
+
   /**
    * The replica may enter with this term and vote, once its log has reached the source's.
    *
@@ -49,14 +52,12 @@ sealed interface RejoinPlan {
     Answer second = withoutForeignLog(peers.getLast(), own, peers.getFirst());
     if ((first.conflictsWith(own) && second.conflictsWith(own))
         || isUnaccountedFor(own, first.status(), second.status())) {
-      return new Wait(
-          "its log is of another history than the other members': stop the node, and give it its own data folder or an empty one");
+      return new Astray();
     }
     if (first.conflictsWith(own)
         || second.conflictsWith(own)
         || first.status().isOfOtherLineageThan(second.status().lineage())) {
-      return new Wait(
-          "the members' logs are of different histories: give the node with the foreign one an empty data folder");
+      return new Wait("the members' logs are of different histories: see the log of the odd one");
     }
     return amongRelated(self, ownVote, List.of(first, second), patient);
   }

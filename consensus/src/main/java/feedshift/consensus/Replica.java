@@ -40,6 +40,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   private @Nullable Rejoin rejoin;
   private volatile @Nullable RaftMembership membership;
   private volatile boolean current;
+  private volatile boolean isAstray;
   private boolean remembersPromises;
   private int attempts;
   private long complainAt;
@@ -54,7 +55,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
       long deliveredIndex,
       Listener listener) {
     this.group = group;
-    this.mayFound = mayFound;
+    this.mayFound = mayFound && !JoinedGroups.has(group);
     log = new SegmentLog(folder, segmentBytes, retention, this::reportDamage);
     takesSnapshots = retention instanceof Retention.Snapshots;
     if (takesSnapshots && deliveredIndex > log.firstIndex()) {
@@ -107,6 +108,16 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   @Override
   public long lineage() {
     return state.ballot().lineage();
+  }
+
+  @Override
+  public boolean isAstray() {
+    return isAstray;
+  }
+
+  @Override
+  public long fingerprint(long index) {
+    return Fingerprint.of(log, index).value();
   }
 
   @Override
@@ -203,7 +214,8 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         log.committed(),
         state.ballot().term() == 0,
         mayFound,
-        lineage());
+        lineage(),
+        state.delivery().isInDoubt());
   }
 
   RaftApi.Surveyed serveSurvey(RaftApi.Survey survey) {
@@ -270,6 +282,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     RaftMembership inRaft = new RaftMembership(state, marker, tail, groupHasLeader, this);
     rejoin = null;
     attempts = 0;
+    isAstray = false;
     remembersPromises = true;
     membership = inRaft;
     current = true;
@@ -280,6 +293,14 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   public void mustWait(String reason) {
     complain(reason);
     rejoinAfter(SURVEY_PERIOD);
+  }
+
+  @Override
+  public void wentAstray() {
+    isAstray = true;
+    mustWait(
+        "its log is of another history than the other members'. If they are on old disks, put back their newest ones."
+            + " If it may hold saved events that they lack, run feedshift refill. If it is not this node's, stop the node, and give it its own data folder or an empty one");
   }
 
   @Override

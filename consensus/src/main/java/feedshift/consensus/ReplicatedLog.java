@@ -1,6 +1,7 @@
 package feedshift.consensus;
 
 import feedshift.runtime.archive.Archived;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +25,21 @@ public interface ReplicatedLog {
 
     /** The entries from this index on were not committed, and are gone. */
     default void truncatedFrom(long index) {}
+
+    /**
+     * A restarted replica is about to cut off these entries, which its group lacks. They may have
+     * been acknowledged, if the other two members have gone back to old disks. It may throw {@link
+     * java.io.UncheckedIOException}, and they then stay.
+     */
+    default void cuttingOff(List<byte[]> entries) {}
+
+    /**
+     * Whether the group may have lost acknowledged entries, as far as its user can tell. While it
+     * may, a restarted member stays out rather than give up entries for this replica's.
+     */
+    default boolean isInDoubt() {
+      return false;
+    }
 
     /** Another member is rejoining, and may have come back with an old disk. */
     default void peerRejoins() {}
@@ -78,6 +94,14 @@ public interface ReplicatedLog {
    * It is 0 while unknown, and never once the replica has been current. Safe on any thread.
    */
   long lineage();
+
+  /**
+   * Whether it stays out because its log is of another history than its peers'. Safe on any thread.
+   */
+  boolean isAstray();
+
+  /** A digest of the log up to a committed entry, or 0 if that is deleted or cannot be read. */
+  long fingerprint(long index);
 
   /** The node thought to lead, or {@link Refused#NO_LEADER}. Safe on any thread. */
   int leader();

@@ -137,6 +137,9 @@ public final class ControlRole {
         });
     onLoop(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state()));
     onLoop(
+        DcApi.HAS_POINT,
+        (_, point, answer) -> answer.complete(new DcApi.Verdict(leadingWarden().has(point))));
+    onLoop(
         DcApi.VOUCH,
         (_, _, answer) -> {
           leadingWarden().vouch();
@@ -286,6 +289,11 @@ public final class ControlRole {
       }
       Decision decision = Decision.decode(entry);
       ledger.apply(decision);
+      if (Rewind.isMadeBy(decision)) {
+        // The visible cut names lost events, and the log would stop the data center again.
+        register.raise(ledger.newest());
+        warden().rewound(index);
+      }
       if (leader != null) {
         leader.committed(decision);
       }
@@ -310,6 +318,11 @@ public final class ControlRole {
     public void leading(boolean leading) {
       warden().leading(leading);
       leadIfAllowed();
+    }
+
+    @Override
+    public boolean isInDoubt() {
+      return warden().isInDoubt();
     }
 
     @Override

@@ -5,10 +5,13 @@ import feedshift.control.flow.FlowControl;
 import feedshift.core.ControlApi;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.DcState;
 import feedshift.core.Layout;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Picks the positions of the next cut from the partitions' reports and the other side's cuts. */
 final class CutPlanner {
@@ -31,6 +34,12 @@ final class CutPlanner {
   private long admittedAt;
   private long homeEvents;
 
+  /** The partitions that have yet to save again what a refill found in their old logs. */
+  private final BitSet carrying = new BitSet();
+
+  /** The home positions to which cuts keep until then. */
+  private final HomeCut firstHome;
+
   CutPlanner(Layout layout, Dc dc, Cut newest, FlowControl flow, long now) {
     this.flow = flow;
     this.layout = layout;
@@ -39,10 +48,30 @@ final class CutPlanner {
     admitted = HomeCut.of(reported, layout, dc.other());
     this.now = now;
     admittedAt = now;
-    homeEvents = HomeCut.of(reported, layout, dc).events();
+    firstHome = HomeCut.of(reported, layout, dc);
+    homeEvents = firstHome.events();
+  }
+
+  /**
+   * The partitions get their events back one by one, in another order than readers had seen. So the
+   * first cut that has any of them waits until it can have all.
+   */
+  void awaitCarryOver(@Nullable Origin origin) {
+    if (origin == null) {
+      return;
+    }
+    for (DcState.Refill refill : origin.refills().reversed()) {
+      if (refill.dc() == dc) {
+        carrying.set(0, layout.partitions(), new HomeCut(refill.kept()).holds(firstHome));
+        return;
+      }
+    }
   }
 
   void report(ControlApi.LogReport report) {
+    if (!report.isCarrying()) {
+      carrying.clear(report.partition());
+    }
     flow.heardMirrored(report.partition(), report.mirrored());
     for (Dc home : Dc.values()) {
       int stream = layout.stream(home, report.partition());
@@ -106,7 +135,8 @@ final class CutPlanner {
   long[] next(long now, long lagMillis) {
     this.now = now;
     long homeBefore = homeEvents;
-    homeEvents = HomeCut.of(reported, layout, dc).events();
+    HomeCut home = carrying.isEmpty() ? HomeCut.of(reported, layout, dc) : firstHome;
+    homeEvents = home.events();
     flow.step(now, lagMillis, waitedMillis(), homeEvents - homeBefore);
     while (!waiting.isEmpty()
         && hasArrived(waiting.getFirst().cut())
@@ -114,7 +144,8 @@ final class CutPlanner {
       admitted = waiting.removeFirst().cut();
       admittedAt = now;
     }
-    long[] positions = reported.clone();
+    long[] positions = new long[layout.streams()];
+    System.arraycopy(home.positions(), 0, positions, layout.stream(dc, 0), layout.partitions());
     System.arraycopy(
         admitted.positions(), 0, positions, layout.stream(dc.other(), 0), layout.partitions());
     return positions;

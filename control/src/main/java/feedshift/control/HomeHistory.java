@@ -15,6 +15,8 @@ final class HomeHistory {
   private int addedSinceThinning;
 
   void add(HomeCut cut) {
+    // There are later ones only if control has given up events that the log has lost.
+    byEvents.tailMap(cut.events(), false).clear();
     if (byEvents.putIfAbsent(cut.events(), cut) == null && ++addedSinceThinning == STEPS) {
       addedSinceThinning = 0;
       thin();

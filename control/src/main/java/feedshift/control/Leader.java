@@ -95,6 +95,7 @@ final class Leader {
   }
 
   void begin() {
+    controller.planner().awaitCarryOver(ledger.origin());
     remoteCuts.poll();
     publisher.publish();
     loop.execute(this::decide);

@@ -18,6 +18,14 @@ final class Pairing {
   }
 
   /**
+   * Whether the other's silence about a loss shows that there is none. One that is new, foreign or
+   * being refilled has seen nothing of this side.
+   */
+  static boolean isWitness(Origin own, Origin theirs) {
+    return arePaired(own, theirs) && theirs.phase() == Phase.SERVING;
+  }
+
+  /**
    * The next origin, or the same object if nothing changes.
    *
    * @param isConfirmed whether the two have been paired at some time since this replica started

@@ -77,7 +77,9 @@ final class Refilling {
         return null;
       }
       positions[stream] = other.positions()[stream];
-      positions[layout.stream(dc, partition)] = home[partition];
+      // What the survivor had mirrored but not shown may lack events that were shown before it.
+      int own = layout.stream(dc, partition);
+      positions[own] = Math.min(home[partition], other.positions()[own]);
     }
     Cut newest = ledger.newest(); // not the first if an earlier leader got this far
     long version = ledger.version() + 1;

@@ -12,6 +12,7 @@ import feedshift.core.DcApi.LogState;
 import feedshift.core.DcApi.Loss;
 import feedshift.core.DcState;
 import feedshift.core.DcState.Phase;
+import feedshift.core.DcState.Refill;
 import feedshift.core.Layout;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -19,6 +20,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,13 @@ final class Warden {
   private boolean isConfirmed;
   private boolean isTurnedAway;
   private Refilling refilling;
+  private Rewind rewind;
+
+  /** The last point of the log that this leader has given. */
+  private DcState.Point point = new DcState.Point(0, 0, 0);
+
+  /** The entry that last took the cuts back, or 0. */
+  private long rewoundAt;
 
   /** {@code onChange} runs whenever {@link #mayMakeCuts} may have changed. */
   Warden(Host host, Layout layout, Loop loop, ReplicatedLog log, Ledger ledger, Runnable onChange) {
@@ -76,6 +85,7 @@ final class Warden {
     complainAt = now() + QUIET_MILLIS;
     isChecked = others.length == 0;
     refilling = new Refilling(layout, dc);
+    rewind = new Rewind(layout, dc);
   }
 
   void start() {
@@ -109,6 +119,14 @@ final class Warden {
     return isConfirmed || (origin != null && origin.phase() == Phase.SERVING && origin.peer() == 0);
   }
 
+  /** Whether the ledger may have gone back in time, or is known to. */
+  boolean isInDoubt() {
+    Origin origin = ledger.origin();
+    return origin != null
+        && origin.phase() == Phase.SERVING
+        && (origin.halt() != null || !isChecked);
+  }
+
   boolean leads() {
     return leads;
   }
@@ -129,6 +147,8 @@ final class Warden {
     leadsSince = now();
     isRecording = false;
     refilling = new Refilling(layout, dc);
+    rewind = new Rewind(layout, dc);
+    point = new DcState.Point(loop.random().nextLong(), 0, 0);
     if (leading && ledger.origin() == null) {
       record(new Origin(1, log.lineage(), firstPhase(), 0, List.of(), null));
     }
@@ -145,7 +165,14 @@ final class Warden {
   /** The ledger has taken a new origin. */
   void committed() {
     isRecording = false;
+    rewind = new Rewind(layout, dc);
     onChange.run();
+  }
+
+  /** The ledger has taken its cuts back, so every node that has seen them must restart. */
+  void rewound(long index) {
+    rewoundAt = index;
+    point = new DcState.Point(loop.random().nextLong(), 0, 0);
   }
 
   void tick() {
@@ -180,7 +207,25 @@ final class Warden {
         why(origin),
         origin.peer(),
         isLinked(),
-        origin.refills());
+        origin.refills(),
+        point());
+  }
+
+  private DcState.Point point() {
+    long index = log.committedIndex();
+    if (index != point.index()) {
+      point = new DcState.Point(point.leadership(), index, log.fingerprint(index));
+    }
+    return point;
+  }
+
+  /** Call on the leader. An entry that has been deleted is taken to match. */
+  boolean has(DcState.Point earlier) {
+    if (earlier.index() > log.committedIndex() || earlier.index() < rewoundAt) {
+      return false;
+    }
+    long own = log.fingerprint(earlier.index());
+    return own == 0 || earlier.fingerprint() == 0 || own == earlier.fingerprint();
   }
 
   private Phase phase(Origin origin) {
@@ -208,6 +253,7 @@ final class Warden {
     if (!leads || isRecording || origin == null || state.peerLineage() != origin.peer()) {
       return;
     }
+    rewind.heard(state);
     Loss loss = state.loss();
     Halt halt = origin.halt();
     if (origin.phase() == Phase.REFILLING) {
@@ -265,12 +311,36 @@ final class Warden {
         next = refilling.heard(own, other, now());
       }
       if (next.version() != own.version()) {
-        record(next);
-      } else {
+        change(own, next, other.origin());
+      } else if (Pairing.isWitness(own, other.origin())) {
         vouch();
       }
     }
     isConfirmed |= Pairing.arePaired(own, other.origin());
+  }
+
+  /** The source of a refill first gives up whatever its cuts name and its log lacks. */
+  private void change(Origin own, Origin next, Origin theirs) {
+    Decision back = null;
+    if (own.isHaltedBy(Cause.SHORT) && next.halt() == null && theirs.phase() == Phase.REFILLING) {
+      Refill lost = rewind.left();
+      if (lost == null) {
+        return;
+      }
+      back = rewind.toLog(ledger);
+      // Its own lost offsets are used again too, which its sessions must learn of.
+      next = next.with(Stream.concat(next.refills().stream(), Stream.of(lost)).toList());
+    } else if (own.phase() == Phase.SERVING && next.refills().size() == own.refills().size() + 1) {
+      back = rewind.toKept(next.refills().getLast(), ledger);
+    }
+
+    if (back == null) {
+      record(next);
+      return;
+    }
+    LOG.warn("The {} gives up cuts whose events its log has lost", dc);
+    // A cut that is still in flight voids this one, so the change waits for the next round.
+    record(own.in(own.phase()), back);
   }
 
   private Origin judge(Origin own, Introduction other) {
@@ -279,10 +349,11 @@ final class Warden {
     return Pairing.next(own, isConfirmed, other, !here.holds(there));
   }
 
-  private void record(Origin next) {
+  private void record(Origin next, Decision... before) {
     isRecording = true;
     complainAt = next.halt() == null ? complainAt : now();
     onChange.run();
+    Stream.of(before).forEach(decision -> log.append(decision.encode()));
     log.append(next.encode());
   }
 

@@ -51,9 +51,17 @@ public final class ControlApi {
    *
    * @param committed both streams' positions, as of one committed entry
    * @param mirrored what the events mirrored since the last report consist of
+   * @param isCarrying whether events from before a refill have yet to be saved again
    */
   public record LogReport(
-      int partition, LogApi.Place committed, List<FlowApi.MirroredRange> mirrored) {
+      int partition,
+      LogApi.Place committed,
+      List<FlowApi.MirroredRange> mirrored,
+      boolean isCarrying) {
+    public LogReport(int partition, LogApi.Place committed, List<FlowApi.MirroredRange> mirrored) {
+      this(partition, committed, mirrored, false);
+    }
+
     public LogReport(int partition, LogApi.Place committed) {
       this(partition, committed, List.of());
     }

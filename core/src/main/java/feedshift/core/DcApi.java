@@ -12,6 +12,21 @@ public final class DcApi {
   public static final Method<Method.None, DcState> STATE =
       Method.of(57, "dc_state", Method.None.class, DcState.class);
 
+  /** Asks control's leader whether its log has a point that an earlier leader gave. */
+  public static final Method<DcState.Point, Verdict> HAS_POINT =
+      Method.of(131, "has_point", DcState.Point.class, Verdict.class);
+
+  /**
+   * Asks a log node whether it holds a log that its group keeps out, of the same data center as
+   * this lineage.
+   */
+  public static final Method<Lineage, Verdict> HOLDS_STRAY_LOG =
+      Method.of(132, "holds_stray_log", Lineage.class, Verdict.class);
+
+  public record Lineage(long lineage) {}
+
+  public record Verdict(boolean isTrue) {}
+
   /** An operator tells control's leader to stop waiting for the other data center. */
   public static final Method<Method.None, Method.None> VOUCH =
       Method.of(56, "vouch", Method.None.class, Method.None.class);
@@ -77,7 +92,7 @@ public final class DcApi {
 
   public record HoldsLog(boolean holdsLog) {}
 
-  /** Has any node set its data aside at its next start, and take part in a refill. */
+  /** Has any node restart at once, set its data aside, and take part in a refill. */
   public static final Method<RefillOrder, Method.None> PREPARE_REFILL =
       Method.of(89, "prepare_refill", RefillOrder.class, Method.None.class);
 

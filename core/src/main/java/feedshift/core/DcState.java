@@ -3,6 +3,7 @@ package feedshift.core;
 import feedshift.runtime.Refused;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a data center may answer from its data, and which history that data must be of. Control
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param peerLineage the other data center's lineage, or 0 until the two have met
  * @param isLinked whether the other data center has recognized this one since it started
  * @param refills every refill of either data center, oldest first
+ * @param point how far control's log reaches; null from a release before 0.5.0
  */
 public record DcState(
     long version,
@@ -23,7 +25,26 @@ public record DcState(
     String why,
     long peerLineage,
     boolean isLinked,
-    List<Refill> refills) {
+    List<Refill> refills,
+    @Nullable Point point) {
+
+  public DcState(
+      long version,
+      long lineage,
+      Phase phase,
+      String why,
+      long peerLineage,
+      boolean isLinked,
+      List<Refill> refills) {
+    this(version, lineage, phase, why, peerLineage, isLinked, refills, null);
+  }
+
+  /**
+   * A committed entry of control's log. Every later leader has it, unless control has gone back.
+   *
+   * @param leadership a random number that names the term of the leader that gave it
+   */
+  public record Point(long leadership, long index, long fingerprint) {}
 
   /** What a node names until control has told it its lineage. It matches none. */
   public static final long UNKNOWN_LINEAGE = -1;

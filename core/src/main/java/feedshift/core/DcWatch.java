@@ -5,13 +5,14 @@ import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Follows control's {@link DcState} for one role. While control is out of reach, the last state
- * stands. A node that has outlived its data center's history stops, since all that it holds in
+ * stands. A node that has outlived its data center's history restarts, since all that it holds in
  * memory is of the old one.
  */
 public final class DcWatch {
@@ -19,13 +20,20 @@ public final class DcWatch {
   private static final Duration TIMEOUT = Duration.ofMillis(400);
   private static final Duration RETRY = Duration.ofMillis(40);
 
+  /** A deposed leader steps down long before it has been asked so often. */
+  private static final int MOST_DOUBTFUL_ANSWERS = 25;
+
   private final Host host;
   private final Loop loop;
   private final Layout layout;
   private final LeaderFinder control;
   private volatile @Nullable DcState state;
 
-  private volatile long livedIn = DcState.UNKNOWN_LINEAGE;
+  /** The last state in which the node served. Its memory is of the history that led there. */
+  private @Nullable DcState served;
+
+  /** How many answers in a row did not follow from what the node had heard before. */
+  private int doubtfulAnswers;
 
   /** Starts asking, on the loop. Safe on any thread. */
   public static DcWatch start(Host host, Loop loop, Layout layout) {
@@ -52,11 +60,12 @@ public final class DcWatch {
   }
 
   /**
-   * The history that this node's memory is of: the first in which it saw its data center hold data.
-   * It never changes once it is known. Safe on any thread.
+   * The history that this node's memory is of: the first in which it served. It is unknown while
+   * the node does not serve, so that its cuts then reach nobody. Safe on any thread.
    */
   public long lineage() {
-    return livedIn;
+    DcState held = state;
+    return held != null && held.isServing() ? held.lineage() : DcState.UNKNOWN_LINEAGE;
   }
 
   /** The node that is thought to lead control. */
@@ -66,48 +75,97 @@ public final class DcWatch {
 
   private void poll() {
     int node = control.leader();
-    Duration soon = RETRY.plusMillis(layout.slackMillis());
+    ask(node, DcApi.STATE, Method.NONE, heard -> check(node, heard));
+  }
+
+  private <Q, R> void ask(int node, Method<Q, R> method, Q request, Consumer<R> onAnswer) {
     loop.call(
         node,
-        DcApi.STATE,
-        Method.NONE,
+        method,
+        request,
         TIMEOUT.plusMillis(layout.slackMillis()),
-        heard -> {
-          take(heard);
-          boolean isSettled =
-              heard.isServing() ? heard.isLinked() : heard.phase() == DcState.Phase.STOPPED;
-          loop.schedule(isSettled ? period(layout) : soon.multipliedBy(2), this::poll);
-        },
+        onAnswer,
         refusal -> {
           control.refusedBy(node, refusal);
-          loop.schedule(soon, this::poll);
+          loop.schedule(RETRY.plusMillis(layout.slackMillis()), this::poll);
         });
+  }
+
+  /** Disks that were put back keep their lineage, so a new leader must show what it has. */
+  private void check(int node, DcState heard) {
+    DcState before = served;
+
+    if (before == null || !heard.isServing()) {
+      take(heard);
+    } else if (heard.lineage() != before.lineage()) {
+      restart(heard, "its data center has been refilled");
+    } else if (before.point() == null
+        || heard.point() == null
+        || before.point().leadership() == heard.point().leadership()) {
+      take(heard);
+    } else {
+      ask(
+          node,
+          DcApi.HAS_POINT,
+          before.point(),
+          verdict -> {
+            if (verdict.isTrue()) {
+              take(heard);
+            } else {
+              doubt(heard);
+            }
+          });
+    }
   }
 
   private void take(DcState heard) {
     DcState held = state;
-    if (held != null && held.lineage() == heard.lineage() && held.version() > heard.version()) {
-      return; // from a deposed leader
+    boolean isOlder =
+        held != null && held.lineage() == heard.lineage() && held.version() > heard.version();
+    // It is from a deposed leader, or control has other disks now.
+    if (isOlder && ++doubtfulAnswers < MOST_DOUBTFUL_ANSWERS) {
+      pollAgain(false);
+      return;
     }
-    if (livedIn == DcState.UNKNOWN_LINEAGE
-        && (heard.isServing() || heard.phase() == DcState.Phase.STOPPED)) {
-      livedIn = heard.lineage();
-    }
-    if (heard.isServing() && heard.lineage() != livedIn) {
-      String why = "this node is restarting, because its data center has been refilled";
-      LOG.warn("Stopping: {}", why);
-      state =
-          new DcState(
-              heard.version(),
-              heard.lineage(),
-              DcState.Phase.STOPPED,
-              why,
-              heard.peerLineage(),
-              false,
-              heard.refills());
-      loop.send(host.node(), NodeApi.STOP, Method.NONE);
+
+    doubtfulAnswers = 0;
+    served = heard.isServing() ? heard : served;
+    state = heard;
+    pollAgain(heard.isServing() ? heard.isLinked() : heard.phase() == DcState.Phase.STOPPED);
+  }
+
+  private void doubt(DcState heard) {
+    String why = "control lacks records that this node has seen";
+    if (++doubtfulAnswers < MOST_DOUBTFUL_ANSWERS) {
+      state = stopped(heard, why);
+      pollAgain(false);
     } else {
-      state = heard;
+      restart(heard, why);
     }
+  }
+
+  private void restart(DcState heard, String because) {
+    String why = "this node is restarting, because " + because;
+    LOG.warn("Stopping: {}", why);
+    state = stopped(heard, why);
+    loop.send(host.node(), DcApi.RESTART, Method.NONE);
+    pollAgain(true);
+  }
+
+  private static DcState stopped(DcState heard, String why) {
+    return new DcState(
+        heard.version(),
+        heard.lineage(),
+        DcState.Phase.STOPPED,
+        why,
+        heard.peerLineage(),
+        false,
+        heard.refills());
+  }
+
+  private void pollAgain(boolean isSettled) {
+    loop.schedule(
+        isSettled ? period(layout) : RETRY.plusMillis(layout.slackMillis()).multipliedBy(2),
+        this::poll);
   }
 }

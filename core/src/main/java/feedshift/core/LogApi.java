@@ -226,6 +226,7 @@ public final class LogApi {
    *     once
    * @param replica which of the partition's replicas derived them, from 0
    * @param pace for a paced replay, what that replica's machine allowed
+   * @param ends null from a release before 0.5.0
    */
   public record Changes(
       Place reached,
@@ -233,15 +234,16 @@ public final class LogApi {
       List<byte[]> shards,
       List<Place> nextStops,
       int replica,
-      FlowApi.@Nullable Pace pace)
+      FlowApi.@Nullable Pace pace,
+      @Nullable Ends ends)
       implements Bulk {
     public Changes(
         Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {
-      this(reached, headers, shards, nextStops, replica, null);
+      this(reached, headers, shards, nextStops, replica, null, null);
     }
 
     public Changes at(FlowApi.Pace allowed) {
-      return new Changes(reached, headers, shards, nextStops, replica, allowed);
+      return new Changes(reached, headers, shards, nextStops, replica, allowed, ends);
     }
 
     /** A relay passes the pace on, but has no writes to leave room for. */
@@ -258,6 +260,9 @@ public final class LogApi {
       return bytes;
     }
   }
+
+  /** The checksums at both ends of a range. They are 0 for a stream that has no event in it. */
+  public record Ends(Checksums from, Checksums reached) {}
 
   /** The newest posts of some of a partition's authors, for the feeds of their new followers. */
   public static final Method<NewestPostsQuery, NewestPosts> NEWEST_POSTS =
@@ -314,5 +319,9 @@ public final class LogApi {
 
   public record ChecksumsQuery(int partition, Place place) {}
 
-  public record Checksums(long east, long west) {}
+  public record Checksums(long east, long west) {
+    public long of(Dc home) {
+      return home == Dc.EAST ? east : west;
+    }
+  }
 }

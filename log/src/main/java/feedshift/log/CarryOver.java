@@ -76,6 +76,11 @@ final class CarryOver {
     return isDoneHere() && (arePeersDone || !DcState.isOfRefill(current));
   }
 
+  /** Whether a node may be carrying this partition's events over. Safe on any thread. */
+  boolean isSentBy(int node) {
+    return Arrays.stream(replicas).anyMatch(replica -> replica == node);
+  }
+
   /** Whether an old log here waits for an operator. Safe on any thread. */
   boolean isStuck() {
     return pending.stream().anyMatch(old -> !old.state().obstacle().isEmpty());
@@ -173,7 +178,7 @@ final class CarryOver {
         });
   }
 
-  private static long conflictsIn(byte[] outcomes) {
+  static long conflictsIn(byte[] outcomes) {
     return IntStream.range(0, outcomes.length)
         .filter(i -> outcomes[i] == LogApi.Outcome.CONFLICT.ordinal())
         .count();

@@ -1,5 +1,6 @@
 package feedshift.log;
 
+import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
 import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ final class ChangeCache {
   record Range(int partition, Place from, Place to) {}
 
   /** The changes from a range's start to {@code reached}. */
-  record Derived(Place reached, ChangeSet changes) {}
+  record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}
 
   private final long maxBytes;
   private final Map<Range, CompletableFuture<Derived>> running = new HashMap<>();

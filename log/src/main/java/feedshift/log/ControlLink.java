@@ -115,11 +115,11 @@ final class ControlLink {
     loop.call(
         node,
         ControlApi.LOG_REPORT,
-        new LogReport(partition.number(), committed, mirrored),
+        new LogReport(partition.number(), committed, mirrored, provenance.isCarrying()),
         TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
-          witnesses.saw(partition.homePosition(answer.visible()));
+          witnesses.controlSaw(partition.homePosition(answer.visible()));
           reported = committed;
           unreported.subList(0, mirrored.size()).clear();
 

@@ -30,6 +30,7 @@ final class CopyBack {
   private final BooleanSupplier hasRoom;
   private final Runnable onFilled;
   private final LeaderFinder source;
+  private final int[] sources;
   private final ArrayDeque<byte[]> inFlight = new ArrayDeque<>();
   private LogPoint tail;
   private Runnable onceCommitted = () -> {};
@@ -48,8 +49,9 @@ final class CopyBack {
     this.hasRoom = hasRoom;
     this.onFilled = onFilled;
     tail = start;
-    source =
-        new LeaderFinder(partition.layout().logReplicas(partition.remote(), partition.number()));
+    int[] replicas = partition.layout().logReplicas(partition.remote(), partition.number());
+    source = new LeaderFinder(replicas);
+    sources = Arrays.stream(replicas).sorted().toArray();
   }
 
   /** Fixes where the stream ends, and then copies up to there. */
@@ -63,7 +65,7 @@ final class CopyBack {
         MirrorApi.SEAL,
         new MirrorApi.Seal(partition.number()),
         SEAL_TIMEOUT,
-        end -> copy(node, end),
+        end -> copy(node, end, 0),
         refusal -> startAgain(node, refusal));
   }
 
@@ -83,7 +85,8 @@ final class CopyBack {
     stopped = true;
   }
 
-  private void copy(int node, MirrorApi.Sealed end) {
+  /** Any replica has the committed events, so one that cannot read them holds nothing up. */
+  private void copy(int node, MirrorApi.Sealed end, int refusals) {
     long position = partition.homePosition(tail.place());
     if (stopped) {
       return;
@@ -91,7 +94,7 @@ final class CopyBack {
     if (position >= end.position()) {
       finish(end);
     } else if (!hasRoom.getAsBoolean()) {
-      loop.schedule(RETRY, () -> copy(node, end));
+      loop.schedule(RETRY, () -> copy(node, end, refusals));
     } else {
       loop.call(
           node,
@@ -100,11 +103,20 @@ final class CopyBack {
           TIMEOUT,
           answer -> {
             if (!stopped) {
-              onceCommitted = () -> copy(node, end);
+              onceCommitted = () -> copy(node, end, 0);
               answer.slices().forEach(this::append);
             }
           },
-          refusal -> startAgain(node, refusal));
+          _ -> {
+            if (refusals + 1 < sources.length) {
+              copy(
+                  sources[(Arrays.binarySearch(sources, node) + 1) % sources.length],
+                  end,
+                  refusals + 1);
+            } else {
+              loop.schedule(RETRY, this::start);
+            }
+          });
     }
   }
 
@@ -121,8 +133,8 @@ final class CopyBack {
   }
 
   private void finish(MirrorApi.Sealed end) {
-    if (partition.homePosition(tail.place()) == end.position()
-        && StreamChecksum.differ(tail.checksum(partition.home()), end.checksum())) {
+    if (partition.homePosition(tail.place()) != end.position()
+        || StreamChecksum.differ(tail.checksum(partition.home()), end.checksum())) {
       LOG.error(
           "The refill of partition {} has copied other events than the {} has: run it again",
           partition.number(),

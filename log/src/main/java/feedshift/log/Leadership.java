@@ -108,7 +108,8 @@ final class Leadership {
     control = new ControlLink(partition, loop, recent, witnesses, provenance);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirrorLookups = new MirrorLookups(partition, loop, indexKeeper, this::appendWaiting);
-    mirror = new Mirror(partition, loop, tail, mayMirror, this::appendWaiting);
+    mirror =
+        new Mirror(partition, loop, tail, mayMirror, provenance::peerLineage, this::appendWaiting);
     mirror.pull();
     control.report();
   }

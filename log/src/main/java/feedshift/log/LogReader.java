@@ -2,6 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.Dc;
+import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Refused;
@@ -97,7 +98,28 @@ final class LogReader {
   /** The {@link StreamChecksum} of a stream up to a committed position. */
   long checksumAt(Dc stream, long position) {
     // The entry that reached the position may be very old, so this works back from the next one.
-    LogPoint after = pointOf(stream, position);
+    return checksumAt(stream, position, pointOf(stream, position));
+  }
+
+  /**
+   * The checksums at both ends of a committed range. Those of a stream that has no event in it are
+   * left unknown, so that only the range's own entries are read.
+   */
+  LogApi.Ends endsOf(Place from, Place to) {
+    long[] start = new long[Dc.values().length];
+    long[] end = new long[start.length];
+    for (Dc stream : Dc.values()) {
+      long last = to.position(stream) - 1;
+      if (from.position(stream) <= last) {
+        start[stream.ordinal()] = checksumAt(stream, from.position(stream));
+        end[stream.ordinal()] = checksumAt(stream, last + 1, pointOf(stream, last));
+      }
+    }
+    return new LogApi.Ends(
+        new LogApi.Checksums(start[0], start[1]), new LogApi.Checksums(end[0], end[1]));
+  }
+
+  private long checksumAt(Dc stream, long position, LogPoint after) {
     StreamChecksum checksum = new StreamChecksum(after.checksum(stream));
     forEach(
         Places.with(after.place(), stream, position),

@@ -2,6 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.RaftGroups;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.log.archive.ArchiveProbe;
@@ -79,8 +80,10 @@ public final class LogRole {
   }
 
   private void serve(Host host) {
-    host.serve(LogApi.APPEND, (from, append) -> replica(append.partition()).append(append, false));
-    host.serve(LogApi.RESTORE, (from, append) -> replica(append.partition()).append(append, true));
+    host.serve(
+        LogApi.APPEND, (from, append) -> replica(append.partition()).append(from, append, false));
+    host.serve(
+        LogApi.RESTORE, (from, append) -> replica(append.partition()).append(from, append, true));
     host.serve(
         LogApi.OWN_WRITES, (from, query) -> replica(query.partition()).ownWrites().answer(query));
     host.serve(LogApi.SAVED, (from, query) -> replica(query.partition()).saved(query));
@@ -92,6 +95,13 @@ public final class LogRole {
                     replicas.values().stream()
                         .flatMap(replica -> replica.carryOver().follow(orders).stream())
                         .toList())));
+    host.serve(
+        DcApi.HOLDS_STRAY_LOG,
+        (from, query) ->
+            CompletableFuture.completedFuture(
+                new DcApi.Verdict(
+                    replicas.values().stream()
+                        .anyMatch(replica -> replica.holdsStrayLog(query.lineage())))));
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
     host.serve(
         LogApi.NEWEST_POSTS,
@@ -102,7 +112,7 @@ public final class LogRole {
     host.serve(LogApi.KNOWN, (from, query) -> replica(query.partition()).lookups().known(query));
     host.serve(
         LogApi.CHECKSUMS, (from, query) -> replica(query.partition()).lookups().checksums(query));
-    host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).rangesAbroad().pull(pull));
+    host.serve(MirrorApi.PULL, (from, pull) -> replica(pull.partition()).pull(pull));
     host.serve(
         MirrorApi.VERDICTS,
         (from, query) -> replica(query.partition()).rangesAbroad().verdicts(query));

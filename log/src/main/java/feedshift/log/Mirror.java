@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class Mirror {
   private final Partition partition;
   private final Loop loop;
   private final BooleanSupplier isAllowed;
+  private final LongSupplier sourceLineage;
   private final Runnable onArrival;
   private final int[] sources;
   private final int maxBytes;
@@ -57,6 +59,9 @@ final class Mirror {
   /** Rises with each seal, which voids the answer to a pull from before it. */
   private int sealCount;
 
+  /** The other side's history that the position is of, or 0 before the first pull. */
+  private long lineage;
+
   private boolean pulling;
   private boolean stopped;
 
@@ -65,8 +70,10 @@ final class Mirror {
       Loop loop,
       LogPoint start,
       BooleanSupplier isAllowed,
+      LongSupplier sourceLineage,
       Runnable onArrival) {
     this.isAllowed = isAllowed;
+    this.sourceLineage = sourceLineage;
     this.partition = partition;
     this.loop = loop;
     position = partition.mirroredPosition(start.place());
@@ -155,14 +162,34 @@ final class Mirror {
       loop.schedule(RETRY, this::pullAgain);
       return;
     }
+    long current = sourceLineage.getAsLong();
+    if (lineage != 0 && lineage != current) {
+      changeLineage(current);
+      return;
+    }
+    lineage = current;
     int sealsBefore = sealCount;
     loop.call(
         sources[source],
         MirrorApi.PULL,
-        new MirrorApi.Pull(partition.number(), position, checksum.value(), askBytes),
+        new MirrorApi.Pull(partition.number(), position, checksum.value(), askBytes, lineage),
         TIMEOUT,
         answer -> answered(sealCount == sealsBefore ? answer : new MirrorApi.Pulled(List.of())),
         this::refused);
+  }
+
+  /**
+   * The other side has been refilled with what this partition had committed. A deposed leader may
+   * have pulled more than that, so the position counts only once a seal has committed behind it.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // the callback takes every outcome
+  private void changeLineage(long next) {
+    CompletableFuture<MirrorApi.Sealed> proof = new CompletableFuture<>();
+    proof.whenComplete((_, refusal) -> {
+      lineage = refusal == null ? next : lineage;
+      loop.schedule(RETRY, this::pullAgain);
+    });
+    seal(proof);
   }
 
   private void answered(MirrorApi.Pulled answer) {
@@ -192,7 +219,7 @@ final class Mirror {
     loop.call(
         sources[other],
         MirrorApi.PULL,
-        new MirrorApi.Pull(partition.number(), position, checksum.value(), 1),
+        new MirrorApi.Pull(partition.number(), position, checksum.value(), 1, lineage),
         TIMEOUT,
         answer -> source = answer.slices().isEmpty() ? source : other,
         _ -> {});

@@ -65,8 +65,9 @@ public final class MirrorApi {
    * Asks for the events from a position of the callee's home stream, up to about a size.
    *
    * @param checksum the {@link StreamChecksum} of the events that the caller has
+   * @param lineage the callee's history that those events are of, or 0 from a release before 0.5.0
    */
-  public record Pull(int partition, long position, long checksum, int maxBytes) {}
+  public record Pull(int partition, long position, long checksum, int maxBytes, long lineage) {}
 
   /** Consecutive events, in the slices that become entries. None if there was no news. */
   public record Pulled(List<SizedEvents> slices) {}

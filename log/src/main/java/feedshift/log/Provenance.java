@@ -37,6 +37,7 @@ final class Provenance {
 
   private long peerLineage;
   private boolean isProving;
+  private boolean isCarrying = true;
   private boolean hasComplained;
 
   Provenance(
@@ -65,6 +66,17 @@ final class Provenance {
   int refills() {
     DcState state = watch.state();
     return state == null ? 0 : state.refills().size();
+  }
+
+  /** The other data center's lineage, or 0 until control has said. */
+  long peerLineage() {
+    DcState state = watch.state();
+    return state == null ? 0 : state.peerLineage();
+  }
+
+  /** Whether this replica may lack events of old logs, as any follower may. Call on the loop. */
+  boolean isCarrying() {
+    return isCarrying || !isServing();
   }
 
   boolean isProven() {
@@ -111,7 +123,8 @@ final class Provenance {
   }
 
   /** Call on the loop. {@code isFilled} is as in {@link DcApi.LogState}. */
-  void tick(boolean leads, boolean isFilled) {
+  void tick(boolean leads, boolean isFilled, boolean isWhole) {
+    isCarrying = !(leads && isWhole);
     indexCheck.runIfDue();
     hasBeenCurrent = hasBeenCurrent || log.get().isCurrent();
     DcState state = provenState();

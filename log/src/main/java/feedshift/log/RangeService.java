@@ -100,7 +100,9 @@ final class RangeService {
         hasFeeds ? derived.changes().headers() : new byte[0],
         shards,
         nextStops,
-        replica);
+        replica,
+        null,
+        derived.ends());
   }
 
   CompletableFuture<LogApi.NewestPosts> newestPosts(LogApi.NewestPostsQuery query) {
@@ -280,7 +282,8 @@ final class RangeService {
     ChangeWriter writer = directory.read(to, posts -> new ChangeWriter(sharding, posts, from, to));
     scan(from, to, writer::add);
     partition.metrics().derivedEvents.inc(to.east() - from.east() + to.west() - from.west());
-    return new ChangeCache.Derived(to, writer.finish(partition.host().heapBytes() / 128));
+    return new ChangeCache.Derived(
+        to, writer.finish(partition.host().heapBytes() / 128), reader.endsOf(from, to));
   }
 
   private Events readEvents(Place from, Place to) {

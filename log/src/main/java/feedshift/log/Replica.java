@@ -3,6 +3,7 @@ package feedshift.log;
 import feedshift.consensus.RaftGroups;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.consensus.Retention;
+import feedshift.core.DcState;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Append;
 import feedshift.core.LogApi.Appended;
@@ -11,6 +12,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Provenance provenance;
   private final Retention retention;
   private final CarryOver carryOver;
+  private final CutOffEvents cutOff;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -94,6 +97,7 @@ final class Replica implements ReplicatedLog.Listener {
     OldLogFolders.noteReached(folder, Math.max(recent.committed().index(), directory.savedIndex()));
     retention = diskBudget.start();
     carryOver = new CarryOver(partition, loop, recent, reader, retention);
+    cutOff = new CutOffEvents(partition, loop);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
@@ -132,6 +136,13 @@ final class Replica implements ReplicatedLog.Listener {
     requireWhole();
     provenance.requireLinked();
     return ranges;
+  }
+
+  /** A pull also bears witness to what was saved here, which only one of this history can. */
+  CompletableFuture<MirrorApi.Pulled> pull(MirrorApi.Pull pull) {
+    RangeService abroad = rangesAbroad();
+    DcState.requireLineage(pull.lineage(), provenance.lineage());
+    return abroad.pull(pull);
   }
 
   CompletableFuture<LogApi.Saved> saved(LogApi.SavedQuery query) {
@@ -193,6 +204,11 @@ final class Replica implements ReplicatedLog.Listener {
     return diskBudget.usedBytes(log());
   }
 
+  /** Whether its log is kept out of the group, and may have events that the group lacks. */
+  boolean holdsStrayLog(long lineage) {
+    return log().isAstray() && DcState.areRelated(log().lineage(), lineage);
+  }
+
   boolean isLeading() {
     return leadership != null;
   }
@@ -200,6 +216,7 @@ final class Replica implements ReplicatedLog.Listener {
   boolean isReady() {
     return provenance.isServing()
         && isWhole()
+        && cutOff.isEmpty()
         && ownWrites.isReady()
         && indexKeeper.isComplete()
         && directory.isReady()
@@ -208,11 +225,12 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   /** Safe on any thread. */
-  CompletableFuture<Appended> append(Append append, boolean isRestore) {
+  CompletableFuture<Appended> append(int caller, Append append, boolean isRestore) {
     if (!isLeading()) {
       throw notLeader();
     }
-    if (isRestore) {
+    // An import must not pass an actor's older events that are still in an old log.
+    if (isRestore && carryOver.isSentBy(caller)) {
       provenance.requireServing();
     } else {
       requireWhole();
@@ -246,6 +264,17 @@ final class Replica implements ReplicatedLog.Listener {
     }
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
     inquiry.report();
+  }
+
+  @Override
+  public void cuttingOff(List<byte[]> entries) {
+    cutOff.keep(entries, log().lineage());
+  }
+
+  @Override
+  public boolean isInDoubt() {
+    return !provenance.isRefilling()
+        && !(provenance.isServing() && witnesses.confirm(recent.committed()));
   }
 
   @Override
@@ -329,9 +358,10 @@ final class Replica implements ReplicatedLog.Listener {
     } else if (inquiry != null) {
       inquiry.report();
     }
-    provenance.tick(isLeading(), isFilled);
+    provenance.tick(isLeading(), isFilled, isWhole());
     if (provenance.isServing()) {
       carryOver.startOnce(provenance.lineage());
+      cutOff.sendNext(provenance.lineage());
     }
     if (isLeading() && !isFilled && provenance.isRefilling()) {
       startCopyBack();

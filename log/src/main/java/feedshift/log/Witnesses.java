@@ -22,6 +22,7 @@ final class Witnesses {
   private final AtomicLong furthest = new AtomicLong();
   private volatile long provenMissing;
   private volatile boolean hasDiverged;
+  private volatile boolean hasHeardControl;
 
   Witnesses(Partition partition) {
     this.partition = partition;
@@ -30,6 +31,17 @@ final class Witnesses {
   /** Someone has seen the home stream committed up to here. */
   void saw(long position) {
     furthest.accumulateAndGet(position, Math::max);
+  }
+
+  /** Control has said how far it has seen the home stream. */
+  void controlSaw(long position) {
+    saw(position);
+    hasHeardControl = true;
+  }
+
+  /** Whether control has been heard, and nobody knows of more than a log that ends here. */
+  boolean confirm(LogPoint end) {
+    return hasHeardControl && objectionTo(end) == null;
   }
 
   long furthest() {

@@ -105,6 +105,10 @@ final class Disaster {
     cluster.await(
         () -> {
           cluster.decideOnOldLogs(dc, false);
+          // A source that has restarted as a whole has no witness but the operator.
+          if (new App(cluster).once(dc.other(), App.read("/readyz")).text().contains("vouch")) {
+            cluster.vouch(dc.other());
+          }
           return Arrays.stream(cluster.nodes(dc, Role.LOG)).allMatch(cluster::isReady);
         },
         Duration.ofSeconds(60),

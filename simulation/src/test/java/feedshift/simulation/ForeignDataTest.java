@@ -125,6 +125,9 @@ class ForeignDataTest {
 
     restore(EAST, snapshots(EAST));
     world.runFor(Duration.ofSeconds(8));
+    // Another cluster's data center cannot tell whether these disks are the newest.
+    assertAnswersNothing(EAST, "feedshift vouch --dc east");
+    cluster.vouch(EAST);
     assertServes(EAST);
   }
 

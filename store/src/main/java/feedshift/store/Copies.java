@@ -94,13 +94,15 @@ final class Copies {
 
   /** Frees the copy; the next {@link #keepOnly} replays it. Safe on any thread. */
   void damaged(Copy copy, DamagedData damage) {
-    loop.execute(() -> {
-      if (copy.isClosed()) {
-        return;
-      }
+    loop.execute(() -> discard(copy, damage));
+  }
+
+  /** The same at once, on the loop. */
+  void discard(Copy copy, DamagedData damage) {
+    if (!copy.isClosed()) {
       LOG.warn("shard {} will be replayed from the log: {}", copy.shard, damage.getMessage());
       free(copy);
-    });
+    }
   }
 
   /** Frees a copy, and returns the empty one that takes its place. */

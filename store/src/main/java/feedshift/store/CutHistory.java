@@ -4,9 +4,11 @@ import feedshift.core.Cut;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class CutHistory {
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final ArrayDeque<Raise> raises = new ArrayDeque<>();
   private final Map<Integer, Cut> toVerify = new HashMap<>();
+  private final Set<Copy> heldBack = new HashSet<>();
   private long visible;
   private long oldestReadable;
 
@@ -69,11 +72,23 @@ final class CutHistory {
     return oldestReadable;
   }
 
+  /** Gives a copy no cut until it is released. See {@link HistoryCheck}. */
+  void holdBack(Copy copy) {
+    heldBack.add(copy);
+  }
+
+  void release(Copy copy) {
+    heldBack.remove(copy);
+  }
+
   /**
    * The cut that a copy should reach next, if any. It skips those that nobody will ask for: the
    * ones before the visible cut, except one that is to be verified.
    */
   @Nullable Cut next(Copy copy, long verifyCut) {
+    if (heldBack.contains(copy)) {
+      return null;
+    }
     long applied = copy.appliedCut();
     Cut kept = toVerify.get(copy.shard);
     if (kept != null && kept.number() > applied && holds(kept, copy.positions)) {

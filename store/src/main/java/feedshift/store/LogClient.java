@@ -175,6 +175,19 @@ final class LogClient implements ChangeSource {
         0);
   }
 
+  /** Calls exactly one of the callbacks, as {@link #fetch} does. */
+  void checksums(
+      LogApi.ChecksumsQuery query,
+      BooleanSupplier isWanted,
+      Consumer<LogApi.Checksums> onChecksums,
+      Runnable onGivenUp) {
+    ask(
+        new Call<>(
+            LogApi.CHECKSUMS, query, query.partition(), false, isWanted, onChecksums, onGivenUp),
+        0,
+        0);
+  }
+
   private void changes(
       LogApi.ChangesQuery query,
       BooleanSupplier isWanted,

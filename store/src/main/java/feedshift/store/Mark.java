@@ -14,16 +14,34 @@ import feedshift.runtime.NewerFormat;
  * @param format the version of the tables' cells
  * @param positions how much of each stream the data holds
  * @param owner see {@link #ownerOf}
+ * @param checksums the log's checksum of each stream at its position, or 0 where that is not known.
+ *     Releases before 0.5.0 lack them, and skip them
  */
-record Mark(int format, long[] positions, long owner) {
+record Mark(int format, long[] positions, long owner, long[] checksums) {
   /** The owner of an empty store. */
   static final long NOBODY = 0;
 
   private static final int FORMAT = 2;
-  private static final Codec<Mark> CODEC = Codec.of(Mark.class);
+  private static final Codec<Mark> CODEC = Codec.of(Mark.class).paddedWithZeros(1);
 
-  static byte[] encode(long[] positions, long owner) {
-    return CODEC.encode(new Mark(FORMAT, positions, owner));
+  Mark(int format, long[] positions, long owner) {
+    this(format, positions, owner, new long[0]);
+  }
+
+  static byte[] encode(long[] positions, long owner, long... checksums) {
+    return CODEC.encode(new Mark(FORMAT, positions, owner, checksums));
+  }
+
+  /** A stream's checksum, or 0. */
+  long checksum(int stream) {
+    return stream < checksums.length ? checksums[stream] : 0;
+  }
+
+  /** Throws if two checksums of one stream at one position are known, and differ. */
+  static void requireSameEvents(long one, long other) {
+    if (one != 0 && other != 0 && one != other) {
+      throw new DamagedData("it holds other events than the log, which has been put back");
+    }
   }
 
   /**

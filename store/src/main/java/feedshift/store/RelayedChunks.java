@@ -191,7 +191,8 @@ final class RelayedChunks {
             .toList(),
         whole.nextStops().stream().takeWhile(query.to()::holds).toList(),
         whole.replica(),
-        whole.pace());
+        whole.pace(),
+        whole.ends());
   }
 
   private boolean covers(ChangesQuery query) {

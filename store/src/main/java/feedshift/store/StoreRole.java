@@ -50,6 +50,7 @@ public final class StoreRole {
   private final Copies copies;
   private final Advancer advancer;
   private final Digester digester;
+  private final HistoryCheck historyCheck;
   private final ReadService reads;
   private final Vouching vouching;
   private final ListForecast forecast;
@@ -60,6 +61,7 @@ public final class StoreRole {
   private long calls;
   private boolean isCalling;
   private long lastCall;
+  private long answeredAt;
   private long freeDiskBytes;
   private volatile boolean isReady;
 
@@ -87,6 +89,7 @@ public final class StoreRole {
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester = new Digester(node, cuts, advancer.log(), throttle, advancer, this::report);
+    historyCheck = new HistoryCheck(layout, copies, cuts, advancer.log());
     vouching = new Vouching(host);
     forecast = new ListForecast(node);
     memoryBytes =
@@ -154,6 +157,7 @@ public final class StoreRole {
       copies.openSaved();
       if (plan != null) {
         copies.keepOnly(wanted);
+        historyCheck.run(cuts.newest(), answeredAt);
         makeWayForTheLog();
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
@@ -253,6 +257,7 @@ public final class StoreRole {
   }
 
   private void obey(ControlApi.StoreOrders orders) {
+    answeredAt = host.nanoTime();
     cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
     throttle.setPace(orders.pace(), orders.leastPace(), orders.isThrottled());
     Cut newest = cuts.newest();

@@ -1,0 +1,71 @@
+package feedshift.control;
+
+import feedshift.core.Dc;
+import feedshift.core.DcApi.LogState;
+import feedshift.core.DcState.Refill;
+import feedshift.core.Layout;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the cuts back to what the log holds, when this data center is a refill's source. If its log
+ * was restored from an earlier copy than control, its cuts name events that neither side can give.
+ */
+final class Rewind {
+  private static final long UNKNOWN = -1;
+
+  private final Layout layout;
+  private final Dc dc;
+
+  /** How far each stream reaches, as the log reports while the data center has stopped. */
+  private final long[] reached;
+
+  Rewind(Layout layout, Dc dc) {
+    this.layout = layout;
+    this.dc = dc;
+    reached = new long[layout.streams()];
+    Arrays.fill(reached, UNKNOWN);
+  }
+
+  void heard(LogState state) {
+    for (Dc home : Dc.values()) {
+      int stream = layout.stream(home, state.partition());
+      reached[stream] = Math.max(reached[stream], state.committed().position(home));
+    }
+  }
+
+  /** What is left of this side's own events, or null until every partition has said. */
+  @Nullable Refill left() {
+    return Arrays.stream(reached).anyMatch(position -> position == UNKNOWN)
+        ? null
+        : new Refill(dc, PeerApi.HomeCut.of(reached, layout, dc).positions());
+  }
+
+  /** The record that ends the streams where the log does, or null if the cuts hold no more. */
+  @Nullable Decision toLog(Ledger ledger) {
+    return to(reached, ledger);
+  }
+
+  /** The same for what a refill has kept of one side's streams. */
+  @Nullable Decision toKept(Refill refill, Ledger ledger) {
+    long[] ends = ledger.newest().positions().clone();
+    System.arraycopy(refill.kept(), 0, ends, layout.stream(refill.dc(), 0), layout.partitions());
+    return to(ends, ledger);
+  }
+
+  private static @Nullable Decision to(long[] ends, Ledger ledger) {
+    long[] positions = ledger.newest().positions();
+    List<Long> steps =
+        IntStream.range(0, ends.length)
+            .mapToObj(stream -> Math.min(0, ends[stream] - positions[stream]))
+            .toList();
+    Decision back = new Decision(ledger.version() + 1, steps, List.of(), List.of());
+    return isMadeBy(back) ? back : null;
+  }
+
+  static boolean isMadeBy(Decision decision) {
+    return decision.advance().stream().anyMatch(step -> step < 0);
+  }
+}

@@ -1,0 +1,126 @@
+package feedshift.store;
+
+import feedshift.core.Cut;
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.DamagedData;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares with the log each copy that may have outlived its history: one that an earlier run has
+ * saved, or that is ahead of control. Until it passes, it goes to no cut. Each step checks only the
+ * streams that it moves, so it would miss a copy that has other events at the very same positions.
+ */
+final class HistoryCheck {
+  /** Control may only be behind the log, and then catches up well within this time. */
+  private static final long AHEAD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Layout layout;
+  private final Copies copies;
+  private final CutHistory cuts;
+  private final LogClient log;
+
+  /** The copies that wait for their check, and since when. */
+  private final Map<Copy, Long> waiting = new LinkedHashMap<>();
+
+  private boolean hasSeenSaved;
+  private boolean isChecking;
+
+  HistoryCheck(Layout layout, Copies copies, CutHistory cuts, LogClient log) {
+    this.layout = layout;
+    this.copies = copies;
+    this.cuts = cuts;
+    this.log = log;
+  }
+
+  /**
+   * Call before any copy advances, once the saved ones are open.
+   *
+   * @param nowNanos when control last answered, since its silence says nothing about a copy
+   */
+  void run(@Nullable Cut newest, long nowNanos) {
+    if (newest == null) {
+      return;
+    }
+    for (Copy copy : copies.all()) {
+      if (!CutHistory.holds(newest, copy.positions) || (!hasSeenSaved && hasEvents(copy))) {
+        waiting.putIfAbsent(copy, nowNanos);
+        cuts.holdBack(copy);
+      }
+    }
+    hasSeenSaved = true;
+
+    List<Copy> due = new ArrayList<>();
+    waiting.forEach((copy, since) -> {
+      if (copy.isClosed() || CutHistory.holds(newest, copy.positions)) {
+        due.add(copy);
+      } else if (nowNanos - since > AHEAD_NANOS) {
+        copies.damaged(copy, new DamagedData("it holds events that are in no cut"));
+      }
+    });
+    if (!isChecking && !due.isEmpty()) {
+      due.forEach(waiting::remove);
+      check(due);
+    }
+  }
+
+  private static boolean hasEvents(Copy copy) {
+    return Arrays.stream(copy.positions).sum() > 0;
+  }
+
+  /** They are released together, so that they can share their replay. */
+  private void check(List<Copy> due) {
+    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
+    for (Copy copy : due) {
+      if (copy.isClosed()) {
+        continue;
+      }
+      Mark mark = Mark.of(copy.store, layout);
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        if (mark.checksum(layout.stream(Dc.EAST, partition)) != 0
+            || mark.checksum(layout.stream(Dc.WEST, partition)) != 0) {
+          var query =
+              new LogApi.ChecksumsQuery(partition, LogApi.Place.of(mark.positions(), partition));
+          queries.computeIfAbsent(query, _ -> new LinkedHashMap<>()).put(copy, mark);
+        }
+      }
+    }
+
+    isChecking = true;
+    int[] open = {queries.size() + 1};
+    Runnable answered =
+        () -> {
+          if (--open[0] == 0) {
+            isChecking = false;
+            due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
+          }
+        };
+    queries.forEach((query, marks) ->
+        log.checksums(
+            query,
+            () -> !marks.keySet().stream().allMatch(Copy::isClosed),
+            found -> {
+              marks.forEach((copy, mark) -> compare(copy, mark, query.partition(), found));
+              answered.run();
+            },
+            answered));
+    answered.run();
+  }
+
+  private void compare(Copy copy, Mark mark, int partition, LogApi.Checksums found) {
+    try {
+      for (Dc home : Dc.values()) {
+        Mark.requireSameEvents(mark.checksum(layout.stream(home, partition)), found.of(home));
+      }
+    } catch (DamagedData other) {
+      copies.discard(copy, other);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package feedshift.store;
+
+import feedshift.core.Dc;
+import feedshift.core.Layout;
+import feedshift.core.LogApi;
+import feedshift.runtime.DamagedData;
+
+/**
+ * The checksums of the log at both ends of a {@link Step}. They prove that its changes go on from
+ * the very events that a copy holds, and not from others at the same offsets. Safe on any thread.
+ */
+final class StepChecksums {
+  private final Layout layout;
+  private final long[] reached;
+  private final long[] atStart;
+  private final long[] atEnd;
+  private final boolean[] hasMoved;
+
+  StepChecksums(Layout layout, long[] from) {
+    this.layout = layout;
+    reached = from.clone();
+    atStart = new long[from.length];
+    atEnd = new long[from.length];
+    hasMoved = new boolean[from.length];
+  }
+
+  /** Takes a partition's next chunk. Throws {@link DamagedData} if it does not follow the last. */
+  synchronized void add(int partition, LogApi.Changes changes) {
+    LogApi.Ends ends = changes.ends();
+    for (Dc home : Dc.values()) {
+      int stream = layout.stream(home, partition);
+      long position = changes.reached().position(home);
+      if (position == reached[stream]) {
+        continue;
+      }
+      long before = ends == null ? 0 : ends.from().of(home);
+      if (hasMoved[stream]) {
+        Mark.requireSameEvents(atEnd[stream], before);
+      } else {
+        atStart[stream] = before;
+      }
+      hasMoved[stream] = true;
+      reached[stream] = position;
+      atEnd[stream] = ends == null ? 0 : ends.reached().of(home);
+    }
+  }
+
+  /** A copy's mark after the step. Throws {@link DamagedData} if the copy is of another history. */
+  synchronized byte[] markAfter(Copy copy) {
+    Mark before = Mark.of(copy.store, layout);
+    long[] checksums = new long[reached.length];
+    for (int stream = 0; stream < checksums.length; stream++) {
+      Mark.requireSameEvents(before.checksum(stream), atStart[stream]);
+      checksums[stream] = hasMoved[stream] ? atEnd[stream] : before.checksum(stream);
+    }
+    return Mark.encode(reached, copy.owner, checksums);
+  }
+}

@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.cli.Awaited.Kind;
 import feedshift.core.Dc;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,10 @@ final class Migration {
   private static final String PATH = "/v1/admin/migration";
   private static final long FIRST_POLL_MILLIS = 20;
   private static final long POLL_MILLIS = 250;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** A command that is overtaken this soon has only raced another, and is sent again. */
+  private static final Duration PROMPT = Duration.ofSeconds(2);
 
   private final Map<Dc, Gateways> gateways = new EnumMap<>(Dc.class);
   private final BitSet shards;
@@ -42,7 +48,7 @@ final class Migration {
     for (Dc dc : dcs) {
       gateways.put(
           dc,
-          new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), Duration.ofSeconds(10)));
+          new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), PATIENCE));
     }
   }
 
@@ -123,11 +129,39 @@ final class Migration {
     if (areNamed) {
       request.put("shards", shards.stream().toArray());
     }
+    Deadline retrying = Deadline.after(PATIENCE);
+    while (true) {
+      // With this, a request that a gateway has sat on cannot undo a later command.
+      JsonNode last = get(dcGateways, PATH).path("last_command");
+      if (last.isNumber()) {
+        request.put("after", last.longValue());
+      }
+      Deadline prompt = Deadline.after(PROMPT);
+      Optional<MigrationStatus> status = post(dc, dcGateways, action, request);
+      if (status.isPresent()) {
+        return status.get();
+      }
+      if (prompt.hasPassed() || retrying.hasPassed()) {
+        throw Failure.failed(
+            "another command was recorded while this one was on its way, so it was dropped;"
+                + " see migrate status, and repeat it if it is still wanted");
+      }
+    }
+  }
+
+  /** Empty if another command has overtaken this one. */
+  private Optional<MigrationStatus> post(
+      Dc dc, Gateways dcGateways, String action, Map<String, Object> request)
+      throws InterruptedException {
     return dcGateways.post(
         PATH + "/" + action,
         "application/json",
         JsonMapper.shared().writeValueAsBytes(request),
         answer -> {
+          if (answer.status() == HttpURLConnection.HTTP_PRECON_FAILED) {
+            answer.body().close();
+            return Optional.empty();
+          }
           if (answer.status() != 202) {
             throw answer.refusal();
           }
@@ -138,7 +172,7 @@ final class Migration {
               && last.path("shards").isEmpty()) {
             tell(dc, action + " changed no shard");
           }
-          return MigrationStatus.of(status, shards);
+          return Optional.of(MigrationStatus.of(status, shards));
         });
   }
 

@@ -166,6 +166,9 @@ class WaitTest {
 
   private void answer(HttpExchange exchange, List<String> script) throws IOException {
     boolean isCommand = exchange.getRequestMethod().equals("POST");
+    if (isCommand) {
+      polls.set(0); // the command has read the status first
+    }
     String status =
         script.get(Math.min(isCommand ? 0 : polls.incrementAndGet(), script.size() - 1));
     ObjectNode json = JsonMapper.shared().createObjectNode();

@@ -1,10 +1,14 @@
 package feedshift.control;
 
+import feedshift.core.CommandOrder;
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.AuditPage;
 import feedshift.core.ControlApi.AuditQuery;
+import feedshift.core.ControlApi.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The last thousand commands, in the order in which they were committed. */
@@ -23,6 +27,36 @@ final class AuditTrail {
   void add(List<AuditEntry> commands) {
     entries.addAll(commands);
     entries.subList(0, Math.max(0, entries.size() - KEPT)).clear();
+  }
+
+  /** Whether a command that names its place is in the trail. */
+  boolean has(Command command) {
+    long id = CommandOrder.idOf(command);
+    return entries.stream().anyMatch(entry -> entry.id() == id);
+  }
+
+  /**
+   * Those of some commands that one record may carry out: not the ones that were overtaken, by the
+   * trail or by each other. A repeat is overtaken by its own first try.
+   */
+  List<Command> inOrder(List<Command> commands) {
+    List<Command> taken = new ArrayList<>();
+    for (Command command : commands) {
+      if (command.after() == 0
+          || (command.after() == CommandOrder.lastIn(entries)
+              && taken.stream().allMatch(earlier -> areApart(earlier, command)))) {
+        taken.add(command);
+      }
+    }
+    return taken;
+  }
+
+  /** A limit names no shards, and concerns them all. */
+  private static boolean areApart(Command one, Command other) {
+    Set<Integer> shards = IntStream.of(one.shards()).boxed().collect(Collectors.toSet());
+    return !shards.isEmpty()
+        && other.shards().length > 0
+        && IntStream.of(other.shards()).noneMatch(shards::contains);
   }
 
   List<AuditEntry> all() {

@@ -128,7 +128,8 @@ final class Controller {
    *
    * @param visibleCut a cut that a majority holds as visible, or -1 if none is known yet
    */
-  Decision decide(List<Command> commands, long visibleCut, long now, long wallMillis) {
+  Decision decide(List<Command> waiting, long visibleCut, long now, long wallMillis) {
+    List<Command> commands = ledger.audit().inOrder(waiting);
     refresh(now);
     lagMillis = fleet.servingLag(ledger);
     long version = ledger.version() + 1;

@@ -3,6 +3,7 @@ package feedshift.control;
 import feedshift.consensus.ReplicatedLog;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.flow.ListMemory;
+import feedshift.core.CommandOrder;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.LogOrders;
@@ -217,7 +218,18 @@ final class Leader {
   void command(Command command, CompletableFuture<Status> answer) {
     requireHeld();
     controller.vet(command);
-    await(new Waiter(command, answer, () -> answer.complete(status(held()))));
+    await(
+        new Waiter(
+            command,
+            answer,
+            () -> {
+              if (command.after() == 0 || ledger.audit().has(command)) {
+                answer.complete(status(held()));
+              } else {
+                answer.completeExceptionally(
+                    new Refused(Refused.Reason.FAILED, CommandOrder.OVERTAKEN));
+              }
+            }));
   }
 
   private void await(Waiter waiter) {

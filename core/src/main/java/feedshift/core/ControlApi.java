@@ -345,10 +345,11 @@ public final class ControlApi {
    *
    * @param shards the shards that it changed; in records of release 0.1.0, those that it named
    * @param origin who sent it, as {@code TOKEN@ADDRESS via GATEWAY}; release 0.1.0 names no token.
-   *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}
+   *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}, and since 0.5.0 its id
    */
   public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {
     private static final String LIMIT_FLAG = "\npercent=";
+    private static final String ID = "id=";
 
     public static AuditEntry of(long wallMillis, Command command, int[] changed) {
       String flags =
@@ -356,7 +357,8 @@ public final class ControlApi {
                   ? "\ncutover=" + command.cutover() + "\nthrottle=" + command.throttle()
                   : "")
               + (command.limitPercent() > 0 ? LIMIT_FLAG + command.limitPercent() : "")
-              + (command.ifVersion() > 0 ? "\nif_version=" + command.ifVersion() : "");
+              + (command.ifVersion() > 0 ? "\nif_version=" + command.ifVersion() : "")
+              + (command.after() > 0 ? "\n" + ID + CommandOrder.idOf(command) : "");
       return new AuditEntry(
           wallMillis, command.action(), changed, command.origin().replaceAll("\\R", " ") + flags);
     }
@@ -371,7 +373,13 @@ public final class ControlApi {
     }
 
     public List<String> flags() {
-      return origin.lines().skip(1).toList();
+      return origin.lines().skip(1).filter(line -> !line.startsWith(ID)).toList();
+    }
+
+    /** See {@link CommandOrder}. It is 0 if the command came through an earlier release. */
+    public long id() {
+      int line = origin.lastIndexOf("\n" + ID);
+      return line < 0 ? 0 : Long.parseLong(origin.substring(line + 1 + ID.length()));
     }
   }
 
@@ -458,6 +466,7 @@ public final class ControlApi {
    * @param ifVersion if above 0, it leaves alone any shard that has changed since the {@link
    *     Status} of this version
    * @param limitPercent if above 0, the new limit on the pace
+   * @param after if above 0, the id of the command that must still be the last; see {@link CommandOrder}
    */
   public record Command(
       Action action,
@@ -466,7 +475,8 @@ public final class ControlApi {
       boolean throttle,
       String origin,
       long ifVersion,
-      int limitPercent) {
+      int limitPercent,
+      long after) {
     public Command(
         Action action,
         int[] shards,
@@ -474,12 +484,16 @@ public final class ControlApi {
         boolean throttle,
         String origin,
         long ifVersion) {
-      this(action, shards, cutover, throttle, origin, ifVersion, 0);
+      this(action, shards, cutover, throttle, origin, ifVersion, 0, 0);
+    }
+
+    public Command following(long last) {
+      return new Command(action, shards, cutover, throttle, origin, ifVersion, limitPercent, last);
     }
 
     /** It has no action of its own, since nodes of 0.3.0 could not read its record. */
     public static Command limit(int percent, String origin) {
-      return new Command(Action.RESUME, new int[0], true, true, origin, 0, percent);
+      return new Command(Action.RESUME, new int[0], true, true, origin, 0, percent, 0);
     }
   }
 }

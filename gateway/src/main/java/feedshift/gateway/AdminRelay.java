@@ -7,13 +7,17 @@ import feedshift.runtime.Method;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Passes an admin call with {@code ?dc=} on to a gateway of the other data center, so that one page
  * can show and steer both.
  */
-final class AdminRelay {
+public final class AdminRelay {
   /** A call whose token the first gateway has checked. Its path includes the query. */
   public record Call(String method, String path, byte[] body, String client) {}
 
@@ -37,7 +41,7 @@ final class AdminRelay {
   /**
    * Answers relayed calls with one of this node's gateways. Only the cluster's nodes can send them.
    */
-  static void serve(Host host, Loop loop, Gateway gateway) {
+  public static void serve(Host host, Loop loop, Gateway gateway) {
     host.serve(
         RELAY,
         (_, call) -> {
@@ -68,14 +72,65 @@ final class AdminRelay {
     }
     MigrationEndpoint.checkSize(request.body());
     String client = sender + " via " + node.layout().node(node.host().node()).name();
-    // A command is sent once, since a repeat that was held up could undo a later command.
-    send(
-        exchange,
-        new Call(method, request.uri(), request.body(), client),
-        method.equals("GET") ? 2 : 1);
+    Call call = new Call(method, request.uri(), request.body(), client);
+    if (method.equals("POST") && path.startsWith(MigrationEndpoint.PATH + "/")) {
+      OtherSide other = new OtherSide(call);
+      new CommandDelivery(node, exchange, other).start(other.named(), false);
+    } else {
+      send(call, reply -> exchange.send(toResponse(reply)), exchange::send);
+    }
   }
 
-  private void send(Exchange exchange, Call call, int tries) {
+  /** The link may hold a command for any time, so it goes with the id of the one before it. */
+  private final class OtherSide implements CommandDelivery.Destination {
+    private final Call call;
+    private final ObjectNode body = MigrationEndpoint.MAPPER.createObjectNode();
+    private final boolean hasAfter;
+
+    OtherSide(Call call) {
+      this.call = call;
+      MigrationEndpoint.members(call.body())
+          .forEach(member -> body.set(member.getKey(), member.getValue()));
+      hasAfter = body.has(MigrationEndpoint.AFTER);
+    }
+
+    long named() {
+      return body.path(MigrationEndpoint.AFTER).asLong(0);
+    }
+
+    @Override
+    public void lastCommand(LongConsumer onId, Consumer<Response> onFailure) {
+      AdminRelay.this.send(
+          new Call("GET", MigrationEndpoint.PATH, new byte[0], call.client()),
+          reply -> {
+            if (reply.status() == 200) {
+              JsonNode status = MigrationEndpoint.MAPPER.readTree(reply.body());
+              onId.accept(status.path(MigrationEndpoint.LAST_COMMAND).asLong(0));
+            } else {
+              onFailure.accept(toResponse(reply));
+            }
+          },
+          onFailure);
+    }
+
+    @Override
+    public void send(long after, Consumer<Response> onAnswer) {
+      byte[] bytes =
+          hasAfter || after == 0
+              ? call.body()
+              : MigrationEndpoint.MAPPER.writeValueAsBytes(body.put(MigrationEndpoint.AFTER, after));
+      AdminRelay.this.send(
+          new Call(call.method(), call.path(), bytes, call.client()),
+          reply -> onAnswer.accept(toResponse(reply)),
+          onAnswer);
+    }
+  }
+
+  private void send(Call call, Consumer<Reply> onReply, Consumer<Response> onFailure) {
+    send(call, call.method().equals("GET") ? 2 : 1, onReply, onFailure);
+  }
+
+  private void send(Call call, int tries, Consumer<Reply> onReply, Consumer<Response> onFailure) {
     int[] gateways = node.layout().nodes(node.dc().other(), Role.GATEWAY);
     int asked = turn % gateways.length;
     loop.call(
@@ -83,14 +138,14 @@ final class AdminRelay {
         RELAY,
         call,
         call.method().equals("GET") ? READ_TIMEOUT : COMMAND_TIMEOUT,
-        reply -> exchange.send(toResponse(reply)),
+        onReply,
         refusal -> {
           turn = asked + 1;
           if (tries > 1) {
-            send(exchange, call, tries - 1);
+            send(call, tries - 1, onReply, onFailure);
           } else {
-            exchange.fail(
-                new Problem(503, node.dc().other() + " did not answer: " + refusal.getMessage()));
+            onFailure.accept(
+                new Problem(503, node.dc().other() + " did not answer: " + refusal.getMessage()).toResponse());
           }
         });
   }

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.CommandOrder;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Action;
 import feedshift.core.ControlApi.Status;
@@ -8,8 +9,11 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -19,13 +23,17 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** {@code /v1/admin/migration}: the move's status and commands. */
 final class MigrationEndpoint {
+  static final String PATH = "/v1/admin/migration";
+  static final String AFTER = "after";
+  static final String LAST_COMMAND = "last_command";
+
   private static final int MAX_COMMAND_BYTES = 256 * 1024;
 
   private final GatewayNode node;
   private final Loop loop;
 
   /** Like the parser of events, it keeps no table of the field names that clients send. */
-  private final JsonMapper mapper =
+  static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
                   .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
@@ -39,7 +47,7 @@ final class MigrationEndpoint {
   }
 
   void status(Exchange exchange) {
-    node.status().refresh(loop, () -> sendStatus(exchange, 200));
+    node.status().refresh(loop, () -> exchange.send(statusAnswer(200)));
   }
 
   void command(Exchange exchange, Action action, String sender) {
@@ -48,16 +56,18 @@ final class MigrationEndpoint {
 
   void limit(Exchange exchange, String sender) {
     int percent = 0;
+    long after = 0;
     for (Map.Entry<String, JsonNode> member : members(exchange.request().body())) {
-      if (!member.getKey().equals("percent")) {
-        throw Problem.invalid(member.getKey(), "is not a field of this command");
+      switch (member.getKey()) {
+        case "percent" -> percent = member.getValue().isInt() ? member.getValue().intValue() : 0;
+        case AFTER -> after = fromStatus(member, LAST_COMMAND);
+        default -> throw Problem.invalid(member.getKey(), "is not a field of this command");
       }
-      percent = member.getValue().isInt() ? member.getValue().intValue() : 0;
     }
     if (percent < 1 || percent > 100) {
       throw Problem.invalid("percent", "must be an integer from 1 to 100");
     }
-    send(exchange, ControlApi.Command.limit(percent, origin(sender)));
+    send(exchange, ControlApi.Command.limit(percent, origin(sender)).following(after));
   }
 
   private String origin(String sender) {
@@ -65,25 +75,52 @@ final class MigrationEndpoint {
   }
 
   private void send(Exchange exchange, ControlApi.Command command) {
-    node.status()
-        .command(
-            command,
-            loop,
-            refusal -> {
-              if (refusal == null) {
-                sendStatus(exchange, 202);
-              } else if (refusal.reason() == Refused.Reason.FAILED) {
-                exchange.fail(
-                    new Problem(409, "control turned the command down: " + refusal.getMessage()));
-              } else {
-                exchange.fail(
-                    new Problem(
-                        503,
-                        "control did not confirm the command ("
-                            + refusal.getMessage()
-                            + "): send it again"));
-              }
-            });
+    new CommandDelivery(node, exchange, new OwnControl(command)).start(command.after(), true);
+  }
+
+  private final class OwnControl implements CommandDelivery.Destination {
+    private final ControlApi.Command command;
+
+    OwnControl(ControlApi.Command command) {
+      this.command = command;
+    }
+
+    /** One that is out of date only costs a second try. */
+    @Override
+    public void lastCommand(LongConsumer onId, Consumer<Response> onFailure) {
+      onId.accept(Math.max(CommandOrder.lastIn(List.of()), node.status().lastCommand()));
+    }
+
+    @Override
+    public void send(long after, Consumer<Response> onAnswer) {
+      node.status()
+          .command(
+              command.following(after),
+              loop,
+              refusal -> {
+                if (refusal == null) {
+                  onAnswer.accept(statusAnswer(202));
+                } else {
+                  Problem problem = problemOf(refusal);
+                  Runnable answer = () -> onAnswer.accept(problem.toResponse());
+                  if (problem.status() == CommandDelivery.OVERTAKEN) {
+                    node.status().refresh(loop, answer);
+                  } else {
+                    answer.run();
+                  }
+                }
+              });
+    }
+  }
+
+  private static Problem problemOf(Refused refusal) {
+    String why = refusal.getMessage();
+    if (refusal.reason() != Refused.Reason.FAILED) {
+      return new Problem(503, "control did not confirm the command (" + why + "): send it again");
+    }
+    return CommandOrder.OVERTAKEN.equals(why)
+        ? new Problem(CommandDelivery.OVERTAKEN, why + ", so this one was not: see the status")
+        : new Problem(409, "control turned the command down: " + why);
   }
 
   private ControlApi.Command parse(Request request, Action action, String sender) {
@@ -91,12 +128,15 @@ final class MigrationEndpoint {
     boolean cutover = true;
     boolean throttle = true;
     long ifVersion = 0;
+    long after = 0;
     for (Map.Entry<String, JsonNode> member : members(request.body())) {
       String name = member.getKey();
       if (action != Action.REBALANCE && name.equals("shards")) {
         shards = shards(member.getValue());
       } else if (action != Action.REBALANCE && name.equals("if_version")) {
-        ifVersion = version(name, member.getValue());
+        ifVersion = fromStatus(member, "version");
+      } else if (name.equals(AFTER)) {
+        after = fromStatus(member, LAST_COMMAND);
       } else if (action == Action.START && name.equals("cutover")) {
         cutover = flag(name, member.getValue());
       } else if (action == Action.START && name.equals("throttle")) {
@@ -105,7 +145,7 @@ final class MigrationEndpoint {
         throw Problem.invalid(name, "is not a field of this command");
       }
     }
-    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion);
+    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion).following(after);
   }
 
   static void checkSize(byte[] command) {
@@ -114,10 +154,10 @@ final class MigrationEndpoint {
     }
   }
 
-  private Collection<Map.Entry<String, JsonNode>> members(byte[] body) {
+  static Collection<Map.Entry<String, JsonNode>> members(byte[] body) {
     checkSize(body);
     try {
-      JsonNode root = mapper.readTree(body);
+      JsonNode root = MAPPER.readTree(body);
       if (!root.isObject() && !root.isMissingNode()) {
         throw new Problem(400, "the body must be a JSON object");
       }
@@ -139,9 +179,10 @@ final class MigrationEndpoint {
     return list.valueStream().mapToInt(JsonNode::intValue).distinct().sorted().toArray();
   }
 
-  private static long version(String name, JsonNode value) {
+  private static long fromStatus(Map.Entry<String, JsonNode> member, String field) {
+    JsonNode value = member.getValue();
     if (!(value.isInt() || value.isLong()) || value.longValue() < 1) {
-      throw Problem.invalid(name, "must be the version of a status");
+      throw Problem.invalid(member.getKey(), "must be the " + field + " of a status");
     }
     return value.longValue();
   }
@@ -153,11 +194,10 @@ final class MigrationEndpoint {
     return value.booleanValue();
   }
 
-  private void sendStatus(Exchange exchange, int code) {
+  private Response statusAnswer(int code) {
     StatusBoard.Seen seen = node.status().latest();
     if (seen == null) {
-      exchange.fail(new Problem(503, "control has no leader"));
-      return;
+      return new Problem(503, "control has no leader").toResponse();
     }
     Status status = seen.status();
     JsonOut json = new JsonOut().beginObject().name("dc").string(node.dc().toString());
@@ -166,6 +206,7 @@ final class MigrationEndpoint {
       writeShard(json, shard, status.shards().get(shard));
     }
     json.endArray().name("version").number(status.version());
+    json.name(LAST_COMMAND).number(CommandOrder.lastIn(status.audit()));
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
     json.name("pace").decimal(status.pace()).name("pace_held_by").string(status.paceHeldBy());
     json.name("limit_percent").number(status.limitPercent() > 0 ? status.limitPercent() : 100);
@@ -182,7 +223,7 @@ final class MigrationEndpoint {
     HistoryEndpoint.write(json, node.status().history().recent(node.host().wallMillis()));
     json.endObject().name("audit").beginArray();
     status.audit().forEach(entry -> AuditEndpoint.write(json, entry));
-    exchange.send(Response.json(code, json.endArray().endObject()));
+    return Response.json(code, json.endArray().endObject());
   }
 
   private void writeListStore(JsonOut json, Status status) {

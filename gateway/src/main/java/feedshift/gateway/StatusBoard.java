@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.CommandOrder;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.Status;
 import feedshift.core.Dc;
@@ -7,6 +8,7 @@ import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.gateway.admin.History;
+import feedshift.gateway.admin.Stalls;
 import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
@@ -14,6 +16,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -42,6 +45,7 @@ final class StatusBoard {
   private final GatewayMetrics metrics;
   private final LeaderFinder finder;
   private final History history = new History();
+  private final Stalls stalls;
   private volatile @Nullable Seen latest;
   private volatile FlowApi.WriteGate lastWordOnRoom = FlowApi.WriteGate.OPEN;
   private volatile StoreRoutes routes;
@@ -53,6 +57,7 @@ final class StatusBoard {
     this.layout = layout;
     this.metrics = metrics;
     dc = layout.node(host.node()).dc();
+    stalls = new Stalls(host.nanoTime());
     finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     routes = new StoreRoutes(layout, dc, null);
     control = new Route(layout.nodes(dc, Role.CONTROL));
@@ -60,7 +65,23 @@ final class StatusBoard {
 
   /** Call once, on the shared loop. The other methods are thread-safe. */
   void poll() {
-    fetch(_ -> loop.schedule(POLL.plusMillis(layout.slackMillis()), this::poll));
+    loop.every(Stalls.TICK, () -> stalls.tick(host.nanoTime(), lastCommand()));
+    keepPolling();
+  }
+
+  private void keepPolling() {
+    fetch(_ -> loop.schedule(POLL.plusMillis(layout.slackMillis()), this::keepPolling));
+  }
+
+  /** The id of the last command in the latest status, or 0 while there is no status. */
+  long lastCommand() {
+    Seen seen = latest;
+    return seen == null ? 0 : CommandOrder.lastIn(seen.status().audit());
+  }
+
+  /** Just after this process has stood still, what {@link #lastCommand} was before. */
+  OptionalLong lastCommandBeforeStall() {
+    return stalls.lastCommandBefore(host.nanoTime());
   }
 
   @Nullable Seen latest() {

@@ -2,6 +2,7 @@ package feedshift.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import feedshift.gateway.AdminRelay;
 import feedshift.gateway.Gateway;
 import feedshift.gateway.Request;
 import feedshift.gateway.Response;
@@ -63,6 +64,7 @@ public final class Http {
   private Http() {}
 
   static void serve(Host host, Loop loop, Gateway gateway) {
+    AdminRelay.serve(host, loop, gateway);
     host.serve(
         METHOD,
         (_, call) -> {

@@ -4,8 +4,9 @@ import { ACTIONS } from "./actions.js";
 import { call } from "./api.js";
 import { byId, element, ranges } from "./dom.js";
 
-/** How often a command is sent for shards that make progress while it is on its way. */
+/** How often a command is sent, if shards make progress or another command comes first while it is on its way. */
 const TRIES = 4;
+const OVERTAKEN = 412;
 
 const numbers = (shards) => shards.map((shard) => shard.shard);
 
@@ -81,14 +82,14 @@ async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
   const left = new Set(numbers(shards));
   let trouble;
   try {
-    for (let tries = dependsOnState ? TRIES : 1; tries > 0; tries--) {
+    for (let tries = TRIES; tries > 0; tries--) {
       const sent = [...left].filter((number) => !dependsOnState || isAsShown(number));
       if (sent.length === 0) break;
       // Control leaves out any shard that has changed since the status that was just checked.
       const condition = dependsOnState ? { if_version: dc.status.version } : {};
-      const status = await call(`migration/${action}`, { dc: dc.name }, { ...fields, ...condition, shards: sent });
-      dc.takeStatus(status);
-      status.audit.findLast((entry) => entry.action === action).shards.forEach((number) => left.delete(number));
+      const changed = await record(dc, action, { ...fields, ...condition, shards: sent });
+      changed?.forEach((number) => left.delete(number));
+      if (changed && !dependsOnState) break;
     }
     if (left.size > 0) trouble = outcome("warn", `did nothing to shards ${ranges(left)}, which had changed meanwhile`);
   } catch (failure) {
@@ -97,6 +98,20 @@ async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
   }
   const done = numbers(shards).filter((number) => !left.has(number));
   return [done.length > 0 && outcome("good", `is recorded for shards ${ranges(done)}`), trouble].filter(Boolean);
+}
+
+/** Returns the shards that the command changed, or null if another command came first. */
+async function record(dc, action, fields) {
+  try {
+    // With `after`, a request that is held up on its way cannot undo a later command.
+    const status = await call(`migration/${action}`, { dc: dc.name }, { ...fields, after: dc.status.last_command });
+    dc.takeStatus(status);
+    return status.audit.findLast((entry) => entry.action === action).shards;
+  } catch (failure) {
+    if (failure.status !== OVERTAKEN) throw failure;
+    dc.takeStatus(await call("migration", { dc: dc.name }));
+    return null;
+  }
 }
 
 function confirmed(title, text) {

@@ -164,12 +164,18 @@ final class StatusBoard {
   }
 
   private void fetch(Consumer<@Nullable Refused> onDone) {
+    ControlApi.GatewayReport report = metrics.takeReport();
     askForStatus(
         ControlApi.STATUS,
-        metrics.takeReport(),
+        report,
         STATUS_TIMEOUT,
         host.nanoTime() + STATUS_PATIENCE.toNanos(),
-        onDone);
+        refusal -> {
+          if (refusal != null) {
+            history.addUnreported(report.outcomes(), host.wallMillis());
+          }
+          onDone.accept(refusal);
+        });
   }
 
   private <Q> void askForStatus(

@@ -2,6 +2,7 @@ package feedshift.system;
 
 import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -182,6 +183,101 @@ class DashboardIT {
   }
 
   @Test
+  void aCutoverUnderAnOpenDialogLeavesOutAShardThatWasHeldAgain() {
+    holdAllAtReady();
+    click("#east .shard:nth-child(1)");
+    click("#east .shard:nth-child(2)");
+    click("[data-action=cutover]");
+    cluster.ask("rollback", "{\"shards\":[0]}");
+    awaitCount(".shard.idle", 2);
+    cluster.ask("start", "{\"shards\":[0],\"cutover\":false}");
+    awaitCount(".shard.ready", 2 * Cluster.SHARDS);
+    click("#confirm-yes");
+    eventually(() ->
+        assertThat(text("#outcome")).contains("recorded for shards 1", "did nothing to shards 0"));
+    assertThat(cluster.shards("east", "goal")).startsWith("ready", "row");
+  }
+
+  @Test
+  void aCutoverUnderAnOpenDialogAllowsForAShardThatBecomesReady() {
+    cluster.kill("east-row-1");
+    cluster.kill("east-row-2");
+    cluster.ask("start", "{\"shards\":[0],\"cutover\":false}");
+    open();
+    awaitCount("#east .shard.backfilling", 1);
+    click("#east .shard:first-child");
+    click("[data-action=cutover]");
+    cluster.start("east-row-1");
+    awaitCount("#east .shard.ready", 1);
+    click("#confirm-yes");
+    eventually(() -> assertThat(text("#outcome")).contains("recorded for shards 0"));
+  }
+
+  @Test
+  void dialogsSayThatPausedShardsWait() {
+    cluster.ask("start", "{\"shards\":[0],\"cutover\":false}");
+    open();
+    awaitCount(".shard.ready", 2);
+    cluster.ask("pause", "{}");
+    awaitCount(".shard.paused", 2 * Cluster.SHARDS);
+    for (String action : List.of("start", "cutover")) {
+      click("[data-action=" + action + "]");
+      assertThat(text("#confirm[open]")).contains("only after Resume");
+      click("#confirm-no");
+    }
+  }
+
+  @Test
+  void aRollbackThatWaitsIsShownAsItIs() {
+    cluster.moveToRowStore();
+    cluster.ask("finish", "{\"shards\":[0]}");
+    open();
+    String left = "%d of %d list copies are left";
+    eventually(() ->
+        assertThat(text("#east")).contains(left.formatted(Cluster.SHARDS - 1, Cluster.SHARDS)));
+
+    cluster.kill("east-list-1");
+    awaitCount("#east .node.down", 1);
+    browser.executeScript("document.getElementById('scope').value = 'east'");
+    confirm("rollback", "east: 0");
+    awaitCount("#east .shard.rolling_back", Cluster.SHARDS);
+    click("[data-action=pause]");
+    eventually(() -> assertThat(text("#outcome")).contains("pause does not stop the rollback"));
+    awaitCount(".about-unpaused-rollback.in-east", 1);
+    assertThat(count(".about-paused, .shard.paused")).isZero();
+    confirm("start", "calls off the rollback");
+    eventually(() -> assertThat(text("#east")).contains(left.formatted(0, Cluster.SHARDS)));
+  }
+
+  @Test
+  void aLimitIsNamedInTheAuditTrailAndBannersStandOverTheirSide() {
+    cluster.ask("limit", "{\"percent\":10}");
+    try {
+      cluster.admin("west").post("/v1/admin/migration/pause", "{}").is(202);
+      open();
+      eventually(() -> assertThat(text("#audit")).containsPattern("limit 10%\\s+all"));
+      awaitCount(".about-paused.in-west", 1);
+      assertThat(leftOf(".about-paused.in-west")).isCloseTo(leftOf("#west"), within(2.0));
+    } finally {
+      cluster.ask("limit", "{\"percent\":100}");
+    }
+  }
+
+  @Test
+  void failuresShowWhileControlHasNoLeader() {
+    open();
+    awaitCount(".shard.idle", 2 * Cluster.SHARDS);
+    cluster.kill("east-log-1");
+    cluster.kill("east-log-2");
+    awaitCount(".about-silent.in-east", 1);
+    eventually(() -> {
+      cluster.east().get("/v1/users/1/feed").problem(503);
+      assertThat(text(".about-failed-reads.in-east")).contains("100% of reads at one gateway");
+      assertThat(text("figure.reads figcaption")).contains("east 100%");
+    });
+  }
+
+  @Test
   void aMismatchAStopAndFailingReadsAreUnmissable(@TempDir Path temp) throws IOException {
     long author = Events.newId();
     String feed = "/v1/users/" + author + "/posts";
@@ -281,6 +377,11 @@ class DashboardIT {
     Files.write(
         Shell.ROOT.resolve("system-tests/target/dashboard-" + name + ".png"),
         browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private double leftOf(String selector) {
+    String script = "return document.querySelector(arguments[0]).getBoundingClientRect().left";
+    return ((Number) browser.executeScript(script, selector)).doubleValue();
   }
 
   private int count(String selector) {

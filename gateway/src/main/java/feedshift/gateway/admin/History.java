@@ -31,7 +31,9 @@ public final class History {
     HELD,
     MOVED,
     FINISHED,
-    IDLE;
+    IDLE,
+    /** Control does not answer. */
+    NO_STATUS;
 
     static Phase of(ShardStatus shard) {
       boolean isHeld = shard.goal() == ShardGoal.READY || shard.goal() == ShardGoal.STOPPED;
@@ -48,7 +50,7 @@ public final class History {
     }
   }
 
-  /** One step, from its start, with the phase at its end. A step without news has no sample. */
+  /** One step, from its start, with the phase at its end. */
   public record Sample(
       long wallMillis,
       long pageP99Micros,
@@ -56,6 +58,11 @@ public final class History {
       long lagMillis,
       Outcomes outcomes,
       Phase phase) {
+    Sample inStepOf(long stepMillis) {
+      long start = wallMillis - Math.floorMod(wallMillis, stepMillis);
+      return new Sample(start, pageP99Micros, ackP99Micros, lagMillis, outcomes, phase);
+    }
+
     Sample plus(Sample later) {
       return new Sample(
           wallMillis,
@@ -111,16 +118,16 @@ public final class History {
     phase = now;
     Outcomes added = total == null ? Outcomes.NONE : status.outcomes().since(total);
     total = status.outcomes();
-    for (Series series : allSeries) {
-      series.add(
-          new Sample(
-              wallMillis - Math.floorMod(wallMillis, series.stepMillis()),
-              status.pageP99Micros(),
-              status.ackP99Micros(),
-              status.lagMillis(),
-              added,
-              phase));
-    }
+    add(new Sample(wallMillis, status.pageP99Micros(), status.ackP99Micros(), status.lagMillis(), added, phase));
+  }
+
+  /** Takes this gateway's own requests, of which it could not tell control. */
+  public synchronized void addUnreported(Outcomes own, long wallMillis) {
+    add(new Sample(wallMillis, 0, 0, 0, own, Phase.NO_STATUS));
+  }
+
+  private void add(Sample sample) {
+    allSeries.forEach(series -> series.add(sample.inStepOf(series.stepMillis())));
   }
 
   /** From a minute before the latest move began, and for two minutes at least. */

@@ -2,14 +2,26 @@
 //
 // A command is sent only for the shards that one of its effects fits, and the first that fits names
 // the shard. An effect with `asks` needs a confirmation. `otherwise` says why none may fit.
+// Under an open dialog, a shard may pass from one effect to another of the same `kind`.
+
+import { isOnWayBack } from "./datacenter.js";
 
 const isIn = (shard, ...states) => states.includes(shard.state);
 const isHeld = (shard) => shard.goal === "ready" || shard.goal === "stopped";
 const needsStart = (shard) => isIn(shard, "idle", "failed") || shard.goal === "list";
+const isFailedAndPaused = (shard) => isIn(shard, "failed") && shard.paused;
+const CALLS_OFF = "This calls off the rollback of these shards, which stay on the row store.";
+const FREES_PAUSED = "This frees the row copies that failed their verification. These shards are paused, and are copied again only after Resume.";
 
 export const ACTIONS = {
   start: {
     effects: [
+      { fits: (shard) => shard.serving === "row" && shard.goal === "list", asks: CALLS_OFF },
+      { fits: isFailedAndPaused, asks: FREES_PAUSED },
+      {
+        fits: (shard) => shard.paused && needsStart(shard),
+        asks: "These shards are paused. They are copied, verified and cut over only after Resume.",
+      },
       {
         fits: (shard) => isIn(shard, "failed"),
         asks: "This frees the row copies that failed their verification, copies these shards again and cuts them over.",
@@ -21,6 +33,7 @@ export const ACTIONS = {
   hold: {
     sends: { action: "start", fields: { cutover: false } },
     effects: [
+      { fits: isFailedAndPaused, asks: FREES_PAUSED },
       {
         fits: (shard) => isIn(shard, "failed"),
         asks: "This frees the row copies that failed their verification, copies these shards again and holds them at ready.",
@@ -31,6 +44,7 @@ export const ACTIONS = {
   },
   pause: {
     effects: [{ fits: (shard) => !shard.paused }],
+    notes: [{ fits: isOnWayBack, text: "does not stop the rollback of shards" }],
     otherwise: "these shards are paused already",
   },
   resume: {
@@ -56,14 +70,19 @@ export const ACTIONS = {
     effects: [
       {
         fits: (shard) => shard.serving === "row" && isIn(shard, "rolling_back") && (shard.goal === "list" || isHeld(shard)),
-        asks: "This calls off the rollback of these shards, which stay on the row store.",
+        asks: CALLS_OFF,
       },
       {
+        fits: (shard) => shard.paused && isHeld(shard),
+        asks: "This lifts the hold on these shards. They are paused, and cut over only after Resume.",
+      },
+      {
+        kind: "lifts the hold",
         // A data center on release 0.1.0 gives no goal.
         fits: (shard) => isIn(shard, "ready") && (isHeld(shard) || !shard.goal),
-        asks: "This hands these shards to the row store.",
+        asks: "This hands these shards to the row store, if their copies still agree.",
       },
-      { fits: isHeld, asks: "This lifts the hold on these shards, which cut over once they are verified." },
+      { kind: "lifts the hold", fits: isHeld, asks: "This lifts the hold on these shards, which cut over once they are verified." },
     ],
     otherwise: "none of these shards is held or stopped",
   },

@@ -61,7 +61,9 @@ export class AuditTrail {
 function row({ time, dc, action, flags, shards, token, origin }) {
   const cell = (text, className = "") => element("td", className, text);
   const when = `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-  const changed = shards.length > 0 ? cell(ranges(shards)) : cell("did nothing", "warn");
+  const isLimit = action === "limit";
+  const changed = shards.length > 0 || isLimit ? cell(isLimit ? "all" : ranges(shards)) : cell("did nothing", "warn");
   const off = ["cutover", "throttle"].filter((flag) => flags?.[flag] === false).map((flag) => `--no-${flag}`);
-  return element("tr", "", cell(when), cell(dc, dc), cell([action, ...off].join(" ")), changed, cell(token || "unnamed"), cell(origin, "muted"));
+  const command = isLimit ? `limit ${flags.percent}%` : [action, ...off].join(" ");
+  return element("tr", "", cell(when), cell(dc, dc), cell(command), changed, cell(token || "unnamed"), cell(origin, "muted"));
 }

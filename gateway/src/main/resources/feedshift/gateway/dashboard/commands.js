@@ -42,10 +42,13 @@ function plan(dc, rules, selection) {
   // A shard may make progress under an open dialog, as long as all of this stays the same.
   const gist = (shard) => {
     const warned = rules.warnings?.map(({ fits }) => Boolean(fits(shard, dc)));
-    return JSON.stringify([rules.effects.indexOf(effectOn(shard)), warned, shard.goal, shard.paused, shard.mismatch]);
+    const effect = effectOn(shard);
+    return JSON.stringify([effect?.kind ?? rules.effects.indexOf(effect), warned, shard.goal, shard.paused, shard.mismatch]);
   };
   const shown = new Map(shards.map((shard) => [shard.shard, gist(shard)]));
-  const isAsShown = (number) => gist(dc.status.shards[number]) === shown.get(number);
+  // A colleague's commands may have taken a shard away and back to where it looks the same.
+  const lastSeen = dc.status?.audit.at(-1);
+  const isAsShown = (number) => gist(dc.status.shards[number]) === shown.get(number) && !dc.wasSteeredSince(lastSeen, number);
   return { dc, shards, effectOn, isAsShown, isBlind: known.length === 0 };
 }
 
@@ -97,7 +100,11 @@ async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
     trouble = outcome("bad", `${fate}: ${failure.message}`);
   }
   const done = numbers(shards).filter((number) => !left.has(number));
-  return [done.length > 0 && outcome("good", `is recorded for shards ${ranges(done)}`), trouble].filter(Boolean);
+  const notes = (rules.notes ?? []).map(({ fits, text }) => {
+    const noted = done.filter((number) => fits(dc.status.shards[number]));
+    return noted.length > 0 && outcome("warn", `${text} ${ranges(noted)}`);
+  });
+  return [done.length > 0 && outcome("good", `is recorded for shards ${ranges(done)}`), ...notes, trouble].filter(Boolean);
 }
 
 /** Returns the shards that the command changed, or null if another command came first. */

@@ -7,6 +7,10 @@ const RECENT_MS = 20_000;
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
 const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
 
+/** A pause does not hold up the way back to the list store. */
+export const isOnWayBack = (shard) => shard.state === "rolling_back" || (shard.goal === "list" && shard.state !== "idle");
+export const isHeldByPause = (shard) => shard.paused && !isOnWayBack(shard);
+
 export class DataCenter {
   status = null;
   nodes = [];
@@ -14,6 +18,7 @@ export class DataCenter {
   history = { stepMs: 1000, samples: [] };
   failure = "";
   #heardAt = performance.now();
+  #answeredAt = -Infinity;
   #nodesAt = 0;
   #recent = [];
 
@@ -27,6 +32,7 @@ export class DataCenter {
     this.status = status;
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
+    this.#answeredAt = now;
     this.#heardAt = now - status.age_ms;
     this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
     if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms });
@@ -34,7 +40,8 @@ export class DataCenter {
 
   takeHistory({ now, step_ms, samples }) {
     const skew = Date.now() - now;
-    this.history = { stepMs: step_ms, samples: samples.map((sample) => ({ ...sample, at: sample.time + skew })) };
+    const timed = samples.map((sample) => ({ ...sample, phase: sample.phase.replace("_", " "), at: sample.time + skew }));
+    this.history = { stepMs: step_ms, samples: timed };
   }
 
   takeNodes({ nodes }) {
@@ -56,6 +63,19 @@ export class DataCenter {
   liveCopies(shard, store) {
     const isRow = (name) => shard.rows.includes(name);
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
+  }
+
+  /** Whether a command has changed a shard since an entry of the audit trail. A verification changes no wish. */
+  wasSteeredSince(entry, number) {
+    const { audit } = this.status;
+    const place = audit.findLastIndex((each) => JSON.stringify(each) === JSON.stringify(entry));
+    if (entry && place < 0) return true;
+    return audit.slice(place + 1).some(({ action, shards }) => action !== "verify" && shards.includes(number));
+  }
+
+  /** A gateway counts requests even while it has no news from control. */
+  get hasGateway() {
+    return performance.now() - this.#answeredAt <= STALE_MS;
   }
 
   /** The middle one of the last few readings, so that one slow second raises no alarm. */
@@ -83,11 +103,11 @@ export class DataCenter {
     if (started.length === 0) return { activity: "not started", progress: 0 };
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
     const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
-    return { activity: activityOf(started, replaying) + scope, progress: mean(started) };
+    return { activity: activityOf(started, replaying, (shard) => this.liveCopies(shard, "list") > 0) + scope, progress: mean(started) };
   }
 }
 
-function activityOf(shards, replaying) {
+function activityOf(shards, replaying, hasListCopy) {
   const any = (...states) => inState(shards, ...states).length > 0;
   if (any("failed")) return "copied, but verification failed";
   if (replaying > 0) return "backfilling";
@@ -96,5 +116,7 @@ function activityOf(shards, replaying) {
   if (shards.some((shard) => shard.goal === "stopped")) return "the cutovers have stopped";
   if (inState(shards, "ready").some((shard) => shard.goal === "row")) return "verified, cutting over";
   if (any("ready")) return "verified, held at ready";
-  return any("moved") ? "moved; the list copies are kept" : "finished";
+  if (!any("moved")) return "finished";
+  const kept = shards.filter(hasListCopy).length;
+  return kept === shards.length ? "moved; the list copies are kept" : `moved; ${kept} of ${shards.length} list copies are left`;
 }

@@ -1,6 +1,6 @@
 // What an operator must know at a glance about one data center, worst first.
 
-import { PAGE_LIMIT_MS } from "./datacenter.js";
+import { isHeldByPause, isOnWayBack, PAGE_LIMIT_MS } from "./datacenter.js";
 import { duration, ranges, share } from "./dom.js";
 
 const LAG_LIMIT_MS = 1500;
@@ -11,10 +11,11 @@ const MOST_NAMES = 5;
 export function findings(dc) {
   if (dc.isStale) {
     const cause = dc.failure || "the link may be cut";
-    return [finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${cause}.`)];
+    const silence = finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${cause}.`);
+    return [...(dc.hasGateway ? aboutFailures(dc, " at one gateway") : []), silence];
   }
   if (!dc.status) return [];
-  const all = [...aboutListStore(dc), ...aboutRequests(dc), ...aboutShards(dc), ...aboutNodes(dc)];
+  const all = [...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc)];
   return all.length > 0 ? all : [allIsWell(dc.status)];
 }
 
@@ -36,15 +37,19 @@ function* aboutListStore(dc) {
   }
 }
 
-function* aboutRequests(dc) {
-  const { requests, lag_ms } = dc.status;
+function* aboutFailures(dc, where) {
+  const { requests } = dc.status;
   for (const [kind, headline] of [["reads", "Reads fail"], ["writes", "Writes fail"]]) {
     const failed = requests?.[`failed_${kind}`];
     if (failed > 0) {
-      const text = `${share(failed / requests[kind])} of ${kind} got 429 or 5xx in the last 5 s.`;
+      const text = `${share(failed / requests[kind])} of ${kind}${where} got 429 or 5xx in the last 5 s.`;
       yield finding(failed / requests[kind] > 0.001 ? "bad" : "warn", `failed-${kind}`, headline, text);
     }
   }
+}
+
+function* aboutDelays(dc) {
+  const { lag_ms } = dc.status;
   if (dc.usualPageP99 > PAGE_LIMIT_MS) {
     yield finding("bad", "slow", "Pages are slow", `p99 is ${dc.usualPageP99.toFixed(1)} ms, over the limit of ${PAGE_LIMIT_MS}.`);
   }
@@ -83,8 +88,13 @@ const SHARD_RULES = [
   },
   {
     is: ["warn", "paused", "Paused"],
-    fits: (shard) => shard.paused,
+    fits: isHeldByPause,
     text: () => "They neither move on nor finish until Resume.",
+  },
+  {
+    is: ["warn", "unpaused-rollback", "Going back in spite of the pause"],
+    fits: (shard) => shard.paused && isOnWayBack(shard),
+    text: () => "A pause does not stop a rollback, which ends by freeing the row copies. Cut over calls it off while they serve.",
   },
 ];
 

@@ -1,5 +1,6 @@
 // One data center's card: progress, shards, throttle and nodes.
 
+import { isHeldByPause } from "./datacenter.js";
 import { byId, bytes, count, duration, element, percent, ranges } from "./dom.js";
 
 const STATES = ["idle", "backfilling", "verifying", "ready", "moved", "finished", "rolling_back", "failed"];
@@ -86,7 +87,7 @@ export class Panel {
   #paint(tile, shard) {
     const liveCopies = this.#dc.liveCopies(shard, shard.serving);
     const isAtRisk = liveCopies === 0 || (liveCopies === 1 && shard.serving === "row") || shard.mismatch;
-    tile.className = `shard ${shard.state}${shard.paused ? " paused" : ""}${isAtRisk ? " at-risk" : ""}`;
+    tile.className = `shard ${shard.state}${isHeldByPause(shard) ? " paused" : ""}${isAtRisk ? " at-risk" : ""}`;
     tile.style.setProperty("--filled", percent(shard.progress));
     tile.setAttribute("aria-pressed", this.#selection.has(this.#dc.name, shard.shard));
     tile.lastChild.textContent = caption(shard, liveCopies);
@@ -100,7 +101,7 @@ export class Panel {
   }
 
   #renderFigures({ pace, pace_held_by, visible_events, shards }) {
-    const isWorking = shards.some((shard) => !shard.paused && (isReplaying(shard) || shard.state === "verifying"));
+    const isWorking = shards.some((shard) => !isHeldByPause(shard) && (isReplaying(shard) || shard.state === "verifying"));
     const isThrottled = isWorking || pace_held_by !== "";
     this.#write({
       pace: isThrottled ? `${percent(pace)} pace` : "no backfill",
@@ -127,7 +128,7 @@ function caption(shard, liveCopies) {
   if (liveCopies === 0) return "no copy";
   if (shard.mismatch) return "differs";
   if (liveCopies === 1 && shard.serving === "row") return "one copy";
-  if (shard.paused) return "paused";
+  if (isHeldByPause(shard)) return "paused";
   if (isReplaying(shard)) return percent(shard.progress);
   return (shard.state === "ready" && { ready: "held", stopped: "stopped" }[shard.goal]) || shard.state;
 }

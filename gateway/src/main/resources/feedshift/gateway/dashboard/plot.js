@@ -18,7 +18,7 @@ const failures = (kind) => (sample) => (sample[kind] ? (100 * sample[`failed_${k
 const PLOTS = [
   { id: "pages", title: "Page p99", ...latency("page_p99_ms"), leastTop: 40, limit: PAGE_LIMIT_MS },
   { id: "acks", title: "Write ack p99", ...latency("ack_p99_ms"), leastTop: 10 },
-  { id: "lag", title: "Store lag", unit: " ms", value: (sample) => sample.lag_ms, leastTop: 100 },
+  { id: "lag", title: "Store lag", unit: " ms", value: (sample) => (sample.phase === "no status" ? null : sample.lag_ms), leastTop: 100 },
   { id: "reads", title: "Failed reads", unit: "%", value: failures("reads"), leastTop: 1 },
   { id: "writes", title: "Failed writes", unit: "%", value: failures("writes"), leastTop: 1 },
 ];

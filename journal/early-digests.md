@@ -1,6 +1,6 @@
 # Digesting during the build
 
-Current.
+Current for held moves. [A move that goes straight on](bugs/copy-goes-wrong-before-its-cutover.md) now names its cut once the copies are live, and a hold ends with another verification.
 
 On separate machines, at a quarter of the data, the row copies were built after 45 s and the last cutover came at 135 s. A paced list digest took 8 s for
 580 MiB, which is 90 s for a node at full scale, and began only when the row copies were live. A verification that went without a slower copy was then

@@ -9,6 +9,8 @@ import feedshift.core.Dc;
 import feedshift.core.Sharding;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A content shard, which has a copy for each team in both stores. */
 class SplitClusterTest {
@@ -86,8 +88,9 @@ class SplitClusterTest {
     assertThat(bench.shard(CONTENT).holders()).containsExactly(rows);
   }
 
-  @Test
-  void aDrainThatEndsATeamKeepsItsCopiesUntilTheNewOnesAreBuilt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aDrainThatEndsATeamKeepsItsCopiesUntilTheNewOnesAreBuilt(int place) {
     bench.command(Action.START);
     finish();
     bench.addRowNode(Sharding.Kind.CONTENT);
@@ -96,8 +99,10 @@ class SplitClusterTest {
     bench.runUntil(() -> bench.status().shards().stream().noneMatch(ShardStatus::relocating));
     bench.runUntil(() -> bench.shard(CONTENT).live().length == 4);
 
-    bench.frozen.add(rows[0]);
-    bench.drain(rows[0]);
+    int dead = bench.shard(CONTENT + place % 2).rows()[place / 2];
+    bench.frozen.add(dead);
+    bench.run(4000);
+    bench.drain(dead);
     bench.command(Action.REBALANCE);
     bench.runUntil(() -> {
       assertThat(bench.status().shards()).allMatch(shard -> shard.live().length >= 3);

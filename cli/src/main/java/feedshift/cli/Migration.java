@@ -46,9 +46,7 @@ final class Migration {
     String token = target.credentials().adminToken();
     this.json = json;
     for (Dc dc : dcs) {
-      gateways.put(
-          dc,
-          new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), PATIENCE));
+      gateways.put(dc, new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), PATIENCE));
     }
   }
 

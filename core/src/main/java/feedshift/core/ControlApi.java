@@ -345,7 +345,8 @@ public final class ControlApi {
    *
    * @param shards the shards that it changed; in records of release 0.1.0, those that it named
    * @param origin who sent it, as {@code TOKEN@ADDRESS via GATEWAY}; release 0.1.0 names no token.
-   *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}, and since 0.5.0 its id
+   *     Since 0.4.0 each of its flags follows on a line of its own, as {@code NAME=VALUE}, and
+   *     since 0.5.0 its id
    */
   public record AuditEntry(long wallMillis, Action action, int[] shards, String origin) {
     private static final String LIMIT_FLAG = "\npercent=";
@@ -466,7 +467,8 @@ public final class ControlApi {
    * @param ifVersion if above 0, it leaves alone any shard that has changed since the {@link
    *     Status} of this version
    * @param limitPercent if above 0, the new limit on the pace
-   * @param after if above 0, the id of the command that must still be the last; see {@link CommandOrder}
+   * @param after if above 0, the id of the command that must still be the last; see {@link
+   *     CommandOrder}
    */
   public record Command(
       Action action,

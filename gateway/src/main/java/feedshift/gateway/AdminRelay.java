@@ -118,7 +118,8 @@ public final class AdminRelay {
       byte[] bytes =
           hasAfter || after == 0
               ? call.body()
-              : MigrationEndpoint.MAPPER.writeValueAsBytes(body.put(MigrationEndpoint.AFTER, after));
+              : MigrationEndpoint.MAPPER.writeValueAsBytes(
+                  body.put(MigrationEndpoint.AFTER, after));
       AdminRelay.this.send(
           new Call(call.method(), call.path(), bytes, call.client()),
           reply -> onAnswer.accept(toResponse(reply)),
@@ -145,7 +146,8 @@ public final class AdminRelay {
             send(call, tries - 1, onReply, onFailure);
           } else {
             onFailure.accept(
-                new Problem(503, node.dc().other() + " did not answer: " + refusal.getMessage()).toResponse());
+                new Problem(503, node.dc().other() + " did not answer: " + refusal.getMessage())
+                    .toResponse());
           }
         });
   }

@@ -145,7 +145,8 @@ final class MigrationEndpoint {
         throw Problem.invalid(name, "is not a field of this command");
       }
     }
-    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion).following(after);
+    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion)
+        .following(after);
   }
 
   static void checkSize(byte[] command) {

@@ -32,14 +32,16 @@ class AdminTest {
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactly(
             new ControlApi.Command(
-                ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0", 7).following(1),
+                    ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0", 7)
+                .following(1),
             new ControlApi.Command(
-                ControlApi.Action.ROLLBACK,
-                new int[] {0, 1, 2, 3},
-                true,
-                true,
-                "admin@test via n0",
-                0).following(1));
+                    ControlApi.Action.ROLLBACK,
+                    new int[] {0, 1, 2, 3},
+                    true,
+                    true,
+                    "admin@test via n0",
+                    0)
+                .following(1));
   }
 
   @ParameterizedTest

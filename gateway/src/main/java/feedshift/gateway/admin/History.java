@@ -118,7 +118,14 @@ public final class History {
     phase = now;
     Outcomes added = total == null ? Outcomes.NONE : status.outcomes().since(total);
     total = status.outcomes();
-    add(new Sample(wallMillis, status.pageP99Micros(), status.ackP99Micros(), status.lagMillis(), added, phase));
+    add(
+        new Sample(
+            wallMillis,
+            status.pageP99Micros(),
+            status.ackP99Micros(),
+            status.lagMillis(),
+            added,
+            phase));
   }
 
   /** Takes this gateway's own requests, of which it could not tell control. */

@@ -28,6 +28,9 @@ public class App {
     admin.nodes(null);
     admin.history(null, null);
     admin.auditTrail(null, null, null);
+    // These change nothing in a cluster at rest, and get 400 if the client adds fields of its own.
+    admin.migrate("limit", null, new Command().percent(100));
+    admin.migrate("resume", null, new Command().shards(List.of(0L)));
     System.out.println("shards " + admin.migrationStatus(null).getShards().size());
     System.exit(0);
   }

@@ -11,13 +11,15 @@ import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a gateway's bulk writes into the log slice by slice, at the pace that control sets. The
- * request with the fewest events left goes first, so a modest batch does not wait for an import.
+ * Lets a gateway's bulk writes into the log slice by slice, at the pace that control sets. Every
+ * other turn goes to the request with the fewest events left, so a modest batch does not wait for
+ * an import. The rest go to the one that has waited longest, so that none starves.
  */
 final class BulkWriter {
   /** Saves some of a request's events, and then runs the task. */
@@ -45,7 +47,9 @@ final class BulkWriter {
   /** The pace while control does not answer, since its absence must not stop writes. */
   private final long[] assumedPace;
 
+  /** In the order in which they began to wait. */
   private final List<BulkWrite> waiting = new ArrayList<>();
+
   private long[] pace;
   private long[] unreported = new long[Load.COUNT];
   private long nextSliceNanos;
@@ -54,6 +58,7 @@ final class BulkWriter {
   private boolean wasHeld;
   private boolean isPolling;
   private boolean hasPace;
+  private boolean isOldestsTurn;
   private Loop.@Nullable Timer timer;
 
   BulkWriter(Host host, Loop loop, Layout layout, Log log) {
@@ -151,7 +156,12 @@ final class BulkWriter {
                 });
         return;
       }
-      send(waiting.stream().min(Comparator.comparingInt(BulkWrite::eventsLeft)).orElseThrow(), now);
+      isOldestsTurn = !isOldestsTurn;
+      send(
+          isOldestsTurn
+              ? waiting.getFirst()
+              : Collections.min(waiting, Comparator.comparingInt(BulkWrite::eventsLeft)),
+          now);
     }
   }
 
@@ -182,6 +192,10 @@ final class BulkWriter {
           Arrays.setAll(unreported, i -> unreported[i] + Math.round(savedPart * slice.units()[i]));
           if (write.eventsLeft() == 0 || write.receipt.hasFailed()) {
             write.onDone.run();
+          } else if (write.receipt.saved() == 0
+              && host.nanoTime() - write.startNanos < LONGEST_REQUEST_NANOS) {
+            // It keeps its turn until it is past what an earlier attempt saved.
+            send(write, host.nanoTime());
           } else {
             write.waitingSinceNanos = host.nanoTime();
             waiting.add(write);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * its last line's end, so an export that breaks off between two chunks is not even valid JSON.
  */
 final class ExportLines {
+  /** JSON takes up to six times the log's bytes, so a range is written in several chunks. */
+  private static final int CHUNK_BYTES = 256 * 1024;
+
   private final ExportStamp.Start start;
   private long events;
   private long checksum;
@@ -20,11 +23,12 @@ final class ExportLines {
     this.start = start;
   }
 
-  byte[] add(byte[] sizedEvents) {
-    ByteWriter out = new ByteWriter(2 * sizedEvents.length);
+  /** Takes the next chunk's worth of sized events. */
+  byte[] add(ByteReader in) {
+    ByteWriter out = new ByteWriter();
     JsonOut json = new JsonOut();
     EventView event = new EventView();
-    for (ByteReader in = new ByteReader(sizedEvents); in.hasRemaining(); events++) {
+    for (; in.hasRemaining() && out.size() < CHUNK_BYTES; events++) {
       if (events > 0) {
         closeEvent(out, events == 1 ? new ExportStamp(start, null) : null).putByte('\n');
       }

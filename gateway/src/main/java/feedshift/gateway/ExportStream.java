@@ -2,6 +2,7 @@ package feedshift.gateway;
 
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.Place;
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class ExportStream implements Response.Stream {
   private final ExportLines lines;
   private int partition;
   private Place reached;
+  private ByteReader unsent = new ByteReader();
   private int replica;
   private boolean finished;
 
@@ -39,6 +41,15 @@ final class ExportStream implements Response.Stream {
 
   @Override
   public void next(Consumer<byte[]> onChunk, Runnable onFailure) {
+    if (unsent.hasRemaining()) {
+      loop.offload(
+          node.host().workers(),
+          () -> lines.add(unsent),
+          onChunk,
+          failure -> giveUp(failure, onFailure));
+      return;
+    }
+    unsent = new ByteReader();
     while (reached.equals(Place.of(to, partition)) && partition + 1 < node.layout().partitions()) {
       reached = Place.of(from, ++partition);
     }
@@ -54,11 +65,7 @@ final class ExportStream implements Response.Stream {
 
   private void readRange(Consumer<byte[]> onChunk, Runnable onFailure, int refusals) {
     int[] replicas = node.layout().logReplicas(node.dc(), partition);
-    Consumer<RuntimeException> giveUp =
-        failure -> {
-          LOG.warn("An export broke off in partition {}", partition, failure);
-          onFailure.run();
-        };
+
     loop.call(
         replicas[replica % replicas.length],
         LogApi.EVENTS,
@@ -66,19 +73,21 @@ final class ExportStream implements Response.Stream {
         RANGE_TIMEOUT,
         range -> {
           reached = range.reached();
-          if (range.events().length == 0) {
-            next(onChunk, onFailure);
-          } else {
-            loop.offload(node.host().workers(), () -> lines.add(range.events()), onChunk, giveUp);
-          }
+          unsent = new ByteReader(range.events());
+          next(onChunk, onFailure);
         },
         refusal -> {
           replica++;
           if (refusals < MAX_REFUSALS) {
             loop.schedule(RETRY, () -> readRange(onChunk, onFailure, refusals + 1));
           } else {
-            giveUp.accept(refusal);
+            giveUp(refusal, onFailure);
           }
         });
+  }
+
+  private void giveUp(RuntimeException failure, Runnable onFailure) {
+    LOG.warn("An export broke off in partition {}", partition, failure);
+    onFailure.run();
   }
 }

@@ -177,13 +177,13 @@ final class Gather {
         turn,
         query(batch, maxBodyBytes),
         gathered -> {
-          take(batch, gathered, maxBodyBytes);
+          take(batch, gathered);
           onDone.run();
         },
         onFailure);
   }
 
-  private void take(Batch batch, Gathered gathered, int maxBodyBytes) {
+  private void take(Batch batch, Gathered gathered) {
     values.posts.fill(batch.posts, gathered.postCounters());
     values.users.fill(batch.users, gathered.userCounters());
     values.restaurants.fill(batch.restaurants, gathered.restaurantCounters());
@@ -193,10 +193,8 @@ final class Gather {
     for (int i = 0; i < gathered.bodies().size(); i++) {
       values.setState(batch.posts.getInt(i), gathered.bodies().get(i));
     }
-    // One more body would have passed the limit, which tells roughly how large they are.
-    int sent = gathered.bodies().size();
-    for (int i = sent; values.withStates && i < batch.posts.size(); i++) {
-      values.setLacking(batch.posts.getInt(i), maxBodyBytes / (sent + 1));
+    for (int i = gathered.bodies().size(); values.withStates && i < batch.posts.size(); i++) {
+      values.setLacking(batch.posts.getInt(i));
     }
   }
 

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -95,6 +96,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean oldProtocol;
   private boolean headOnly;
   private boolean isHeadWhole;
+  private boolean awaitsHead;
   private boolean busy;
   private boolean draining;
   private boolean closing;
@@ -225,12 +227,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       boolean wasIdle = undecodedBytes == 0;
       undecodedBytes += input.readableBytes();
+      int lineEnds = lineEndsAtEndOf(input);
       context.fireChannelRead(input);
-      if (wasIdle && undecodedBytes > 0 && !busy && receiving == null && !closing) {
-        allow(limits.head());
+      // The codec skips blank lines between requests, so they begin no head.
+      boolean isBlank = undecodedBytes > 0 && undecodedBytes <= lineEnds;
+      undecodedBytes = isBlank ? 0 : undecodedBytes;
+      if (!busy
+          && receiving == null
+          && !closing
+          && (isBlank ? awaitsHead : wasIdle && undecodedBytes > 0)) {
+        awaitRequest();
       }
       weigh();
     }
+
+    private static int lineEndsAtEndOf(ByteBuf input) {
+      int last = input.forEachByteDesc(ByteProcessor.FIND_NON_CRLF);
+      return last < 0 ? input.readableBytes() : input.writerIndex() - 1 - last;
+    }
+  }
+
+  /** Starts the time for the rest of a head, or for a new one. */
+  private void awaitRequest() {
+    awaitsHead = undecodedBytes > 0;
+    allow(awaitsHead ? limits.head() : hasShownToken ? IDLE_LIMIT : STRANGER_IDLE_LIMIT);
   }
 
   /** Takes what the codec has just decoded off the count of undecoded input. */
@@ -437,7 +457,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       endStream();
       return;
     }
-    // A failure closes the connection without the last chunk, which tells the client.
+    // A failure closes the connection without the last chunk or TLS's goodbye, which tells the
+    // client.
     stream.next(
         chunk -> {
           if (chunk.length == 0) {
@@ -449,7 +470,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 () -> channel.eventLoop().schedule(() -> pull(stream), 0, TimeUnit.NANOSECONDS));
           }
         },
-        channel::close);
+        this::abort);
   }
 
   private void endStream() {
@@ -497,8 +518,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void answered() {
     busy = false;
     closeStream();
-    allow(!keepAlive ? LINGER_LIMIT : hasShownToken ? IDLE_LIMIT : STRANGER_IDLE_LIMIT);
-    if (!keepAlive) {
+    if (keepAlive) {
+      awaitRequest();
+    } else {
+      allow(LINGER_LIMIT);
       // Closing with input unread would reset the connection, and could lose the answer.
       stopReading();
       endOutput();

@@ -1,18 +1,22 @@
 package feedshift.gateway;
 
 import feedshift.core.Cut;
+import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
+import feedshift.core.StoreApi.GatherQuery;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the posts that did not fit in a read's first gather. A read reserves memory for them
- * first, and then asks for one slice at a time. Only a few reads of a loop do so at once, so small
- * answers never wait behind much on a store's connection.
+ * Fetches the posts that did not fit in a read's first gather. A read asks for one slice at a time,
+ * and reserves memory for just that slice, since the posts at hand say nothing of the rest. Only a
+ * few reads of a loop do so at once, so small answers never wait behind much on a store's
+ * connection.
  */
 final class LargeGathers {
   private static final int MOST_RUNNING = 4;
@@ -30,8 +34,11 @@ final class LargeGathers {
       Runnable onDone,
       Consumer<Refused> onFailure) {}
 
-  /** How large a feed's posts were a moment ago. */
-  private record Hint(FeedKind kind, long subject, long bytesPerPost, long atNanos) {}
+  /** Pages that begin with the same posts. */
+  private record Start(FeedKind kind, long subject, @Nullable FeedKey after) {}
+
+  /** A page of this limit had at least so many bytes of posts a moment ago. */
+  private record Hint(Start start, int limit, long bytes, long atNanos) {}
 
   private static final int HINTS = 4096;
   private static final long HINT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -47,19 +54,37 @@ final class LargeGathers {
   }
 
   /**
-   * The size of a page if its feed was just found to be large, so it can be refused unread. Or 0.
+   * The least size of a page that was just found to be large, so it can be refused unread. Or 0.
    */
   long expectedBytes(Query query) {
-    if (!(query instanceof Query.Page page)) {
+    if (!(query instanceof Query.Page page) || page.paging().isRefresh()) {
       return 0;
     }
     Hint hint = hints[placeOf(page)];
     return hint != null
-            && hint.subject == page.subject()
-            && hint.kind == page.kind()
+            && hint.start.equals(startOf(page))
+            && hint.limit <= page.limit()
             && reads.node.host().nanoTime() - hint.atNanos < HINT_NANOS
-        ? hint.bytesPerPost * page.limit()
+        ? hint.bytes
         : 0;
+  }
+
+  private void noteSize(Job job) {
+    long bytes = job.values.stateBytes();
+    if (bytes > Read.MEDIUM_BYTES / 4
+        && job.read.query instanceof Query.Page page
+        && !page.paging().isRefresh()
+        && (bytes > expectedBytes(page) || !job.values.lacksStates())) {
+      hints[placeOf(page)] =
+          new Hint(startOf(page), page.limit(), bytes, reads.node.host().nanoTime());
+      // Those that wait for the same page need as much, and are better refused now than in their
+      // turn.
+      List.copyOf(queue).forEach(other -> other.read.holdPosts(expectedBytes(other.read.query)));
+    }
+  }
+
+  private static Start startOf(Query.Page page) {
+    return new Start(page.kind(), page.subject(), page.paging().after());
   }
 
   private static int placeOf(Query.Page page) {
@@ -68,12 +93,7 @@ final class LargeGathers {
 
   /** Completes the values. If there is no room for them, it ends the read and calls nothing. */
   void fetch(Read read, Values values, Cut cut, Runnable onDone, Consumer<Refused> onFailure) {
-    long bytes = values.expectedStateBytes();
-    if (bytes > Read.MEDIUM_BYTES / 4 && read.query instanceof Query.Page page) {
-      long perPost = bytes / Math.max(values.postIds.size(), page.limit());
-      hints[placeOf(page)] =
-          new Hint(page.kind(), page.subject(), perPost, reads.node.host().nanoTime());
-    }
+    long bytes = Math.max(values.stateBytes(), read.postBytes());
     if (bytes > Read.MEDIUM_BYTES && queuedBytes + bytes > MOST_QUEUED_BYTES) {
       read.refuseAsTooLarge();
     } else if (read.holdPosts(bytes)) {
@@ -88,11 +108,15 @@ final class LargeGathers {
     while (running < MOST_RUNNING && !queue.isEmpty()) {
       Job job = queue.remove();
       queuedBytes -= job.bytes;
-      if (!job.read.isOver()) {
+      if (!job.read.isOver() && holdsNextSlice(job)) {
         running++;
         fetchSlice(job);
       }
     }
+  }
+
+  private static boolean holdsNextSlice(Job job) {
+    return job.read.holdPosts(job.values.stateBytes() + GatherQuery.MAX_BODY_BYTES);
   }
 
   private void fetchSlice(Job job) {
@@ -106,13 +130,15 @@ final class LargeGathers {
               job.onFailure.accept(refusal);
             })
         .nextSlice(() -> {
-          if (job.read.isOver() || !job.read.holdPosts(job.values.expectedStateBytes())) {
+          noteSize(job);
+          if (!job.values.lacksStates()) {
+            job.read.trimPosts(job.values.stateBytes());
             ended();
-          } else if (job.values.lacksStates()) {
+            job.onDone.run();
+          } else if (!job.read.isOver() && holdsNextSlice(job)) {
             fetchSlice(job);
           } else {
             ended();
-            job.onDone.run();
           }
         });
   }

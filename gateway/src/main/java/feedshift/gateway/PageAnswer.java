@@ -71,7 +71,7 @@ final class PageAnswer implements Answer {
   }
 
   boolean isLarge() {
-    return shown > 0 && values.expectedStateBytes() > LARGE_BYTES;
+    return shown > 0 && values.stateBytes() > LARGE_BYTES;
   }
 
   private boolean hasNext() {

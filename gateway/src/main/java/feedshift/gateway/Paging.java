@@ -92,6 +92,21 @@ final class Paging {
     return limit;
   }
 
+  /** The place that the page starts below, or null for a first page. */
+  @Nullable FeedKey after() {
+    return after;
+  }
+
+  /** How many marks its two tokens hold. */
+  int marks() {
+    return (had == null ? 0 : had.size()) + (planned == null ? 0 : planned.size());
+  }
+
+  /** The most that the first stretch takes. */
+  int rowBytes() {
+    return usualCount() * FeedEntries.WIDTH * Long.BYTES;
+  }
+
   boolean isRefresh() {
     return had != null;
   }
@@ -193,7 +208,7 @@ final class Paging {
     // A full top may have left out entries, from the millisecond of its last mark down.
     Coverage rest =
         new Coverage(
-            whole.isFull() ? new FeedKey(whole.marks().getLast().time() + 1, 0, 0) : whole.floor());
+            whole.isFull() ? new FeedKey(whole.oldestMarkedTime() + 1, 0, 0) : whole.floor());
     unshown(whole, shown).filter(mark -> mark.time() <= last.time()).forEach(rest::add);
     return new Cursor(last, rest, session, 1 + (after == null ? unfollows : unfollowsAtStart));
   }
@@ -201,12 +216,12 @@ final class Paging {
   /** The marks of entries that the reader had not got, and does not get with this page. */
   private Stream<Coverage.Mark> unshown(Coverage plan, List<FeedKey> shown) {
     Set<Coverage.Mark> onPage = shown.stream().map(Coverage.Mark::of).collect(Collectors.toSet());
-    Set<Coverage.Mark> before = Objects.requireNonNull(had).marks();
-    return plan.marks().stream().filter(mark -> !onPage.contains(mark) && !before.contains(mark));
+    Coverage before = Objects.requireNonNull(had);
+    return plan.marks().filter(mark -> !onPage.contains(mark) && !before.has(mark));
   }
 
   private int usualCount() {
-    return limit + 1 + (had == null ? 0 : had.marks().size());
+    return limit + 1 + (had == null ? 0 : had.size());
   }
 
   private int longCount() {

@@ -10,6 +10,16 @@ sealed interface Query {
     return 1;
   }
 
+  /** What it holds besides its URL. */
+  default int bytes() {
+    return 0;
+  }
+
+  /** What it may hold while it waits for a cut. */
+  default int waitingBytes() {
+    return bytes();
+  }
+
   /** A post's identity. */
   record PostId(long author, long id) {}
 
@@ -19,13 +29,26 @@ sealed interface Query {
    * @param unbatched gathers key by key, to measure what batching saves
    */
   record Page(FeedKind kind, long subject, Paging paging, boolean unbatched) implements Query {
+    /** A refresh reads one more entry for each mark. */
+    private static final int MARKS_PER_SLOT = 500;
+
     int limit() {
       return paging.limit();
     }
 
     @Override
     public int slots() {
-      return Math.ceilDiv(limit(), Parameters.DEFAULT_LIMIT);
+      return Math.ceilDiv(limit(), Parameters.DEFAULT_LIMIT) + paging.marks() / MARKS_PER_SLOT;
+    }
+
+    @Override
+    public int bytes() {
+      return paging.marks() * Coverage.MARK_BYTES;
+    }
+
+    @Override
+    public int waitingBytes() {
+      return bytes() + paging.rowBytes();
     }
   }
 

@@ -180,6 +180,19 @@ final class Read {
     return !over;
   }
 
+  /** Gives back what was reserved for the posts beyond their real size. */
+  void trimPosts(long bytes) {
+    if (!over && bytes < postBytes) {
+      reads.node.largeAnswers().giveBack(postBytes - bytes);
+      postBytes = bytes;
+    }
+  }
+
+  /** The memory that is reserved for the posts. */
+  long postBytes() {
+    return postBytes;
+  }
+
   void refuseAsTooLarge() {
     refuse("large_answers", "too many large answers are in flight: ask for a smaller limit");
   }
@@ -200,7 +213,7 @@ final class Read {
       response.with(ReadTimes.HEADER, timing);
     }
     if (hasPaused) {
-      reads.pausedReadEnded();
+      reads.pausedReadEnded(waitingBytes());
     }
     long held = ownBytes + postBytes;
     ByteBudget budget = reads.node.largeAnswers();
@@ -228,7 +241,7 @@ final class Read {
     if (over) {
       return;
     }
-    if (hasPaused || reads.tryPause()) {
+    if (hasPaused || reads.tryPause(waitingBytes())) {
       hasPaused = true;
       ticket.leave();
     } else {
@@ -264,7 +277,11 @@ final class Read {
   }
 
   private int requestBytes() {
-    return 768 + 2 * exchange.request().uri().length();
+    return 768 + 2 * exchange.request().uri().length() + query.bytes();
+  }
+
+  private int waitingBytes() {
+    return requestBytes() - query.bytes() + query.waitingBytes();
   }
 
   private void fail(String detail) {

@@ -331,7 +331,7 @@ final class ReadAttempt implements VisibleCuts.Reader {
 
   private void show(Answer answer, Cut at, Overlay overlay) {
     boolean isLarge = answer instanceof PageAnswer page && page.isLarge();
-    if (isOver() || (isLarge && !read.holdPosts(answer.values().expectedStateBytes()))) {
+    if (isOver() || (isLarge && !read.holdPosts(answer.values().stateBytes()))) {
       return;
     }
     overlay.raiseCounters(answer.values());

@@ -12,8 +12,11 @@ import java.util.stream.IntStream;
 
 /** What the reads of one loop share. */
 final class ReadContext {
-  /** Reads that wait for a cut or a retry. Each holds up to 16 KB. */
+  /** Reads that wait for a cut or a retry. */
   private static final int MAX_PAUSED = 2048;
+
+  /** A waiting read that holds more also takes from a budget, which fits half as many. */
+  private static final int LIGHT_BYTES = 16 * 1024;
 
   private static final int TURN_BITS = 23;
 
@@ -36,12 +39,16 @@ final class ReadContext {
   final JsonOut scratch = new JsonOut();
 
   private final int firstTurn;
+  private final long mostHeavyBytes;
   private int paused;
+  private long heavyBytes;
 
   ReadContext(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
     firstTurn = node.host().node();
+    mostHeavyBytes =
+        Math.clamp(node.host().heapBytes() / 10, 4 << 20, LIGHT_BYTES * MAX_PAUSED / 2);
     shadows = new ShadowReads(node, loop);
     admission = new ReadAdmission(node.host(), loop);
     HedgeTimer timer = new HedgeTimer(node.host(), loop);
@@ -96,16 +103,22 @@ final class ReadContext {
         });
   }
 
-  boolean tryPause() {
-    if (paused == MAX_PAUSED) {
+  boolean tryPause(int bytes) {
+    if (paused == MAX_PAUSED || heavyBytes + ifHeavy(bytes) > mostHeavyBytes) {
       return false;
     }
     paused++;
+    heavyBytes += ifHeavy(bytes);
     return true;
   }
 
-  void pausedReadEnded() {
+  void pausedReadEnded(int bytes) {
     paused--;
+    heavyBytes -= ifHeavy(bytes);
+  }
+
+  private static int ifHeavy(int bytes) {
+    return bytes > LIGHT_BYTES ? bytes : 0;
   }
 
   /**

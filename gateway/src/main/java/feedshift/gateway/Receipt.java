@@ -92,7 +92,10 @@ final class Receipt {
 
   Response toResponse() {
     if (failure != null) {
-      return failure.toResponse();
+      // The same request will count these as duplicates, and only this answer can tell otherwise.
+      return saved == 0
+          ? failure.toResponse()
+          : failure.toResponse(json -> json.name("saved").number(saved));
     }
     if (conflicts.isEmpty()) {
       return Response.json(200, writeCounts(new JsonOut().beginObject()).endObject());

@@ -23,6 +23,10 @@ final class Replicas<Q, R> {
   private static final long OUTAGE = 3000 * MILLI;
 
   private static final long UNRELATED_REFUSALS = 10_000 * MILLI;
+
+  /** A node that nobody has asked for this long may well be back. */
+  private static final long REFUSAL_COUNTS = 2 * HedgedCall.TIMEOUT.toNanos();
+
   private static final double QUANTILE = 0.95;
   private static final double QUANTILE_STEP = 0.05;
   private static final double HEDGES_PER_CALL = 0.1;
@@ -185,8 +189,11 @@ final class Replicas<Q, R> {
     int left = 0;
     for (int node : route.nodes()) {
       Peer target = target(node);
-      left +=
-          target.isRefusing && target.lastRefusedNanos - target.firstRefusedNanos > OUTAGE ? 0 : 1;
+      boolean isDown =
+          target.isRefusing
+              && target.lastRefusedNanos - target.firstRefusedNanos > OUTAGE
+              && host.nanoTime() - target.lastRefusedNanos < REFUSAL_COUNTS;
+      left += isDown ? 0 : 1;
     }
     return left < needed;
   }

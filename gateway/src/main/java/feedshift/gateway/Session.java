@@ -30,16 +30,16 @@ final class Session {
 
   private static final long NO_ISSUER = 0;
 
-  /** What the next read has to report. The token stores ordinals, and the higher one wins. */
+  /** What the next read has to report. The token stores ordinals. */
   private enum Loss {
     NONE,
-    /** It came from another cluster. Its positions from there are dropped. */
-    FOREIGN,
     /**
      * Some of what it had written or seen has lost its position. The refill may still save those
      * events again, so no cut is known to be recent enough.
      */
-    REFILL
+    REFILL,
+    /** It came from another cluster. Its positions from there are dropped. */
+    FOREIGN
   }
 
   private final Layout layout;
@@ -249,7 +249,9 @@ final class Session {
     if (!isChecked() || !isOtherChecked || (other.refills != refills && !other.isEmpty())) {
       throw new Problem(503, "this gateway has yet to hear of the history that the cursor is of");
     }
-    loss = other.loss.compareTo(loss) > 0 ? other.loss : loss;
+    if (loss == Loss.NONE || other.hasLoss()) {
+      loss = other.loss;
+    }
     for (int stream = 0; stream < required.length; stream++) {
       require(stream, other.required[stream]);
     }

@@ -1,13 +1,12 @@
 package feedshift.gateway;
 
 import feedshift.core.Counters.Subject;
-import feedshift.core.Event;
 import feedshift.core.PostState;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +65,6 @@ final class Values {
 
   private static final byte[] NO_STATE = {};
 
-  /** A photo and an edit of it, with a margin for their numbers. */
-  private static final int MAX_STATE_BYTES = 2 * Event.MAX_TEXT_BYTES + Event.MAX_URL_BYTES + 256;
-
   final Column users;
   final Column restaurants;
   final Column posts;
@@ -80,8 +76,8 @@ final class Values {
 
   private final List<byte[]> states;
 
-  /** For each post whose state a store left out, a guess at its size. */
-  private final Int2IntOpenHashMap lacking = new Int2IntOpenHashMap(0);
+  /** The posts whose states a store left out. */
+  private final BitSet lacking = new BitSet(0);
 
   private long stateBytes;
 
@@ -117,13 +113,11 @@ final class Values {
 
   void setState(int index, byte[] state) {
     stateBytes += state.length - states.set(index, state).length;
-    if (lacksStates()) {
-      lacking.remove(index);
-    }
+    lacking.clear(index);
   }
 
-  void setLacking(int index, int expectedBytes) {
-    lacking.put(index, Math.min(expectedBytes, MAX_STATE_BYTES));
+  void setLacking(int index) {
+    lacking.set(index);
   }
 
   boolean lacksStates() {
@@ -131,12 +125,12 @@ final class Values {
   }
 
   boolean lacksState(int index) {
-    return lacking.containsKey(index);
+    return lacking.get(index);
   }
 
-  /** The size of the states at hand, with a guess for those that are lacking. */
-  long expectedStateBytes() {
-    return stateBytes + (lacksStates() ? lacking.values().intStream().asLongStream().sum() : 0);
+  /** The size of the states at hand. */
+  long stateBytes() {
+    return stateBytes;
   }
 
   /** Keys for the restaurants that the posts' states name, and that are not among the keys yet. */

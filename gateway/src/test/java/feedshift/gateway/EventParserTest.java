@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import feedshift.core.ExportStamp;
+import feedshift.runtime.ByteReader;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
@@ -209,7 +210,7 @@ class EventParserTest {
       }
       ExportLines export = new ExportLines(new ExportStamp.Start(0, "AAAA", TIME));
       String lines =
-          new String(export.add(events), StandardCharsets.UTF_8)
+          new String(export.add(new ByteReader(events)), StandardCharsets.UTF_8)
               + new String(export.finish(), StandardCharsets.UTF_8);
       assertThat(bytes(utf8(lines))).isEqualTo(events);
       accepted++;

@@ -19,6 +19,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,9 +29,22 @@ class HttpsTest {
   /** The JDK's own client would not tell, since it takes a bare end of the stream too. */
   @Test
   void theLastAnswerIsFollowedByTlsCloseNotify(@TempDir Path folder) throws Exception {
+    assertThat(troubleAtTheEndOf("/healthz", folder)).isNull();
+  }
+
+  /** Under HTTP/1.0, that would say that the body is whole. */
+  @Test
+  void aBrokenExportIsNot(@TempDir Path folder) throws Exception {
+    assertThat(troubleAtTheEndOf("/v1/admin/export", folder)).isNotNull();
+  }
+
+  private static @Nullable Throwable troubleAtTheEndOf(String path, Path folder) throws Exception {
     ClusterConfig.Tls tls = Authority.create().issueForGateways(List.of("127.0.0.1"));
     EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try (ServedGateway gateway = new ServedGateway(folder, HttpLimits.forHeap(1 << 30), tls)) {
+      gateway.cluster.mirror(Fixtures.checkin(1, 1));
+      gateway.cluster.lastExportableOffset = -1;
+      gateway.cluster.show();
       SslHandler client =
           SslContextBuilder.forClient()
               .trustManager(Pem.certificate(tls.authority()))
@@ -44,9 +58,9 @@ class HttpsTest {
               .connect("127.0.0.1", gateway.port)
               .sync()
               .channel();
-      channel.writeAndFlush(Unpooled.copiedBuffer("GET /healthz HTTP/1.0\r\n\r\n", UTF_8)).sync();
-
-      assertThat(client.sslCloseFuture().await().cause()).isNull();
+      String request = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer admin\r\n\r\n";
+      channel.writeAndFlush(Unpooled.copiedBuffer(request, UTF_8)).sync();
+      return client.sslCloseFuture().await().cause();
     } finally {
       thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }

@@ -5,9 +5,11 @@ import static feedshift.gateway.Fixtures.event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Event;
+import feedshift.core.FeedKey;
 import feedshift.core.StoreApi;
 import feedshift.gateway.SimulatedGateway.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,63 @@ class ReadLimitsTest {
     assertThat(replies.stream().filter(reply -> reply.status() != 200))
         .allMatch(reply -> reply.status() == 503 && reply.millis() < 50);
     assertThat(start(5, "/v1/users/1/posts")).allMatch(read -> sim.await(read).status() == 200);
+  }
+
+  @Test
+  void aFewLongPostsOnTopDoNotMakeAPageLarge() {
+    sim.write(IntStream.range(0, 47).mapToObj(id -> checkin(1, id)).toArray(String[]::new));
+    for (int id = 2000; id < 2003; id++) {
+      sim.write(event(1, id, "checkin", "'restaurant':7,'text':'" + "x".repeat(32_000) + "'"));
+    }
+    sim.cluster.show();
+    for (int round = 0; round < 2; round++) {
+      assertThat(start(100, "/v1/users/1/posts")).allMatch(read -> sim.await(read).status() == 200);
+    }
+  }
+
+  @Test
+  void anEmptyPageHasItsBodyHoweverLargeTheViewersWritesAre() {
+    for (int id = 0; id < 7; id++) {
+      sim.write(
+          event(
+              1,
+              100 + id,
+              "edit",
+              "'post':{'author':1,'id':%d},'text':'%s'".formatted(id, "x".repeat(32_000))));
+    }
+    sim.cluster.show();
+    sim.write(IntStream.range(0, 7).mapToObj(id -> checkin(1, id)).toArray(String[]::new));
+    assertThat(sim.get("/v1/restaurants/8/feed?viewer=1").text())
+        .isEqualTo("{\"entries\":[],\"next\":null}");
+  }
+
+  @Test
+  void waitingRefreshesAreBoundedByTheirBytesAndLeaveRoomForOthers() {
+    Coverage seen = new Coverage(new FeedKey(Fixtures.TIME, 0, 0));
+    IntStream.range(0, Coverage.MOST_MARKS)
+        .forEach(i -> seen.add(new Coverage.Mark(Fixtures.TIME + i, i)));
+    String token = new Cursor(new FeedKey(Fixtures.TIME + 5000, 0, 0), seen, "").encode();
+    sim.keepSessionOf(sim.write(checkin(1, 1)));
+    List<CompletableFuture<Reply>> refreshes = new ArrayList<>();
+    for (int round = 0; round < 25; round++) {
+      refreshes.addAll(start(50, "/v1/users/2/posts?newer_than=" + token + "&cursor=" + token));
+      sim.world.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(refreshes).filteredOn(read -> !read.isDone()).hasSizeBetween(10, 250);
+    assertThat(sim.getBeforeCut("/v1/users/2/counters").status()).isEqualTo(200);
+  }
+
+  @Test
+  void anOutageThatEndedUnnoticedFailsNoLaterRead() {
+    sim.world.kill(Fixtures.LIST);
+    for (int i = 0; i < 4; i++) {
+      sim.get("/v1/users/1/feed");
+    }
+    sim.world.boot(Fixtures.LIST, sim.cluster::serveOn);
+    sim.world.setDelay(Fixtures.LIST, Fixtures.GATEWAY, Duration.ofMillis(60), Duration.ZERO);
+    sim.world.runFor(Duration.ofSeconds(3));
+    assertThat(sim.get("/v1/users/1/feed").status()).isEqualTo(200);
   }
 
   @Test

@@ -72,13 +72,22 @@ class SlowClientsTest {
   void unreadLargePagesHoldOthersBackOnlyBriefly() throws Exception {
     List<Socket> stalled = new ArrayList<>();
     try (ServedGateway gateway = withLargePosts(LONG)) {
-      String status;
-      do {
-        stalled.add(gateway.connect());
-        status = statusOf(stalled.getLast(), LARGE_PAGE);
-      } while (status.endsWith("200") && stalled.size() < 1000);
+      // On a starved machine a page may also get 503 for taking too long, which closes nobody.
+      String refusal = "";
+      while (!refusal.contains("too many large answers") && stalled.size() < 1000) {
+        Socket socket = gateway.connect();
+        if (statusOf(socket, LARGE_PAGE).endsWith("200")) {
+          stalled.add(socket);
+        } else {
+          try (socket) {
+            socket.shutdownOutput();
+            refusal = new String(socket.getInputStream().readAllBytes(), UTF_8);
+          }
+          assertThat(refusal).contains("\"status\":503");
+        }
+      }
 
-      assertThat(status).isEqualTo("HTTP/1.1 503");
+      assertThat(refusal).contains("too many large answers");
       assertThat(gateway.exchange(COUNTERS)).startsWith("HTTP/1.1 200");
       while (!gateway.exchange(LARGE_PAGE).endsWith("\"next\":null}")) {
         Thread.sleep(100);
@@ -101,6 +110,25 @@ class SlowClientsTest {
       Thread.sleep(SHORT.multipliedBy(3));
       assertThat(new String(stalled.getInputStream().readAllBytes(), UTF_8))
           .doesNotContain("\"next\"");
+    }
+  }
+
+  @Test
+  void theTimeForAHeadRunsBehindAnAnswerButNotForABlankLine() throws Exception {
+    HttpLimits limits = new HttpLimits(new ByteBudget(BUDGET), 1 << 30, SHORT, LONG, LONG);
+    try (ServedGateway gateway = new ServedGateway(folder, limits);
+        Socket unfinished = gateway.connect();
+        Socket blank = gateway.connect()) {
+      String refused = "GET /nothing" + HEADERS + "\r\n";
+      assertThat(statusOf(blank, refused + "\r\n")).endsWith("404");
+      blank.getOutputStream().write("\r\n".getBytes(UTF_8));
+      assertThat(statusOf(unfinished, COUNTERS + "GET /healthz HTT")).endsWith("200");
+      assertThat(unfinished.getInputStream().readAllBytes()).isNotEmpty();
+
+      Thread.sleep(SHORT);
+      blank.getOutputStream().write(COUNTERS.getBytes(UTF_8));
+      blank.shutdownOutput();
+      assertThat(blank.getInputStream().readAllBytes()).asString(UTF_8).contains("HTTP/1.1 200");
     }
   }
 

@@ -49,6 +49,29 @@ class WriteFlowTest {
   }
 
   @Test
+  void smallerBulkWritesStarveNoLargerOneWhoseRefusalsSayWhatTheySaved() {
+    cluster.bulkNanosPerUnit = 2 * MILLI;
+    for (long loader = 0; loader < 8; loader++) {
+      keepLoading(1000 * (loader + 1));
+    }
+    long saved = 0;
+    Reply reply;
+    int attempts = 0;
+    do {
+      reply = sim.await(start(1, 1500));
+      saved += reply.json().path("saved").asLong(0);
+    } while (reply.status() == 429 && ++attempts < 10);
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(attempts).isPositive();
+    assertThat(saved).isEqualTo(1500);
+  }
+
+  private void keepLoading(long actor) {
+    var _ = start(actor, 150).thenRun(() -> keepLoading(actor + 1));
+  }
+
+  @Test
   void conflictsKeepTheirPositionsAcrossSlices() {
     cluster.bulkNanosPerUnit = MILLI;
     sim.write(event(1, 700, "checkin", "'restaurant':8"));

@@ -9,20 +9,29 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the reads that would hold others up off the network threads. Those that need the disk run
- * side by side. Those that exceed their {@link ReadBudget} run one at a time, so that they take one
- * core at most. What cannot keep up is refused.
+ * side by side. Those that exceed their {@link ReadBudget} run one at a time, and so do those that
+ * exceed a larger one, so that they take two cores at most. Feeds take turns in each queue, and
+ * what cannot keep up is refused to the feed that has the most waiting.
  */
 final class ReadQueues {
   private static final int MOST_COLD_READS = 1024;
 
+  /** They take a few milliseconds at most, so all of them end within the longest wait. */
+  private static final int MOST_LONG_READS = 128;
+
   /** Each also holds a place at its gateway, which other reads need. */
-  private static final int MOST_LONG_READS = 16;
+  private static final int MOST_VERY_LONG_READS = 16;
 
   /** A caller gives a call up soon after, and the node's time is better spent on newer ones. */
   private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
@@ -30,6 +39,7 @@ final class ReadQueues {
   private final Host host;
   private final Queue coldReads;
   private final Queue longReads;
+  private final Queue veryLongReads;
   private final DistributionDataPoint readsFromMemory;
   private final DistributionDataPoint waitsForCuts;
 
@@ -54,19 +64,23 @@ final class ReadQueues {
             times.labelValues("disk"));
     longReads =
         new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
+    veryLongReads =
+        new Queue(1, MOST_VERY_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
   }
 
   /**
    * Completes the answer at once from memory, or throws what the read throws. If the read turns out
    * to be cold or long, another thread starts it again and completes the answer either way.
+   *
+   * @param feed the same number for all reads of one feed
    */
-  <R> void answer(Function<ReadBudget, R> read, CompletableFuture<R> answer) {
+  <R> void answer(long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
     long began = host.nanoTime();
     try {
-      withinBudget(budget -> ColdRead.fromMemory(() -> read.apply(budget)), read, answer);
+      withinBudget(feed, budget -> ColdRead.fromMemory(() -> read.apply(budget)), read, answer);
       readsFromMemory.observe(Unit.nanosToSeconds(host.nanoTime() - began));
     } catch (ColdRead _) {
-      coldReads.add(() -> withinBudget(read, read, answer), answer);
+      coldReads.add(feed, () -> withinBudget(feed, read, read, answer), answer);
     }
   }
 
@@ -79,12 +93,33 @@ final class ReadQueues {
   }
 
   private <R> void withinBudget(
-      Function<ReadBudget, R> attempt, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
+      long feed,
+      Function<ReadBudget, R> attempt,
+      Function<ReadBudget, R> read,
+      CompletableFuture<R> answer) {
     try {
       answer.complete(attempt.apply(ReadBudget.usual()));
-    } catch (ReadBudget.Exceeded _) {
-      longReads.add(() -> answer.complete(read.apply(ReadBudget.unlimited())), answer);
+    } catch (ReadBudget.Exceeded exceeded) {
+      if (exceeded.isVeryLong()) {
+        queueAsVeryLong(feed, read, answer);
+      } else {
+        longReads.add(feed, () -> readAsLong(feed, read, answer), answer);
+      }
     }
+  }
+
+  private <R> void readAsLong(
+      long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
+    try {
+      answer.complete(read.apply(ReadBudget.forLongRead()));
+    } catch (ReadBudget.Exceeded _) {
+      queueAsVeryLong(feed, read, answer);
+    }
+  }
+
+  private <R> void queueAsVeryLong(
+      long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
+    veryLongReads.add(feed, () -> answer.complete(read.apply(ReadBudget.unlimited())), answer);
   }
 
   private final class Queue {
@@ -94,7 +129,11 @@ final class ReadQueues {
     private final int most;
     private final Refused refusal;
     private final DistributionDataPoint times;
-    private final ArrayDeque<Task> waiting = new ArrayDeque<>();
+
+    /** By feed, in the order of their turns. */
+    private final SequencedMap<Long, ArrayDeque<Task>> waiting = new LinkedHashMap<>();
+
+    private int size;
     private int running;
 
     Queue(int mostRunning, int most, String whyRefused, DistributionDataPoint times) {
@@ -104,18 +143,45 @@ final class ReadQueues {
       refusal = new Refused(Refused.Reason.OVERLOADED, whyRefused);
     }
 
-    synchronized void add(Runnable read, CompletableFuture<?> answer) {
-      if (running + waiting.size() == most) {
-        throw refusal;
+    void add(long feed, Runnable read, CompletableFuture<?> answer) {
+      Task displaced = admit(feed, new Task(read, answer, host.nanoTime()));
+      if (displaced != null) {
+        displaced.answer.completeExceptionally(refusal);
       }
-      waiting.add(new Task(read, answer, host.nanoTime()));
+    }
+
+    private synchronized @Nullable Task admit(long feed, Task task) {
+      Task displaced = size == most ? displaceFor(feed) : null;
+      size++;
+      waiting.computeIfAbsent(feed, _ -> new ArrayDeque<>()).add(task);
       startNext();
+      return displaced;
+    }
+
+    /**
+     * Takes the last read of the feed that has the most waiting, unless that would be no fairer.
+     */
+    private Task displaceFor(long feed) {
+      ArrayDeque<Task> own = waiting.get(feed);
+      int least = own == null ? 2 : own.size() + 2;
+      Task last =
+          waiting.values().stream()
+              .filter(tasks -> tasks.size() >= least)
+              .max(Comparator.comparingInt(ArrayDeque::size))
+              .orElseThrow(() -> refusal)
+              .removeLast();
+      size--;
+      return last;
     }
 
     private void startNext() {
       if (running < mostRunning && !waiting.isEmpty()) {
         running++;
-        Task next = waiting.remove();
+        Map.Entry<Long, ArrayDeque<Task>> turn = waiting.pollFirstEntry();
+        Task next = turn.getValue().remove();
+        if (!turn.getValue().isEmpty()) {
+          waiting.put(turn.getKey(), turn.getValue());
+        }
         host.diskReaders().execute(() -> run(next));
       }
     }
@@ -132,6 +198,7 @@ final class ReadQueues {
       }
       synchronized (this) {
         running--;
+        size--;
         startNext();
       }
     }

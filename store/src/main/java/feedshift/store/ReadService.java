@@ -17,6 +17,7 @@ import feedshift.views.feeds.RatingCell;
 import feedshift.views.feeds.ReadBudget;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 final class ReadService {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
   private static final int MOST_WAITING = 4096;
+  private static final long NO_FEED = -1;
 
   private record Waiting(long deadline, BooleanSupplier attempt, CompletableFuture<?> answer) {}
 
@@ -50,12 +52,16 @@ final class ReadService {
     queues = new ReadQueues(host);
     role = node.role();
     fence = new Fence(EnumSet.of(role), new BitSet());
-    host.serve(StoreApi.FEED, (_, query) -> answer(budget -> feed(query, budget, fence)));
-    host.serve(StoreApi.GATHER, (_, query) -> answer(_ -> gather(query, fence)));
-    host.serve(StoreApi.RATING, (_, query) -> answer(_ -> rating(query)));
-    host.serve(StoreApi.FOLLOWS, (_, query) -> answer(_ -> follows(query)));
     host.serve(
-        StoreApi.REFERENCES, (_, query) -> answer(budget -> references(query, budget, fence)));
+        StoreApi.FEED, (_, query) -> answer(query.subject(), budget -> feed(query, budget, fence)));
+    host.serve(StoreApi.GATHER, (_, query) -> answer(NO_FEED, _ -> gather(query, fence)));
+    host.serve(StoreApi.RATING, (_, query) -> answer(NO_FEED, _ -> rating(query)));
+    host.serve(StoreApi.FOLLOWS, (_, query) -> answer(NO_FEED, _ -> follows(query)));
+    host.serve(
+        StoreApi.REFERENCES,
+        (_, query) ->
+            answer(
+                Arrays.hashCode(query.references()), budget -> references(query, budget, fence)));
     host.serve(StoreApi.SHADOW, (_, shadows) -> shadow(shadows));
   }
 
@@ -73,12 +79,12 @@ final class ReadService {
   }
 
   @SuppressWarnings("ReferenceEquality") // NOT_YET is a marker
-  private <R> CompletableFuture<R> answer(Function<ReadBudget, R> read) {
+  private <R> CompletableFuture<R> answer(long feed, Function<ReadBudget, R> read) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     BooleanSupplier attempt =
         () -> {
           try {
-            queues.answer(read, answer);
+            queues.answer(feed, read, answer);
             return true;
           } catch (RuntimeException e) {
             return e != OpenShards.NOT_YET && answer.completeExceptionally(e);
@@ -140,13 +146,15 @@ final class ReadService {
 
   /** A long read is cut short, since their queue has few places and real reads may need them. */
   private <R> CompletableFuture<?> shadow(Method<?, R> method, Function<ReadBudget, R> read) {
-    return answer(budget -> {
-      try {
-        return method.answer().encode(read.apply(budget)).length;
-      } catch (ReadBudget.Exceeded _) {
-        return 0;
-      }
-    });
+    return answer(
+        NO_FEED,
+        budget -> {
+          try {
+            return method.answer().encode(read.apply(budget)).length;
+          } catch (ReadBudget.Exceeded _) {
+            return 0;
+          }
+        });
   }
 
   private Cut newestCut(int shard) {

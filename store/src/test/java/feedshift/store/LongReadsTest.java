@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,22 +99,54 @@ class LongReadsTest {
     for (int reader = 0; reader < 100; reader++) {
       CompletableFuture<String> answer = new CompletableFuture<>();
       try {
-        queues.answer(budget -> readRows(budget, 3000), answer);
+        queues.answer(READER, budget -> readRows(budget, 3000), answer);
         admitted.add(answer);
       } catch (Refused refusal) {
         assertThat(refusal).hasMessage(StoreApi.TOO_MANY_LONG_READS);
       }
     }
     CompletableFuture<String> cheap = new CompletableFuture<>();
-    queues.answer(budget -> readRows(budget, 3), cheap);
+    queues.answer(READER, budget -> readRows(budget, 3), cheap);
     CompletableFuture<String> wide = new CompletableFuture<>();
-    queues.answer(budget -> readRows(budget, 100), wide);
+    queues.answer(READER, budget -> readRows(budget, 100), wide);
 
     assertThat(cheap).isCompletedWithValue("3 rows");
     assertThat(admitted).hasSize(16).noneMatch(CompletableFuture::isDone);
     world.runFor(Duration.ofMillis(500));
     assertThat(wide).isCompletedWithValue("100 rows");
     assertThat(admitted).allMatch(answer -> answer.join().equals("3000 rows"));
+  }
+
+  @Test
+  void manyFollowersOfManyStarsAreServedTogether() {
+    ReadQueues queues = new ReadQueues(host);
+    var answers = LongStream.range(0, 100).mapToObj(feed -> start(queues, feed, 300)).toList();
+    world.runFor(Duration.ofMillis(500));
+    assertThat(answers).allMatch(answer -> answer.join().equals("300 rows"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3000})
+  void oneFeedsReadersLeaveRoomAndTurnsForOthers(int rows) {
+    ReadQueues queues = new ReadQueues(host);
+    var heavy = LongStream.range(0, 500).mapToObj(_ -> start(queues, READER, rows)).toList();
+    CompletableFuture<String> other = start(queues, READER + 1, rows);
+    world.runUntil(other::isDone, Duration.ofSeconds(1));
+
+    assertThat(other).isCompletedWithValue(rows + " rows");
+    assertThat(heavy)
+        .filteredOn(answer -> answer.state() == Future.State.SUCCESS)
+        .hasSizeLessThan(3);
+  }
+
+  private static CompletableFuture<String> start(ReadQueues queues, long feed, int rows) {
+    CompletableFuture<String> answer = new CompletableFuture<>();
+    try {
+      queues.answer(feed, budget -> readRows(budget, rows), answer);
+    } catch (Refused refusal) {
+      answer.completeExceptionally(refusal);
+    }
+    return answer;
   }
 
   @Test

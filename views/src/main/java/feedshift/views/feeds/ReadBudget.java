@@ -6,8 +6,16 @@ import feedshift.engine.ColdRead;
 public final class ReadBudget {
   /** The read costs more than its budget. The caller may repeat it where it holds nobody up. */
   public static final class Exceeded extends RuntimeException {
-    private Exceeded() {
+    private final boolean isVeryLong;
+
+    private Exceeded(boolean isVeryLong) {
       super("the read is long", null, false, false);
+      this.isVeryLong = isVeryLong;
+    }
+
+    /** Whether it is known to exceed {@link ReadBudget#forLongRead} too. */
+    public boolean isVeryLong() {
+      return isVeryLong;
     }
   }
 
@@ -19,27 +27,36 @@ public final class ReadBudget {
   /** Passing so many entries or markers takes about a quarter of a millisecond. */
   private static final int MOST_PASSED = 4096;
 
-  private final boolean isLimited;
+  private static final int LONG_FACTOR = 8;
+
+  /** How many usual budgets it is. */
+  private final long factor;
+
   private long rows;
   private long passed;
 
-  private ReadBudget(boolean isLimited) {
-    this.isLimited = isLimited;
+  private ReadBudget(long factor) {
+    this.factor = factor;
   }
 
   public static ReadBudget usual() {
-    return new ReadBudget(true);
+    return new ReadBudget(1);
+  }
+
+  /** A few milliseconds' worth. */
+  public static ReadBudget forLongRead() {
+    return new ReadBudget(LONG_FACTOR);
   }
 
   public static ReadBudget unlimited() {
-    return new ReadBudget(false);
+    return new ReadBudget(Integer.MAX_VALUE);
   }
 
   /** Call it before the rows are read. */
   public void spendOnRows(int count) {
     rows += count;
-    if (isLimited && rows > MOST_ROWS) {
-      throw new Exceeded();
+    if (rows > factor * MOST_ROWS) {
+      throw new Exceeded(rows > LONG_FACTOR * MOST_ROWS);
     } else if (rows > MOST_QUICK_ROWS) {
       ColdRead.throwIfForbidden();
     }
@@ -47,8 +64,8 @@ public final class ReadBudget {
 
   void spendOnPassing(int entriesOrMarkers) {
     passed += entriesOrMarkers;
-    if (isLimited && passed > MOST_PASSED) {
-      throw new Exceeded();
+    if (passed > factor * MOST_PASSED) {
+      throw new Exceeded(passed > LONG_FACTOR * MOST_PASSED);
     }
   }
 }

@@ -1,0 +1,66 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import feedshift.gateway.Gateway;
+import feedshift.gateway.GatewayNode;
+import feedshift.gateway.ReadLoop;
+import feedshift.gateway.Request;
+import feedshift.gateway.Response;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** A gateway holds only a small piece of an export's JSON, however large the log's ranges are. */
+class ExportChunksTest {
+  private final List<Integer> sizes = new ArrayList<>();
+
+  @Test
+  void noChunkIsLarge() {
+    SimWorld world = new SimWorld(1);
+    Cluster cluster = new Cluster(world, Shape.plain(256 << 20), new Diary(world));
+    App app = new App(cluster);
+    app.save(EAST, App.each(0, 30_000, id -> app.like(AUTHOR, id, Long.MAX_VALUE, Long.MAX_VALUE)));
+    int gateway = cluster.nodes(EAST, Role.GATEWAY)[0];
+    cluster.kill(gateway);
+    world.boot(gateway, host -> exportOnceReady(host, cluster));
+    world.runUntil(() -> sizes.contains(0), Duration.ofSeconds(30));
+
+    assertThat(sizes).allMatch(size -> size < 300_000);
+    assertThat(sizes.stream().mapToInt(size -> size).sum()).isGreaterThan(3_000_000);
+  }
+
+  private void exportOnceReady(Host host, Cluster cluster) {
+    Loop loop = host.newLoop("gateway");
+    GatewayNode node = GatewayNode.start(host, loop, cluster.layout);
+    Gateway gateway = new Gateway(node, loop, new ReadLoop(node, loop));
+    var headers = Map.of("authorization", "Bearer admin");
+    Request export = new Request("GET", "/v1/admin/export", headers::get, new byte[0], "test");
+    loop.execute(() ->
+        loop.schedule(
+            Duration.ofSeconds(3),
+            () ->
+                gateway.handle(
+                    export, response -> pull(Objects.requireNonNull(response.stream())))));
+  }
+
+  private void pull(Response.Stream stream) {
+    stream.next(
+        chunk -> {
+          sizes.add(chunk.length);
+          if (chunk.length > 0) {
+            pull(stream);
+          }
+        },
+        () -> {});
+  }
+}

@@ -56,6 +56,9 @@ final class Gateways {
   /** Takes in an answer. An {@link IOException} sends the call to the next gateway. */
   interface Reader<T> {
     T read(Answer answer) throws IOException;
+
+    /** Sees the problem document of a 429 or 503, after which the call is sent again. */
+    default void putOff(JsonNode problem) {}
   }
 
   /**
@@ -135,7 +138,9 @@ final class Gateways {
           return reader.read(answer);
         }
         restMillis = Math.clamp(1000 * connection.getHeaderFieldLong("Retry-After", 1), 50, 10_000);
-        trouble = status + " " + detail(answer.json());
+        JsonNode problem = answer.json();
+        reader.putOff(problem);
+        trouble = status + " " + detail(problem);
         if (status == 429 && !throttling.hasPassed()) {
           deadline = Deadline.after(patience);
         }

@@ -25,7 +25,22 @@ final class Importer {
           .thenComparingLong(InputEvent::line)
           .thenComparingLong(InputEvent::element);
 
-  private record Reply(int status, JsonNode json) {}
+  /** The final answer, and how many events the attempts before it said that they had saved. */
+  private record Reply(int status, JsonNode json, long savedEarlier) {}
+
+  private static final class ReplyReader implements Gateways.Reader<Reply> {
+    private long savedEarlier;
+
+    @Override
+    public Reply read(Gateways.Answer answer) throws IOException {
+      return new Reply(answer.status(), answer.json(), savedEarlier);
+    }
+
+    @Override
+    public void putOff(JsonNode problem) {
+      savedEarlier += problem.path("saved").asLong(0);
+    }
+  }
 
   private final List<Gateways> senders;
   private final Gateways admin;
@@ -157,11 +172,7 @@ final class Importer {
     ByteWriter body =
         new ByteWriter(batch.stream().mapToInt(event -> event.json().length + 1).sum());
     batch.forEach(event -> body.put(event.json(), 0, event.json().length).putByte('\n'));
-    return gateways.post(
-        path,
-        "application/x-ndjson",
-        body.toArray(),
-        answer -> new Reply(answer.status(), answer.json()));
+    return gateways.post(path, "application/x-ndjson", body.toArray(), new ReplyReader());
   }
 
   /** Returns the indexes of the batch's conflicting events. */
@@ -177,8 +188,10 @@ final class Importer {
       String detail = Gateways.detail(answer).replaceFirst("^event \\d+:? ", "");
       throw Failure.failed("%s: %s (status %d)".formatted(where, detail, reply.status));
     }
-    saved += answer.path("saved").asLong(0);
-    duplicates += answer.path("duplicates").asLong(0);
+    long repeats = answer.path("duplicates").asLong(0);
+    long ownRepeats = Math.min(repeats, reply.savedEarlier);
+    saved += answer.path("saved").asLong(0) + ownRepeats;
+    duplicates += repeats - ownRepeats;
     BitSet refused = new BitSet();
     answer.path("conflicts").forEach(position -> refused.set(position.asInt()));
     return refused;

@@ -75,6 +75,22 @@ class TransferTest {
   }
 
   @Test
+  void whatASlowedAttemptSavedIsNoDuplicate() throws Exception {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    Gateways gateways =
+        gateways(exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.getResponseHeaders().add("Retry-After", "0");
+          if (isFirst.getAndSet(false)) {
+            answer(exchange, 429, "{\"saved\":6}");
+          } else {
+            answer(exchange, 200, "{\"saved\":3,\"duplicates\":7}");
+          }
+        });
+    assertThat(run(gateways, bytes(lines(0, 10)))).isEqualTo("9 saved, 1 duplicates");
+  }
+
+  @Test
   void namesTheLineOfABadEvent() throws IOException {
     Gateways gateways = gateways(this::ingest);
     assertThatThrownBy(() -> run(gateways, bytes("\n\n" + lines(0, 6000) + "\n{bad}\n")))

@@ -62,13 +62,16 @@ public record ArchiveConfig(
     }
     return isWebAddress(String.valueOf(endpoint))
         ? null
-        : ".endpoint must be a URL like https://HOST";
+        : ".endpoint must be a URL like https://HOST, with a port from 1 to 65535 or none";
   }
 
   private static boolean isWebAddress(String text) {
     try {
       URI url = new URI(text);
-      return url.getHost() != null && text.matches("https?://.*");
+      return url.getHost() != null
+          && url.getPort() != 0
+          && url.getPort() <= 0xffff
+          && text.matches("https?://.*");
     } catch (URISyntaxException e) {
       return false;
     }

@@ -18,7 +18,6 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -93,7 +92,9 @@ public final class S3Store implements ObjectStore {
               () -> new SourceStream(content, size), size, "application/octet-stream"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (SdkException e) {
+    } catch (UncheckedIOException | DamagedData ofTheContent) {
+      throw ofTheContent;
+    } catch (RuntimeException e) {
       throw failure(key, e);
     }
   }
@@ -112,7 +113,7 @@ public final class S3Store implements ObjectStore {
               (answer, body) -> readRange(answer, body, position, into, offset, length));
     } catch (NoSuchKeyException missing) {
       count = 0;
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       if (!(e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE)) {
         throw failure(key, e);
       }
@@ -177,8 +178,11 @@ public final class S3Store implements ObjectStore {
     return SILENCE_TIMEOUT.plusSeconds(bytes / LEAST_BYTES_PER_SECOND);
   }
 
-  /** A service's own message may quote the request's key and signature, so it is not passed on. */
-  private UncheckedIOException failure(String key, SdkException cause) {
+  /**
+   * Whatever the client throws is the archive's failure, and must not end the node. A service's own
+   * message may quote the request's key and signature, so it is not passed on.
+   */
+  private UncheckedIOException failure(String key, RuntimeException cause) {
     String why =
         cause instanceof S3Exception refusal
             ? "status " + refusal.statusCode() + " " + codeOf(refusal)

@@ -74,6 +74,16 @@ class S3AnswersTest {
     assertThat(uploadsChecksum).isEqualTo("kAFQmDzST7DWlj99KOF/cg==");
   }
 
+  @Test
+  void whateverTheClientThrowsIsAFailureOfTheArchive() {
+    var config = new ArchiveConfig(64, null, "http://127.0.0.1:90000", "r", "b", "a", "s");
+    S3Store mistyped = new S3Store(config, Runnable::run);
+    assertThatThrownBy(() -> mistyped.put("k", (_, _, _, _) -> {}, 3))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> mistyped.read("k", 0, new byte[1], 0, 1))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
   private String threeFromFour(String sentRange, String sent) {
     range = sentRange;
     content = sent;

@@ -36,7 +36,16 @@ final class ByteBudget {
 
   /** Takes {@code more} bytes for a holder that will then have {@code total}. */
   boolean tryTake(long more, long total) {
-    if (used.addAndGet(more) <= (total <= smallBytes ? limit + reserve : limit)) {
+    return tryTakeUpTo(total <= smallBytes ? limit + reserve : limit, more);
+  }
+
+  /** Takes bytes only if that leaves a quarter of the limit. */
+  boolean tryTakeSparingly(long more) {
+    return tryTakeUpTo(limit - limit / 4, more);
+  }
+
+  private boolean tryTakeUpTo(long most, long more) {
+    if (used.addAndGet(more) <= most) {
       return true;
     }
     giveBack(more);

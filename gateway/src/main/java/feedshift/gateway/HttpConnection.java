@@ -49,7 +49,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Duration STRANGER_IDLE_LIMIT = Duration.ofSeconds(60);
 
   /**
-   * While others are refused for want of memory, a body or a large page may take only this long.
+   * While others are refused for want of memory, a large page may take only this long, and a large
+   * body may pause only this long.
    */
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -130,6 +131,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long requestBytes;
   private long unreadBytes;
   private long bodyBytes;
+
+  /** The length that the body will have, or may have if it is chunked. */
+  private long declaredBytes;
+
+  private long lastContentNanos;
   private long unsentBytes;
   private long chargedBytes;
 
@@ -152,8 +158,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return now - deadlineNanos > 0;
   }
 
+  /** Whether a large body has stalled, or comes too slowly to end in time. */
   boolean isSlowToUpload(long now) {
-    return receiving != null && bodyBytes > 0 && now - sinceNanos > SLOW_NANOS;
+    long took = now - sinceNanos;
+    return receiving != null
+        && body.isLarge()
+        && took > SLOW_NANOS
+        && (now - lastContentNanos > SLOW_NANOS
+            || (double) bodyBytes / declaredBytes < (double) took / limits.upload().toNanos());
   }
 
   boolean isSlowToDownload(long now) {
@@ -225,17 +237,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         input.release();
         return;
       }
-      boolean wasIdle = undecodedBytes == 0;
+
       undecodedBytes += input.readableBytes();
       int lineEnds = lineEndsAtEndOf(input);
       context.fireChannelRead(input);
       // The codec skips blank lines between requests, so they begin no head.
-      boolean isBlank = undecodedBytes > 0 && undecodedBytes <= lineEnds;
-      undecodedBytes = isBlank ? 0 : undecodedBytes;
-      if (!busy
-          && receiving == null
-          && !closing
-          && (isBlank ? awaitsHead : wasIdle && undecodedBytes > 0)) {
+      if (undecodedBytes <= lineEnds) {
+        undecodedBytes = 0;
+      }
+      boolean hasBegunHead = undecodedBytes > 0;
+      if (!busy && receiving == null && !closing && hasBegunHead != awaitsHead) {
         awaitRequest();
       }
       weigh();
@@ -345,6 +356,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       refuse(request, malformed(part.decoderResult().cause()));
     } else if (part instanceof HttpContent content) {
       bodyBytes += content.content().readableBytes();
+      lastContentNanos = host.nanoTime();
       Problem problem = body.add(content.content());
       if (problem != null) {
         refuse(request, problem);
@@ -387,10 +399,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
-    Problem problem =
-        gateway.screen(
-            request,
-            HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L));
+    long length =
+        HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
+    declaredBytes = length < 0 ? Request.MAX_BODY_BYTES : length;
+    Problem problem = gateway.screen(request, length);
+    if (problem == null) {
+      problem = body.expect(length);
+    }
     if (problem != null) {
       keepAlive &= !awaitsContinue; // the client may or may not send the body now
       refuse(request, problem);

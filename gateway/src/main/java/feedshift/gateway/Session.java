@@ -74,13 +74,19 @@ final class Session {
           session.readHistory(version == 1 ? 0 : in.getSignedVarLong());
           session.loss =
               version == 1 ? Loss.NONE : Loss.values()[in.getIndex(Loss.values().length)];
-          if (in.getVarLong() != layout.streams()) {
-            throw new DamagedData("another cluster's streams");
-          }
-          Arrays.setAll(session.required, _ -> TokenFormat.natural(in));
+          long[] positions = new long[in.getSize()];
+          Arrays.setAll(positions, _ -> TokenFormat.natural(in));
           if (in.hasRemaining()) {
             session.writer = TokenFormat.natural(in);
             Arrays.setAll(session.writtenByHome, _ -> TokenFormat.natural(in));
+          }
+          if (positions.length == layout.streams()) {
+            System.arraycopy(positions, 0, session.required, 0, positions.length);
+          } else if (session.writer != NOBODY
+              || Arrays.stream(positions).anyMatch(position -> position > 0)) {
+            // A backup may be restored into a cluster with other partitions.
+            session.clear();
+            session.loss = Loss.FOREIGN;
           }
           return session;
         });

@@ -40,6 +40,19 @@ class SessionHistoryTest {
   }
 
   @Test
+  void aSessionFromAClusterWithOtherPartitionsIsToldSoOnce() {
+    String token =
+        TokenFormat.SESSION.seal(
+            out -> out.putSignedVarLong(0).putByte(0).putVarLong(2).putVarLong(7).putVarLong(0));
+    api.headers.put("feedshift-session", token);
+    api.keepSessionOf(api.write(checkin(1, 1)));
+    Reply told = api.get("/v1/users/1/feed");
+    assertThat(told.status()).isEqualTo(409);
+    api.keepSessionOf(told);
+    assertThat(api.get("/v1/users/1/feed").ids()).containsExactly("1");
+  }
+
+  @Test
   void aRefusalSaysIfItConcernsOnlyItsOwnCall() {
     api.cluster.costlyUser = 3;
     Reply costly = api.get("/v1/users/3/feed");

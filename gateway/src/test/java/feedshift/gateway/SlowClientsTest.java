@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +55,47 @@ class SlowClientsTest {
       assertThat(stalled.getInputStream().readAllBytes()).isEmpty();
       while (!limits.bodies().tryTake(BUDGET, BUDGET)) {
         Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
+  void ofUploadsThatDoNotAllFitOneEndsAndTheOtherGets429() throws Exception {
+    byte[] request = write(Fixtures.checkin(1, 1) + " ".repeat(BUDGET * 9 / 10)).getBytes(UTF_8);
+    try (ServedGateway gateway =
+            new ServedGateway(folder, limits(new ByteBudget(BUDGET), LONG, LONG));
+        Socket first = gateway.connect();
+        Socket second = gateway.connect()) {
+      // Both are still under way when the budget would run out, and for seconds after.
+      int pieces = 80;
+      for (int piece = 0; piece < pieces; piece++) {
+        for (Socket socket : List.of(first, second)) {
+          socket
+              .getOutputStream()
+              .write(
+                  Arrays.copyOfRange(
+                      request,
+                      request.length * piece / pieces,
+                      request.length * (piece + 1) / pieces));
+        }
+        Thread.sleep(50);
+      }
+      assertThat(List.of(statusOf(first, ""), statusOf(second, "")))
+          .containsExactlyInAnyOrder("HTTP/1.1 200", "HTTP/1.1 429");
+    }
+  }
+
+  @Test
+  void anUploadThatOnlyDeclaresItsLengthHoldsOthersBackOnlyBriefly() throws Exception {
+    ByteBudget bodies = new ByteBudget(BUDGET);
+    String large = write(Fixtures.checkin(1, 1) + " ".repeat(BUDGET * 9 / 10));
+    try (ServedGateway gateway = new ServedGateway(folder, limits(bodies, LONG, LONG));
+        Socket stalled = gateway.connect()) {
+      String head =
+          large.substring(0, large.indexOf("\r\n\r\n")) + "\r\nExpect: 100-continue\r\n\r\n";
+      assertThat(statusOf(stalled, head)).isEqualTo("HTTP/1.1 100");
+      while (!gateway.exchange(large).startsWith("HTTP/1.1 200")) {
+        Thread.sleep(100);
       }
     }
   }
@@ -118,17 +160,23 @@ class SlowClientsTest {
     HttpLimits limits = new HttpLimits(new ByteBudget(BUDGET), 1 << 30, SHORT, LONG, LONG);
     try (ServedGateway gateway = new ServedGateway(folder, limits);
         Socket unfinished = gateway.connect();
+        Socket early = gateway.connect();
         Socket blank = gateway.connect()) {
       String refused = "GET /nothing" + HEADERS + "\r\n";
       assertThat(statusOf(blank, refused + "\r\n")).endsWith("404");
+      assertThat(
+              statusOf(early, "POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}"))
+          .endsWith("401");
       blank.getOutputStream().write("\r\n".getBytes(UTF_8));
       assertThat(statusOf(unfinished, COUNTERS + "GET /healthz HTT")).endsWith("200");
       assertThat(unfinished.getInputStream().readAllBytes()).isNotEmpty();
 
       Thread.sleep(SHORT);
-      blank.getOutputStream().write(COUNTERS.getBytes(UTF_8));
-      blank.shutdownOutput();
-      assertThat(blank.getInputStream().readAllBytes()).asString(UTF_8).contains("HTTP/1.1 200");
+      for (Socket idle : List.of(blank, early)) {
+        idle.getOutputStream().write(COUNTERS.getBytes(UTF_8));
+        idle.shutdownOutput();
+        assertThat(idle.getInputStream().readAllBytes()).asString(UTF_8).contains("HTTP/1.1 200");
+      }
     }
   }
 

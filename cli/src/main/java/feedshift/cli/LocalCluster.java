@@ -8,7 +8,9 @@ import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
 import feedshift.core.DcState;
 import feedshift.host.FileDisk;
+import feedshift.runtime.NewerFormat;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -61,7 +64,7 @@ final class LocalCluster {
           config = LocalPlan.placed(config, folder, ports.first());
         }
         ClusterFile.write(folder.clusterFile(), config);
-        if (isNew) {
+        if (hasNeverStarted(config)) {
           config
               .nodes()
               .forEach(node -> Roles.markNewCluster(node, new FileDisk(Path.of(node.dataDir()))));
@@ -91,15 +94,42 @@ final class LocalCluster {
     }
   }
 
+  /** Also true after a first {@code up} that was killed once it had written the file. */
+  static boolean hasNeverStarted(ClusterConfig config) {
+    return config.nodes().stream()
+        .allMatch(node -> node.pid() == 0 && !Files.exists(Path.of(node.dataDir(), "label")));
+  }
+
   /** Stops every process, and says how many there were. */
   int down() throws IOException {
     try (var _ = folder.lock()) {
-      Collection<ProcessHandle> running = processes.running().values();
+      return stopAll(processes)
+          + formerFolder().map(LocalProcesses::new).map(LocalCluster::stopAll).orElse(0);
+    }
+  }
+
+  private static int stopAll(LocalProcesses processes) {
+    Collection<ProcessHandle> running = processes.running().values();
+    try {
       processes.stop(running, STOP_GRACE);
-      // An exiting process loses its command line a moment before it closes its ports and files.
-      Deadline.after(Duration.ofSeconds(1))
-          .await(() -> running.stream().noneMatch(ProcessHandle::isAlive));
-      return running.size();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    // An exiting process loses its command line a moment before it closes its ports and files.
+    Deadline.after(Duration.ofSeconds(1))
+        .await(() -> running.stream().noneMatch(ProcessHandle::isAlive));
+    return running.size();
+  }
+
+  /** Where the folder was before a rename, since its processes are known by that path. */
+  private Optional<LocalFolder> formerFolder() {
+    try {
+      return Optional.ofNullable(Path.of(read().nodes().getFirst().dataDir()).getParent())
+          .map(Path::getParent)
+          .map(LocalFolder::new)
+          .filter(former -> !Files.exists(former.clusterFile()));
+    } catch (ClusterFile.Invalid | NewerFormat unreadable) {
+      return Optional.empty();
     }
   }
 

@@ -54,6 +54,12 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    try (LogOutput output = new LogOutput()) {
+      return run(output);
+    }
+  }
+
+  private int run(LogOutput output) throws InterruptedException {
     ClusterConfig config = ClusterFile.read(flags.target.file());
     Layout layout = new Layout(config);
     int number = Target.nodeNumber(config, flags.name);
@@ -68,7 +74,7 @@ final class NodeCommand implements Callable<Integer> {
         node.port(),
         ProcessHandle.current().pid(),
         Release.NAME);
-    RealHost host = new RealHost(layout, number);
+    RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
     Restart.serve(host);
     host.tuneProcess();
     AtomicBoolean isRunning = new AtomicBoolean();
@@ -81,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
                   if (isRunning.get()) {
                     // A stop that was asked for is a success, but the JVM would report 128 plus the
                     // signal.
-                    Runtime.getRuntime().halt(0);
+                    output.closeAndHalt(0);
                   }
                 },
                 "stop"));
@@ -94,7 +100,7 @@ final class NodeCommand implements Callable<Integer> {
             layout,
             why -> {
               log.error("The node stops: {}", why);
-              Runtime.getRuntime().halt(Failure.USAGE);
+              output.closeAndHalt(Failure.USAGE);
             });
     Roles roles =
         Roles.start(host, layout, fence, archive -> ObjectStores.open(archive, host::crash));

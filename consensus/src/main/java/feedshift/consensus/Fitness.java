@@ -11,6 +11,7 @@ final class Fitness {
   private long fitFrom;
   private long contactAt;
   private int slowSyncs;
+  private boolean isFlawed;
 
   Fitness(Group group) {
     this.group = group;
@@ -40,6 +41,18 @@ final class Fitness {
     contactAt = group.millis();
   }
 
+  /** Its time of being fit starts only when the flaw ends. */
+  void setFlawed(boolean flawed) {
+    if (isFlawed) {
+      setBack(0);
+    }
+    isFlawed = flawed;
+  }
+
+  boolean isFlawed() {
+    return isFlawed;
+  }
+
   void leftRaft() {
     setBack(0);
   }
@@ -49,7 +62,7 @@ final class Fitness {
   }
 
   long fitMillis() {
-    return Math.max(0, group.millis() - fitFrom);
+    return isFlawed ? 0 : Math.max(0, group.millis() - fitFrom);
   }
 
   private void setBack(long restMillis) {

@@ -18,6 +18,10 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long PREFERRED_FIT_MILLIS = 5000;
   private static final long RELIEF_FIT_MILLIS = 2000;
+
+  /** Members notice the start and the end of a partition at somewhat different times. */
+  private static final long CUT_OFF_ALONE_MILLIS = 1500;
+
   private static final long HAND_OVER_TIMEOUT_MILLIS = 1000;
 
   private final ReplicaState state;
@@ -27,12 +31,14 @@ final class Leadership {
   private @Nullable Link successor;
   private long handOverDeadline;
   private boolean successorCalled;
+  private long notCutOffAloneAt;
 
   Leadership(ReplicaState state, RaftNodeImpl raft, List<Link> links) {
     this.state = state;
     this.raft = raft;
     this.links = links;
     term = raft.state().term();
+    notCutOffAloneAt = state.group().millis();
   }
 
   boolean isOver() {
@@ -89,6 +95,7 @@ final class Leadership {
       for (Link link : links) {
         if (link.peer() == state.group().preferredLeader()
             && isCandidate(link, PREFERRED_FIT_MILLIS)
+            && (!link.isPeerCutOff() || state.route().isCutOff())
             && follower(link).matchIndex() >= state.log().committed()) {
           handOverTo(link, "it is the preferred leader");
         }
@@ -96,10 +103,27 @@ final class Leadership {
       if (state.fitness().syncsStaySlow()) {
         handOver(RELIEF_FIT_MILLIS, "syncs here are slow");
       }
+      handOverIfCutOffAlone();
     } else if (state.group().millis() > handOverDeadline) {
       raft.toFollower(term);
     }
     callSuccessorOnceReady();
+  }
+
+  private void handOverIfCutOffAlone() {
+    long now = state.group().millis();
+    Link linked =
+        !state.route().isCutOff()
+            ? null
+            : links.stream()
+                .filter(link -> isCandidate(link, 1) && !link.isPeerCutOff())
+                .findFirst()
+                .orElse(null);
+    if (linked == null) {
+      notCutOffAloneAt = now;
+    } else if (now - notCutOffAloneAt > CUT_OFF_ALONE_MILLIS) {
+      handOverTo(linked, "it reaches the other data center, and this node does not");
+    }
   }
 
   /** Hands over to the best follower that has been fit for that long, if there is one. */
@@ -108,6 +132,7 @@ final class Leadership {
         .filter(link -> isCandidate(link, fitMillis))
         .max(
             Comparator.comparing((Link link) -> link.peerFitMillis() > 0)
+                .thenComparing(link -> !link.isPeerCutOff())
                 .thenComparingLong(link -> follower(link).matchIndex()))
         .ifPresent(link -> {
           state.fitness().gaveUpLeading();

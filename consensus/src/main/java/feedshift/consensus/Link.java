@@ -25,6 +25,8 @@ final class Link {
   private long answeredAt;
   private long heardAt;
   private long peerFitMillis;
+  private boolean isPeerCutOff;
+  private long answerAwaitedSince;
 
   Link(Group group, int peer) {
     this.group = group;
@@ -45,13 +47,23 @@ final class Link {
     return peerFitMillis;
   }
 
+  boolean isPeerCutOff() {
+    return isPeerCutOff;
+  }
+
+  void startLeading() {
+    answerAwaitedSince = group.millis();
+  }
+
   void received(Message message) {
     if (message instanceof Accepted accepted) {
       heardAt = group.millis();
       peerFitMillis = accepted.fitMillis();
+      isPeerCutOff = accepted.isCutOff();
     }
     if (message instanceof Accepted || message instanceof Rejected) {
       entriesUnanswered = false;
+      answerAwaitedSince = group.millis();
     }
   }
 
@@ -79,7 +91,7 @@ final class Link {
 
   private void sendHeldNotice() {
     if (heldNotice != null) {
-      transmit(heldNotice);
+      transmit(heldNotice.withUnheardMillis(group.millis() - answerAwaitedSince));
       heldNotice = null;
     }
   }
@@ -98,7 +110,8 @@ final class Link {
         append.previous(),
         append.committed(),
         append.flow(),
-        append.entries().subList(0, count));
+        append.entries().subList(0, count),
+        group.millis() - answerAwaitedSince);
   }
 
   private void answer(Accepted answer) {

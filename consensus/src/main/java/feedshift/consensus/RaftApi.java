@@ -23,12 +23,29 @@ final class RaftApi {
 
   sealed interface Message {}
 
-  /** {@code flow} pairs an answer with its request, and is 0 if the leader waits for none. */
-  record Append(int term, Position previous, long committed, long flow, List<Entry> entries)
-      implements Message {}
+  /**
+   * {@code flow} pairs an answer with its request, and is 0 if the leader waits for none. {@code
+   * unheardMillis} is how long the leader has had no answer from this follower.
+   */
+  record Append(
+      int term,
+      Position previous,
+      long committed,
+      long flow,
+      List<Entry> entries,
+      long unheardMillis)
+      implements Message {
+    Append withUnheardMillis(long millis) {
+      return new Append(term, previous, committed, flow, entries, millis);
+    }
+  }
 
-  /** {@code fitMillis} is how long the follower has been fit to lead. */
-  record Accepted(int term, long lastIndex, long flow, long fitMillis) implements Message {}
+  /**
+   * {@code fitMillis} is how long the follower has been fit to lead. For {@code isCutOff}, see
+   * {@link RouteWatch}.
+   */
+  record Accepted(int term, long lastIndex, long flow, long fitMillis, boolean isCutOff)
+      implements Message {}
 
   /** The follower's committed index tells the leader where their logs surely agree. */
   record Rejected(int term, long committed, long flow) implements Message {}

@@ -6,6 +6,7 @@ import feedshift.runtime.Refused;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.PreVoteRequest;
@@ -24,10 +25,8 @@ import org.jspecify.annotations.Nullable;
  * step. The listener hears of the step, and its messages leave, only after MicroRaft has returned.
  */
 final class RaftMembership implements Transport {
-  /** How long the others hold back when a group starts, so that the preferred leader wins. */
-  private static final long HEAD_START_MILLIS = 300;
-
-  private static final long GIVE_WAY_MILLIS = 20;
+  /** A follower that its leader has not heard for so long is in no majority. */
+  private static final long OUT_OF_TOUCH_MILLIS = 3000;
 
   /** Told why the stay must end. */
   interface Exit {
@@ -47,7 +46,8 @@ final class RaftMembership implements Transport {
   private final List<Link> links;
   private final List<Runnable> news = new ArrayList<>();
   private final List<Outgoing> outbox = new ArrayList<>();
-  private long campaignFrom;
+  private final Elections elections;
+  private volatile boolean isUnheard;
   private @Nullable Leadership leadership;
   private boolean toldLeading;
   private boolean ended;
@@ -59,8 +59,7 @@ final class RaftMembership implements Transport {
     this.state = state;
     this.exit = exit;
     Group group = state.group();
-    boolean holdsBack = !groupHasLeader && group.self() != group.preferredLeader();
-    campaignFrom = group.millis() + (holdsBack ? HEAD_START_MILLIS : 0);
+    elections = new Elections(group, state.ballot().term(), groupHasLeader);
     links = Arrays.stream(group.peers()).mapToObj(peer -> new Link(group, peer)).toList();
     models = new RaftModels(group);
     storage = new RaftStorage(state, news::add);
@@ -80,13 +79,15 @@ final class RaftMembership implements Transport {
                 .setRandom(new Random(group.loop().random().nextLong()))
                 .setStore(storage)
                 .setTransport(this)
-                .setStateMachine(
-                    new RecentEntries(
-                        state,
-                        models,
-                        this::raftState,
-                        entry -> news.add(() -> state.delivery().committed(entry))))
+                .setStateMachine(new RecentEntries(state, models, this::raftState, this::committed))
                 .build();
+  }
+
+  private void committed(Entry entry) {
+    if (entry.term() == raftState().term()) {
+      elections.committed();
+    }
+    news.add(() -> state.delivery().committed(entry));
   }
 
   void start() {
@@ -105,6 +106,11 @@ final class RaftMembership implements Transport {
   /** Safe on any thread. */
   int leader() {
     return leader;
+  }
+
+  /** Whether it leads, or it and a leader hear each other. Safe on any thread. */
+  boolean isInTouch() {
+    return leader == state.group().self() || (leader != Refused.NO_LEADER && !isUnheard);
   }
 
   boolean isLeader() {
@@ -142,8 +148,10 @@ final class RaftMembership implements Transport {
     }
     Link link = linkTo(from);
     link.received(message);
-    if (message instanceof RaftApi.Append) {
+    if (message instanceof RaftApi.Append append && append.term() >= raftState().term()) {
       state.fitness().heardFromLeader();
+      elections.heardFromLeader(!state.fitness().isFlawed() && !state.route().isCutOff());
+      isUnheard = append.unheardMillis() > OUT_OF_TOUCH_MILLIS;
     }
     step(() -> {
       raft.handle(models.fromWire(from, message));
@@ -153,15 +161,14 @@ final class RaftMembership implements Transport {
     });
   }
 
-  /** Two members that campaign at once would split the vote, so one briefly ignores its support. */
   private boolean givesWay(int from, Message message) {
     Group group = state.group();
     if (message instanceof RaftApi.AskPreVote rival
         && !state.log().last().isAfter(rival.last())
         && group.placeOf(from) < group.placeOf(group.self())) {
-      campaignFrom = Math.max(campaignFrom, group.millis() + GIVE_WAY_MILLIS);
+      elections.giveWay();
     }
-    return message instanceof RaftApi.PreVote && group.millis() < campaignFrom;
+    return message instanceof RaftApi.PreVote && !elections.mayCampaign();
   }
 
   private void step(Runnable action) {
@@ -182,6 +189,8 @@ final class RaftMembership implements Transport {
     }
     sendOutbox();
     if (leadership == null && isLeader()) {
+      time.electedAfter(elections.doublings());
+      links.forEach(Link::startLeading);
       leadership = new Leadership(state, raft, links);
     }
     if (leadership != null && !toldLeading && leadership.isEstablished()) {
@@ -193,6 +202,7 @@ final class RaftMembership implements Transport {
   private @Nullable RuntimeException runAndPersist(Runnable action) {
     RuntimeException thrown = null;
     try {
+      endLostRound();
       action.run();
       if (leadership != null && toldLeading && !leadership.isOver()) {
         leadership.review();
@@ -201,7 +211,7 @@ final class RaftMembership implements Transport {
       thrown = e;
     }
     try {
-      storage.finishStep(isLeader());
+      storage.finishStep(isLeader(), elections);
     } catch (UncheckedIOException | DamagedData e) {
       return e;
     }
@@ -209,6 +219,16 @@ final class RaftMembership implements Transport {
       throw new IllegalStateException(state.group() + " has failed", thrown);
     }
     return null;
+  }
+
+  /**
+   * It asks for support again before it raises the term, so one that is cut off does not back off.
+   */
+  private void endLostRound() {
+    if (raftState().role() == RaftRole.CANDIDATE && elections.isRoundOver()) {
+      raft.toFollower(raftState().term());
+      raft.runPreVote();
+    }
   }
 
   private void endLeadership() {
@@ -224,14 +244,17 @@ final class RaftMembership implements Transport {
       linkTo(outgoing.peer())
           .send(
               RaftModels.toWire(
-                  outgoing.message(), raftState().commitIndex(), state.fitness().fitMillis()));
+                  outgoing.message(),
+                  raftState().commitIndex(),
+                  state.fitness().fitMillis(),
+                  state.route().isCutOff()));
     }
     outbox.clear();
   }
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (!(message instanceof PreVoteRequest) || state.group().millis() >= campaignFrom) {
+    if (!(message instanceof PreVoteRequest) || elections.mayCampaign()) {
       outbox.add(new Outgoing(((RaftModels.Member) target).node(), message));
     }
   }

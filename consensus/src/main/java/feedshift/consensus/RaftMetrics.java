@@ -14,8 +14,8 @@ final class RaftMetrics {
         host,
         replicas,
         "current",
-        "1 if this replica has rejoined and its storage works",
-        replica -> replica.isCurrent() ? 1 : 0);
+        "1 if this replica has rejoined, its storage works, and it is in touch with a leader",
+        replica -> replica.isInTouch() ? 1 : 0);
     gauge(
         host,
         replicas,

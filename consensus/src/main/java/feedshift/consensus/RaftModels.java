@@ -108,7 +108,7 @@ final class RaftModels {
         logEntries(tail));
   }
 
-  static Message toWire(RaftMessage message, long committed, long fitMillis) {
+  static Message toWire(RaftMessage message, long committed, long fitMillis, boolean isCutOff) {
     int term = message.getTerm();
     return switch (message) {
       case AppendEntriesRequest m ->
@@ -117,7 +117,8 @@ final class RaftModels {
               new Position(m.getPreviousLogTerm(), m.getPreviousLogIndex()),
               m.getCommitIndex(),
               m.getFlowControlSequenceNumber(),
-              entriesOf(m.getLogEntries()));
+              entriesOf(m.getLogEntries()),
+              0);
       // There is nothing to install. The answer to an empty append shows where the follower is.
       case InstallSnapshotRequest m ->
           new Append(
@@ -125,9 +126,11 @@ final class RaftModels {
               new Position(m.getSnapshotTerm(), m.getSnapshotIndex()),
               m.getSnapshotIndex(),
               m.getFlowControlSequenceNumber(),
-              List.of());
+              List.of(),
+              0);
       case AppendEntriesSuccessResponse m ->
-          new Accepted(term, m.getLastLogIndex(), m.getFlowControlSequenceNumber(), fitMillis);
+          new Accepted(
+              term, m.getLastLogIndex(), m.getFlowControlSequenceNumber(), fitMillis, isCutOff);
       case AppendEntriesFailureResponse m ->
           new Rejected(term, committed, m.getFlowControlSequenceNumber());
       case PreVoteRequest m ->

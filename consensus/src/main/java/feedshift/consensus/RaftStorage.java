@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * kept for {@link #finishStep}, which must pass before any message of the step is sent.
  */
 final class RaftStorage implements RaftStore {
+  private final Group group;
   private final SegmentLog log;
   private final Ballot ballot;
   private final Delivery delivery;
@@ -24,6 +25,7 @@ final class RaftStorage implements RaftStore {
   private @Nullable Throwable failure;
 
   RaftStorage(ReplicaState state, Consumer<Runnable> afterStep) {
+    group = state.group();
     log = state.log();
     ballot = state.ballot();
     delivery = state.delivery();
@@ -32,7 +34,7 @@ final class RaftStorage implements RaftStore {
   }
 
   /** Only a leader may speak of entries that it has not synced, since it counts its own apart. */
-  void finishStep(boolean isLeader) {
+  void finishStep(boolean isLeader, Elections elections) {
     switch (failure) {
       case null -> {}
       case Error fatal -> throw fatal;
@@ -41,7 +43,9 @@ final class RaftStorage implements RaftStore {
     RaftTermPersistentState term = unsavedTerm;
     if (term != null) {
       unsavedTerm = null;
+      long start = group.millis();
       ballot.replaceDurably(term.getTerm(), RaftModels.nodeOf(term.getVotedFor(), Ballot.NO_VOTE));
+      elections.ballotSaved(term.getTerm(), term.getVotedFor() != null, group.millis() - start);
     }
     if (!isLeader) {
       flush();

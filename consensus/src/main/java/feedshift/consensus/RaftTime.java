@@ -2,6 +2,7 @@ package feedshift.consensus;
 
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -25,6 +26,7 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
   private final Group group;
   private final Consumer<Runnable> runner;
   private final BooleanSupplier isLeader;
+  private int leaderSpeed = LEADER_SPEED;
   private long readAt;
   private long raftMillis = Duration.ofDays(1).toMillis();
 
@@ -36,13 +38,16 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
   }
 
   RaftConfig.RaftConfigBuilder timeouts() {
-    // MicroRaft's own jitter is too small at this speed to break a split vote.
-    long place = group.placeOf(group.self());
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(5)
-        .setLeaderElectionTimeoutMillis(SPEED * (250 + 120 * place))
+        .setLeaderElectionTimeoutMillis(SPEED * Elections.firstTimeoutMillis(group))
         .setRaftNodeReportPublishPeriodSecs(SPEED * 600);
+  }
+
+  /** A leader whose election was slow has slow followers, and waits up to 5 s for them. */
+  void electedAfter(int doublings) {
+    leaderSpeed = Math.max(1, LEADER_SPEED >> doublings);
   }
 
   /** Moves the clock, before each call into MicroRaft. */
@@ -50,7 +55,7 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
     long now = group.millis();
     raftMillis +=
         Math.min(now - readAt, LONGEST_GAP_MILLIS)
-            * (isLeader.getAsBoolean() ? LEADER_SPEED : SPEED);
+            * (isLeader.getAsBoolean() ? leaderSpeed : SPEED);
     readAt = now;
   }
 
@@ -75,6 +80,9 @@ final class RaftTime implements RaftNodeExecutor, InstantSource {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
+    if (task instanceof LeaderElectionTimeoutTask) {
+      return; // Elections ends a round
+    }
     group.loop().schedule(Duration.ofNanos(unit.toNanos(delay) / SPEED), () -> runner.accept(task));
   }
 }

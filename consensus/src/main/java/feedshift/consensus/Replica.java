@@ -27,6 +27,9 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   private static final Duration DISK_RETRY_PERIOD = Duration.ofMillis(500);
   private static final long COMPLAINT_PERIOD_MILLIS = 10_000;
 
+  /** A copy takes more at a time than Raft does, or it would never catch up with a busy leader. */
+  private static final int MOST_COPY_BYTES = 4 * RaftApi.BATCH_BYTES;
+
   /** How many attempts leave an election to the other two. */
   private static final int PATIENT_ATTEMPTS = 40;
 
@@ -63,7 +66,12 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     }
     state =
         new ReplicaState(
-            group, log, ballot, new Delivery(log, listener, deliveredIndex), new Fitness(group));
+            group,
+            log,
+            ballot,
+            new Delivery(log, listener, deliveredIndex),
+            new Fitness(group),
+            new RouteWatch(group));
     repair = new Repair(group, log, ballot, this::dropDamagedTail);
     upkeep = new Upkeep(group, log, folder, retention, repair::suspect);
     complainAt = group.millis() + 1000;
@@ -190,6 +198,22 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     }
   }
 
+  @Override
+  public void setFlawed(boolean isFlawed) {
+    state.fitness().setFlawed(isFlawed);
+  }
+
+  @Override
+  public void watchRouteTo(int[] nodes) {
+    state.route().start(nodes);
+  }
+
+  @Override
+  public boolean isInTouch() {
+    RaftMembership inRaft = membership;
+    return current && inRaft != null && inRaft.isInTouch();
+  }
+
   void receive(int from, RaftApi.Message message) {
     RaftMembership inRaft = membership;
     if (inRaft != null) {
@@ -259,12 +283,19 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         state,
         from,
         through,
-        RaftApi.BATCH_BYTES,
+        copyBytes(from),
         entries -> answer.complete(new Entries(status(), entries)),
         failure ->
             answer.completeExceptionally(
                 new Refused(Refused.Reason.NOT_READY, failure.toString())));
     return answer;
+  }
+
+  /** What comes from the archive goes in small batches, since the peer must archive it in turn. */
+  private int copyBytes(long from) {
+    return from < log.firstLocalIndex()
+        ? RaftApi.BATCH_BYTES
+        : Math.clamp(group.host().heapBytes() / 32, RaftApi.BATCH_BYTES, MOST_COPY_BYTES);
   }
 
   RaftApi.Snapshot serveSnapshot() {

@@ -2,7 +2,12 @@ package feedshift.consensus;
 
 /** The parts of a replica that outlive its stays in Raft. */
 record ReplicaState(
-    Group group, SegmentLog log, Ballot ballot, Delivery delivery, Fitness fitness) {
+    Group group,
+    SegmentLog log,
+    Ballot ballot,
+    Delivery delivery,
+    Fitness fitness,
+    RouteWatch route) {
   /** Entries of a term can reach the disk before the ballot does. */
   int term() {
     return Math.max(ballot.term(), log.last().term());

@@ -131,4 +131,13 @@ public interface ReplicatedLog {
 
   /** Asks another member to lead, because this one cannot do its job. */
   void handOver();
+
+  /** While it could not do a leader's job, it is not given the lead, and campaigns last. */
+  void setFlawed(boolean isFlawed);
+
+  /** From now on, a leader that reaches none of these nodes hands over to a member that does. */
+  void watchRouteTo(int[] nodes);
+
+  /** Whether it is current, and leads or is heard by its leader. Safe on any thread. */
+  boolean isInTouch();
 }

@@ -37,7 +37,7 @@ public final class ControlRole {
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(1);
 
   /** Handles a call on the role's loop. It may throw {@link Refused}. */
-  private interface LoopHandler<Q, R> {
+  interface LoopHandler<Q, R> {
     void handle(int from, Q request, CompletableFuture<R> answer);
   }
 
@@ -101,7 +101,7 @@ public final class ControlRole {
 
   /** Whether this replica counts toward the group's majorities. Safe on any thread. */
   public boolean isReady() {
-    return register.get() != null && log.isCurrent() && warden.isServing();
+    return register.get() != null && log.isInTouch() && warden.isServing();
   }
 
   static int[] replicas(Layout layout, Dc dc) {
@@ -128,6 +128,7 @@ public final class ControlRole {
   }
 
   private void serve() {
+    Forwarding forwarding = new Forwarding(host, layout, loop);
     host.serve(
         ControlApi.VISIBLE,
         (_, query) -> {
@@ -135,7 +136,9 @@ public final class ControlRole {
           int refills = Objects.requireNonNull(ledger.origin()).refills().size();
           return CompletableFuture.completedFuture(register.answer(query, refills));
         });
-    onLoop(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state()));
+    onLoop(
+        DcApi.STATE,
+        forwarding.around(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state())));
     onLoop(
         DcApi.HAS_POINT,
         (_, point, answer) -> answer.complete(new DcApi.Verdict(leadingWarden().has(point))));
@@ -148,21 +151,29 @@ public final class ControlRole {
         });
     onLoop(
         DcApi.LOG_STATE,
-        (_, state, answer) -> {
-          warden.heard(state);
-          answer.complete(Method.NONE);
-        });
+        forwarding.around(
+            DcApi.LOG_STATE,
+            (_, state, answer) -> {
+              leadingWarden().heard(state);
+              answer.complete(Method.NONE);
+            }));
     onLoop(DcApi.COMPLETE_AT, (_, told, answer) -> answer.complete(lastComplete.merge(told)));
     onLoop(PeerApi.INTRODUCE, (_, _, answer) -> answer.complete(warden.introduction()));
     onLoop(
         ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
     onLoop(
         ControlApi.FOLLOW,
-        (from, report, answer) -> {
-          DcState.requireLineage(report.lineage(), warden.lineage());
-          leader().follow(from, report, answer);
-        });
-    onLoop(ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report)));
+        forwarding.around(
+            ControlApi.FOLLOW,
+            (from, report, answer) -> {
+              DcState.requireLineage(report.lineage(), warden.lineage());
+              leader().follow(from, report, answer);
+            }));
+    onLoop(
+        ControlApi.STATUS,
+        forwarding.around(
+            ControlApi.STATUS, (_, report, answer) -> answer.complete(leader().status(report))));
+    onLoop(Forwarding.FORWARD, forwarding::answer);
     onLoop(ControlApi.COMMAND, (_, command, answer) -> leader().command(command, answer));
     onLoop(PlanApi.PLAN, (_, query, answer) -> answer.complete(leader().forecast(query)));
     onLoop(ControlApi.AUDIT, (_, query, answer) -> answer.complete(leader().audit(query)));
@@ -219,6 +230,7 @@ public final class ControlRole {
         });
     lastComplete.keepSaving();
     warden.start();
+    log.watchRouteTo(replicas(layout, layout.node(host.node()).dc().other()));
     openRegister();
   }
 

@@ -8,6 +8,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +77,18 @@ record Threads(Consumer<Throwable> crash) {
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
         factory(name, setUp),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /** A pool that starts another thread rather than let a task wait. */
+  ThreadPoolExecutor growingPool(String name) {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        1,
+        TimeUnit.MINUTES,
+        new SynchronousQueue<>(),
+        factory(name, () -> {}),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -22,6 +22,8 @@ final class Transport implements AutoCloseable {
   private final Encryption encryption;
   private final Traffic traffic = new Traffic();
   private final ThreadPoolExecutor chores;
+  private final ThreadPoolExecutor lookUpThreads;
+  private final Names names;
 
   Transport(Layout layout, int self, Threads threads) {
     this.layout = layout;
@@ -31,6 +33,8 @@ final class Transport implements AutoCloseable {
     handshake = new Handshake(layout.config().secret());
     encryption = new Encryption(layout.config(), self != TOOL && layout.node(self).servesHttps());
     chores = threads.lazyPool("chore", CHORE_THREADS, () -> {});
+    lookUpThreads = threads.growingPool("look-up");
+    names = new Names(lookUpThreads, InetAddress::getByName);
   }
 
   Layout layout() {
@@ -57,7 +61,7 @@ final class Transport implements AutoCloseable {
     return traffic;
   }
 
-  /** Threads for rare work that blocks, such as looking up a name. */
+  /** Threads for rare work that blocks, such as measuring the data folder. */
   Executor chores() {
     return chores;
   }
@@ -79,15 +83,19 @@ final class Transport implements AutoCloseable {
   void locate(int node, Consumer<InetSocketAddress> then) {
     ClusterConfig.Node target = layout.node(node);
     boolean relayed = isAbroad(node) && target.relayPort() != 0;
-    Runnable lookUp =
-        () ->
-            then.accept(
-                new InetSocketAddress(target.host(), relayed ? target.relayPort() : target.port()));
+    int port = relayed ? target.relayPort() : target.port();
     if (NetUtil.createByteArrayFromIpAddressString(target.host()) != null) {
-      lookUp.run();
-    } else {
-      chores.execute(lookUp);
+      then.accept(new InetSocketAddress(target.host(), port));
+      return;
     }
+    var _ =
+        names
+            .find(target.host())
+            .thenAccept(found ->
+                then.accept(
+                    found
+                        .map(address -> new InetSocketAddress(address, port))
+                        .orElseGet(() -> InetSocketAddress.createUnresolved(target.host(), port))));
   }
 
   /** Whether a host is loopback as written. A machine's own name often resolves to one too. */
@@ -99,5 +107,6 @@ final class Transport implements AutoCloseable {
   @Override
   public void close() {
     Threads.stop(chores);
+    Threads.stop(lookUpThreads);
   }
 }

@@ -107,7 +107,7 @@ final class Mirror {
         _ -> onRefusal.run());
   }
 
-  private static int[] sourcesOf(Partition partition) {
+  static int[] sourcesOf(Partition partition) {
     return partition.layout().nodes(partition.remote(), Role.LOG).length == 0
         ? new int[0]
         : partition.layout().logReplicas(partition.remote(), partition.number());

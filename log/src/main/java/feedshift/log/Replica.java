@@ -63,6 +63,9 @@ final class Replica implements ReplicatedLog.Listener {
    */
   private @Nullable ControlLink inquiry;
 
+  /** Goes on trying control, after this replica has handed over for lack of it. */
+  private @Nullable ControlLink controlProbe;
+
   /** How long a leader bears being unfit. It doubles, since the others may be no fitter. */
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
@@ -113,6 +116,7 @@ final class Replica implements ReplicatedLog.Listener {
             recent.committed().index(),
             this));
     loop.execute(() -> loop.every(TICK, this::tick));
+    loop.execute(() -> log().watchRouteTo(Mirror.sourcesOf(partition)));
     loop.execute(() -> loop.every(DIRECTORY_TICK, () -> directory.keepUp(ownWrites.isReady())));
   }
 
@@ -220,7 +224,7 @@ final class Replica implements ReplicatedLog.Listener {
         && ownWrites.isReady()
         && indexKeeper.isComplete()
         && directory.isReady()
-        && log().leader() != Refused.NO_LEADER
+        && log().isInTouch()
         && (!isLeading() || witnesses.objectionTo(recent.committed()) == null);
   }
 
@@ -358,6 +362,7 @@ final class Replica implements ReplicatedLog.Listener {
     } else if (inquiry != null) {
       inquiry.report();
     }
+    reportFitness();
     provenance.tick(isLeading(), isFilled, isWhole());
     if (provenance.isServing()) {
       carryOver.startOnce(provenance.lineage());
@@ -402,21 +407,12 @@ final class Replica implements ReplicatedLog.Listener {
 
   private void handOverIfUnfit(ControlLink control) {
     long now = partition.host().nanoTime();
-    String objection = witnesses.objectionTo(recent.committed());
-    String flaw;
-    if (objection != null) {
-      flaw = objection;
-    } else if (carryOver.isStuck()) {
-      flaw = "its log from before a refill waits for an operator";
-    } else if (!indexKeeper.isComplete()) {
-      flaw = "its identity index is being rebuilt";
-    } else if (indexKeeper.index().hasDamagedCopy()) {
-      flaw = "its old identities are damaged in the archive";
-    } else if (diskReserve.isBreached()) {
-      flaw = "its disk is nearly full";
-    } else if (control.silentNanos() > patienceNanos) {
+    String flaw = witnesses.objectionTo(recent.committed());
+    flaw = flaw == null ? ownFlaw() : flaw;
+    boolean lacksControl = flaw == null && control.silentNanos() > patienceNanos;
+    if (lacksControl) {
       flaw = "it cannot reach control";
-    } else {
+    } else if (flaw == null) {
       if (control.hasReported() && control.silentNanos() < MIN_PATIENCE_NANOS / 2) {
         patienceNanos = MIN_PATIENCE_NANOS;
       }
@@ -427,8 +423,36 @@ final class Replica implements ReplicatedLog.Listener {
       handedOverAt = now;
       patienceNanos = Math.min(patienceNanos * 2, MAX_PATIENCE_NANOS);
       partition.metrics().handOvers.inc();
+      if (lacksControl && controlProbe == null) {
+        controlProbe = new ControlLink(partition, loop, recent, witnesses, provenance);
+      }
       log().handOver();
     }
+  }
+
+  /** What keeps this replica from doing a leader's job, whether it leads or not. */
+  private @Nullable String ownFlaw() {
+    if (carryOver.isStuck()) {
+      return "its log from before a refill waits for an operator";
+    }
+    if (!indexKeeper.isComplete()) {
+      return "its identity index is being rebuilt";
+    }
+    if (indexKeeper.index().hasDamagedCopy()) {
+      return "its old identities are damaged in the archive";
+    }
+    return diskReserve.isBreached() ? "its disk is nearly full" : null;
+  }
+
+  /** A replica that has handed over stays away for as long as the cause lasts. */
+  private void reportFitness() {
+    if (controlProbe != null && controlProbe.hasReported()) {
+      controlProbe.stop();
+      controlProbe = null;
+    } else if (controlProbe != null) {
+      controlProbe.report();
+    }
+    log().setFlawed(controlProbe != null || ownFlaw() != null);
   }
 
   private Refused notLeader() {

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Forwarding {
   /** Has the leader answer a call as if it came from another node. */
-  static final Method<Call, Answer> FORWARD = Method.of(97, "forward", Call.class, Answer.class);
+  static final Method<Call, Answer> FORWARD = Method.of(55, "forward", Call.class, Answer.class);
 
   /** Calls that were under way together are no sign of a cut link. */
   private static final long LEAST_STRAY_MILLIS = 300;

@@ -2,10 +2,13 @@ package feedshift.cli;
 
 import feedshift.cli.Awaited.Kind;
 import feedshift.core.Dc;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +26,14 @@ final class Migration {
   private static final String PATH = "/v1/admin/migration";
   private static final long FIRST_POLL_MILLIS = 20;
   private static final long POLL_MILLIS = 250;
+  private static final long FRESH_MILLIS = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** A command that is overtaken this soon has only raced another, and is sent again. */
   private static final Duration PROMPT = Duration.ofSeconds(2);
 
   private final Map<Dc, Gateways> gateways = new EnumMap<>(Dc.class);
+  private final ClientFile client;
   private final BitSet shards;
   private final boolean areNamed;
   private final boolean json;
@@ -40,7 +45,7 @@ final class Migration {
 
   /** {@code named} is the operator's list of shards, or null for all. */
   Migration(Target target, List<Dc> dcs, @Nullable String named, boolean json) {
-    ClientFile client = target.client();
+    client = target.client();
     shards = ShardList.parse(named == null ? "0-" + (client.shards() - 1) : named, client.shards());
     areNamed = named != null;
     String token = target.credentials().adminToken();
@@ -130,7 +135,7 @@ final class Migration {
     Deadline retrying = Deadline.after(PATIENCE);
     while (true) {
       // With this, a request that a gateway has sat on cannot undo a later command.
-      JsonNode last = get(dcGateways, PATH).path("last_command");
+      JsonNode last = freshStatus(dc, dcGateways).path("last_command");
       if (last.isNumber()) {
         request.put("after", last.longValue());
       }
@@ -176,20 +181,39 @@ final class Migration {
 
   Map<Dc, MigrationStatus> status() throws InterruptedException {
     Map<Dc, MigrationStatus> statuses = new EnumMap<>(Dc.class);
-    inEachDc(
-        (dc, dcGateways) -> statuses.put(dc, MigrationStatus.of(get(dcGateways, PATH), shards)));
+    inEachDc((dc, dcGateways) ->
+        statuses.put(dc, MigrationStatus.of(freshStatus(dc, dcGateways), shards)));
     return statuses;
   }
 
-  private static JsonNode get(Gateways dcGateways, String path) throws InterruptedException {
+  /** A gateway that cannot reach control gives what it had, so the others are asked too. */
+  private JsonNode freshStatus(Dc dc, Gateways dcGateways) throws InterruptedException {
+    List<JsonNode> answers = new ArrayList<>();
     return dcGateways.get(
-        path,
+        PATH,
         answer -> {
-          if (answer.status() != 200) {
-            throw answer.refusal();
+          answers.add(bodyOf(answer));
+          JsonNode freshest = Collections.min(answers, Comparator.comparingLong(Migration::ageOf));
+          if (ageOf(freshest) > FRESH_MILLIS && answers.size() < client.gateways(dc).size()) {
+            throw new IOException("its status is old");
           }
-          return answer.json();
+          return freshest;
         });
+  }
+
+  private static long ageOf(JsonNode status) {
+    return status.path("age_ms").asLong(0);
+  }
+
+  private static JsonNode get(Gateways dcGateways, String path) throws InterruptedException {
+    return dcGateways.get(path, Migration::bodyOf);
+  }
+
+  private static JsonNode bodyOf(Gateways.Answer answer) throws IOException {
+    if (answer.status() != 200) {
+      throw answer.refusal();
+    }
+    return answer.json();
   }
 
   /** Shows progress until the wait is over in every data center that still answers. */

@@ -133,6 +133,11 @@ class WaitTest {
     assertThat(run("migrate status", "moved row old")).isEqualTo(Failure.UNREACHABLE);
   }
 
+  @Test
+  void anotherGatewayIsAskedIfOneHasLostControl() throws IOException {
+    assertThat(run("migrate status", "idle list > moved row old > moved row")).isZero();
+  }
+
   private int run(String command, String script) throws IOException {
     HttpServer server =
         HttpServer.create(

@@ -6,6 +6,7 @@ import feedshift.core.DcApi.CompleteAt;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -63,6 +64,7 @@ final class CompleteTimesLink {
     Word last = words.get(replica);
     CompleteTimes times = own.get();
     long askedMillis = millis();
+    boolean isControlUp = node.safeCut().number() > 0;
     loop.call(
         replica,
         DcApi.COMPLETE_AT,
@@ -78,7 +80,14 @@ final class CompleteTimesLink {
           heard();
           loop.schedule(PERIOD, () -> compareWith(replica));
         },
-        _ -> loop.schedule(hasHeardMajority ? PERIOD : RETRY, () -> compareWith(replica)));
+        refusal -> {
+          // Release 0.2.0 lacks this call. A majority that has given a cut is not merely starting.
+          if (isControlUp && refusal.reason() == Refused.Reason.NOT_READY && last == null) {
+            words.put(replica, new Word(0, millis(), null));
+            heard();
+          }
+          loop.schedule(hasHeardMajority ? PERIOD : RETRY, () -> compareWith(replica));
+        });
   }
 
   private void heard() {

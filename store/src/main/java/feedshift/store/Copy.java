@@ -24,6 +24,7 @@ final class Copy {
   private static final long WAIT_NANOS = 250_000_000;
 
   private static final int MOST_DOUBLINGS = 9;
+  private static final long DISK_WAIT_NANOS = 1_000_000_000;
 
   /** Bounds memory while the visible cut stands still. */
   private static final int MOST_VERSIONS = 400;
@@ -67,6 +68,12 @@ final class Copy {
   long stalledAt;
 
   private String waitsFor = "";
+
+  /** Why its writes have failed since its last step, or empty, and when to try again. */
+  private String diskFault = "";
+
+  private long diskRetryAt;
+  private boolean isDiskShortage;
 
   /** What it has given up for room, or empty. */
   volatile String slowedBy = "";
@@ -141,6 +148,28 @@ final class Copy {
     return (failures > 0 || isStalled) && nowNanos - retryAt < 0;
   }
 
+  /** Has it wait a moment for its disk, while the node's other copies go on. */
+  void waitForDisk(String why, boolean isShortage, long nowNanos) {
+    isDiskShortage = isShortage;
+    if (!why.equals(diskFault)) {
+      LOG.warn("shard {} is waiting for the disk: {}", shard, why);
+    }
+    diskFault = why;
+    diskRetryAt = nowNanos + DISK_WAIT_NANOS;
+  }
+
+  boolean waitsForDisk(long nowNanos) {
+    return !diskFault.isEmpty() && nowNanos - diskRetryAt < 0;
+  }
+
+  /** The store now holds the positions. */
+  void advanceTo(long[] reached) {
+    // A step over no events writes nothing, and so says nothing about the disk.
+    diskFault = Arrays.equals(positions, reached) ? diskFault : "";
+    positions = reached;
+    isStalled = false;
+  }
+
   /** Lets go of all that keeps an idle store from freeing memory. */
   void letGo(long oldestCut) {
     keep(window, oldestCut);
@@ -203,7 +232,14 @@ final class Copy {
 
   /** What {@link ControlApi.CopyReport#shortage} is to say. */
   String shortage() {
-    return waitsFor.isEmpty() ? slowedBy : waitsFor;
+    if (!waitsFor.isEmpty()) {
+      return waitsFor;
+    }
+    if (!diskFault.isEmpty() && isDiskShortage) {
+      return diskFault;
+    }
+    // Control takes a copy that is not built, and names a shortage, for one that does not fit.
+    return window.isEmpty() ? "" : slowedBy;
   }
 
   boolean isClosed() {

@@ -1,7 +1,6 @@
 package feedshift.store;
 
 import feedshift.core.Cut;
-import feedshift.core.Role;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +22,7 @@ record Leg(List<Copy> copies, Cut end, boolean joinsOthers) {
         first.isLive || events(first) == 0
             ? List.of(first)
             : alike.stream()
-                .filter(copy -> events(copy) >= nearby && isOnSameStore(copy, first, target))
+                .filter(copy -> events(copy) >= nearby)
                 .sorted(Comparator.comparingLong(Leg::events))
                 .toList();
     long[] from = saved.getFirst().positions;
@@ -35,10 +34,6 @@ record Leg(List<Copy> copies, Cut end, boolean joinsOthers) {
       }
     }
     return new Leg(group, target, false);
-  }
-
-  private static boolean isOnSameStore(Copy one, Copy other, Cut cut) {
-    return Role.servingIn(cut.epochs()[one.shard]) == Role.servingIn(cut.epochs()[other.shard]);
   }
 
   private static long events(Copy copy) {

@@ -6,22 +6,28 @@ import feedshift.runtime.AsyncReads;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Host;
+import feedshift.views.sort.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The disk space that a move leaves to a log on the same machine, which refuses writes once 128 MiB
- * are left. To a row copy that serves nothing, the disk is full that much sooner.
+ * are left. To a copy that serves nothing, the disk is full that much sooner.
  */
 final class LogReserve {
   private static final long BYTES = 512L << 20;
 
   /** With less than this free, the log is about to need what such copies already take. */
   private static final long LAST_BYTES = 192L << 20;
+
+  /**
+   * A rollback's scratch files are brief, so they may go below the reserve, but never below this.
+   */
+  private static final long LIST_SCRATCH_BYTES = 160L << 20;
 
   private final Disk disk;
   private final boolean hasLog;
@@ -45,6 +51,10 @@ final class LogReserve {
     standby = shards;
   }
 
+  boolean isStandby(int shard) {
+    return standby.get(shard);
+  }
+
   /** How much a move may still write. */
   long freeBytes() {
     return Math.max(0, disk.freeBytes() - (hasLog ? BYTES : 0));
@@ -56,17 +66,19 @@ final class LogReserve {
   }
 
   Disk guardShard(Disk folder, int shard) {
-    return hasLog ? new Folder(folder, () -> standby.get(shard)) : folder;
+    return hasLog ? new Folder(folder, () -> isStandby(shard) ? BYTES : 0) : folder;
   }
 
-  Disk guardScratch(Disk folder) {
-    return hasLog ? new Folder(folder, () -> !standby.isEmpty()) : folder;
+  /** The scratch space for a step whose copies serve nothing. */
+  Scratch guard(Scratch scratch, Role role) {
+    long kept = role == Role.LIST ? LIST_SCRATCH_BYTES : BYTES;
+    return hasLog ? scratch.through(folder -> new Folder(folder, () -> kept)) : scratch;
   }
 
-  private record Folder(Disk inner, BooleanSupplier isGuarded) implements Disk {
+  private record Folder(Disk inner, LongSupplier keptBytes) implements Disk {
     @Override
     public Disk folder(String name) {
-      return new Folder(inner.folder(name), isGuarded);
+      return new Folder(inner.folder(name), keptBytes);
     }
 
     @Override
@@ -96,7 +108,7 @@ final class LogReserve {
 
     @Override
     public long freeBytes() {
-      return Math.max(0, inner.freeBytes() - (isGuarded.getAsBoolean() ? BYTES : 0));
+      return Math.max(0, inner.freeBytes() - keptBytes.getAsLong());
     }
   }
 
@@ -114,7 +126,7 @@ final class LogReserve {
     }
 
     private void requireRoom(int length) {
-      if (folder.isGuarded().getAsBoolean() && folder.freeBytes() < length) {
+      if (folder.keptBytes().getAsLong() > 0 && folder.freeBytes() < length) {
         throw new UncheckedIOException(new IOException("the free space is kept for the log"));
       }
     }

@@ -19,7 +19,7 @@ interface Room {
   }
 
   static Room of(StoreNode node, Copies copies, CutHistory cuts) {
-    return node.role() == Role.LIST ? new ListRoom(node, copies, cuts) : new RowRoom(node, copies);
+    return node.role() == Role.LIST ? new ListRoom(node, copies, cuts) : new RowRoom(node, cuts);
   }
 
   /** What a copy's next build must keep to. */

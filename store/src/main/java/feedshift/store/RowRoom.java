@@ -1,15 +1,19 @@
 package feedshift.store;
 
+import feedshift.core.Role;
 import feedshift.views.feeds.FanOutLimits;
+import java.util.Objects;
 
 /** Has a row copy's replay wait until its disk can take every entry. */
 final class RowRoom implements Room {
   private final StoreNode node;
-  private final Copies copies;
+  private final CutHistory cuts;
+  private final LogReserve reserve;
 
-  RowRoom(StoreNode node, Copies copies) {
+  RowRoom(StoreNode node, CutHistory cuts) {
     this.node = node;
-    this.copies = copies;
+    this.cuts = cuts;
+    reserve = new LogReserve(node.host(), node.layout());
   }
 
   @Override
@@ -17,7 +21,9 @@ final class RowRoom implements Room {
     if (copy.appliedCut() >= 0) {
       return limits;
     }
-    long free = copies.scratch().freeBytes();
+    boolean serves =
+        Role.servingIn(Objects.requireNonNull(cuts.newest()).epochs()[copy.shard]) == Role.ROW;
+    long free = serves ? node.host().disk().freeBytes() : reserve.freeBytes();
     return limits.within(
         free,
         () -> {

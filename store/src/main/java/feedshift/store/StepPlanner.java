@@ -5,6 +5,7 @@ import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.views.feeds.FanOutLimits;
+import feedshift.views.sort.Scratch;
 import feedshift.views.sort.Workspace;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ final class StepPlanner {
   private final Relays relays;
   private final Throttle throttle;
   private final Room room;
+  private final LogReserve reserve;
 
   StepPlanner(StoreNode node, Copies copies, LogClient log, Throttle throttle, Room room) {
     this.room = room;
@@ -40,6 +42,7 @@ final class StepPlanner {
     this.log = log;
     this.throttle = throttle;
     host = node.host();
+    reserve = new LogReserve(host, node.layout());
     relays = new Relays(host, node.loop(), node.layout(), log, copies::lineage);
   }
 
@@ -49,8 +52,8 @@ final class StepPlanner {
     long memory =
         CacheBudget.spool(host, manner.isReplay())
             + CacheBudget.extraSpool(host, node.role(), manner.isReplay());
-    // A replay takes all that its disk can hold, so that it writes each row once.
-    long most = manner.isReplay() ? Math.max(memory, manner.scratch().freeBytes() / 5 * 3) : memory;
+    // A replay takes all the disk that a log can spare, so that it writes each row once.
+    long most = manner.isReplay() ? Math.max(memory, reserve.freeBytes() / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
     return new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
@@ -58,9 +61,13 @@ final class StepPlanner {
 
   private Step.Manner manner(List<Copy> group, Cut target, Cut newest) {
     Copy first = group.getFirst();
+    Scratch scratch =
+        group.stream().anyMatch(copy -> serves(copy, newest))
+            ? copies.scratch()
+            : reserve.guard(copies.scratch(), node.role());
     if (first.isLive) {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
-      return manner(false, log, host.workers(), liveBuilders(behind, group), null);
+      return manner(false, log, host.workers(), liveBuilders(behind, group), null, scratch);
     }
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
     // A builder waits for the disk a quarter of its time, so an idle machine gets one more.
@@ -71,7 +78,7 @@ final class StepPlanner {
     }
     if (node.role() == Role.LIST && group.stream().anyMatch(copy -> serves(copy, target))) {
       // Reads fail until this is done, so it yields to nothing.
-      return manner(true, log, host.workers(), builders, null);
+      return manner(true, log, host.workers(), builders, null, scratch);
     }
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
@@ -79,7 +86,7 @@ final class StepPlanner {
     // The other copies carry a returning one's reads, so slowing it for their sake would not end.
     boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
     Throttle pace = throttleFor(first.replayRounds + (isReturning ? 1 : 0));
-    return manner(true, source, host.background(), builders, pace);
+    return manner(true, source, host.background(), builders, pace, scratch);
   }
 
   private Step.Manner manner(
@@ -87,7 +94,8 @@ final class StepPlanner {
       ChangeSource source,
       Executor threads,
       int builders,
-      @Nullable Throttle pace) {
+      @Nullable Throttle pace,
+      Scratch scratch) {
     FanOutLimits limits = FanOutLimits.of(host.heapBytes(), node.layout().sharding().feedShards());
     return new Step.Manner(
         isReplay,
@@ -98,7 +106,7 @@ final class StepPlanner {
         pace,
         isReplay ? limits.forReplay() : limits,
         room,
-        copies.scratch(),
+        scratch,
         CacheBudget.sorting(host, isReplay)
             / (isReplay ? builders : Math.min(builders, host.cores())));
   }

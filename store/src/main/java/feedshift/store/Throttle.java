@@ -6,7 +6,9 @@ import feedshift.core.Headroom;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ final class Throttle {
   private static final class Shared {
     final Headroom headroom;
     final DiskPace disk = new DiskPace();
+
+    /** The tasks of serving copies that wait for a background thread. */
+    final AtomicInteger urgentTasks = new AtomicInteger();
+
     volatile long workedAt;
     volatile double limit = 1;
     volatile double leastPace;
@@ -128,13 +134,25 @@ final class Throttle {
         long worked = host.nanoTime() - resumed;
         if (worked >= LEAST_REST_NANOS) {
           long rest = (long) (Math.min(worked, MOST_COUNTED_NANOS) * (1 / share() - 1));
-          if (rest > 0) {
+          if (rest > 0 && shared.urgentTasks.get() == 0) {
             host.rest(rest);
           }
           resumed = host.nanoTime();
         }
       }
     };
+  }
+
+  /**
+   * Queues a serving copy's task. Paced work holds the same threads, so it does not rest until the
+   * task has one.
+   */
+  void executeUrgently(Executor threads, Runnable task) {
+    shared.urgentTasks.incrementAndGet();
+    threads.execute(() -> {
+      shared.urgentTasks.decrementAndGet();
+      task.run();
+    });
   }
 
   static Pacer unpaced(BooleanSupplier cancelled) {

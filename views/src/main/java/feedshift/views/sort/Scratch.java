@@ -2,15 +2,26 @@ package feedshift.views.sort;
 
 import feedshift.runtime.Disk;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /** A folder of files that never outlive the node's process. Safe on any thread. */
 public final class Scratch {
   private final Disk folder;
-  private final AtomicLong files = new AtomicLong();
+  private final AtomicLong files;
 
   /** Takes an empty folder. */
   public Scratch(Disk folder) {
+    this(folder, new AtomicLong());
+  }
+
+  private Scratch(Disk folder, AtomicLong files) {
     this.folder = folder;
+    this.files = files;
+  }
+
+  /** The same folder behind a wrapper, such as one that limits its space. */
+  public Scratch through(UnaryOperator<Disk> wrapper) {
+    return new Scratch(wrapper.apply(folder), files);
   }
 
   public ScratchFile newFile() {

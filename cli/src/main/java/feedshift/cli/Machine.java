@@ -1,8 +1,10 @@
 package feedshift.cli;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.core.Sharding;
+import feedshift.host.NodeMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One line of a hosts file.
  *
  * @param roles empty if the planner is to choose
+ * @param statesMemory whether the line gives the memory, which is otherwise assumed from the cores
  * @param diskGb the disk that the node may use, in GiB
  * @param holds the only kind of shard that it is to take, or null
  */
@@ -24,6 +27,7 @@ record Machine(
     List<Role> roles,
     String host,
     int memoryMb,
+    boolean statesMemory,
     int diskGb,
     Sharding.@Nullable Kind holds) {
   static final String SYNTAX =
@@ -58,6 +62,7 @@ record Machine(
     Set<Role> roles = EnumSet.noneOf(Role.class);
     String host = words[0];
     int memoryMb = cores * MEMORY_MB_PER_CORE;
+    boolean statesMemory = false;
     int diskGb = Math.max(LEAST_DISK_GB, cores * DISK_GB_PER_CORE);
     Sharding.Kind holds = null;
     for (String word : List.of(words).subList(3, words.length)) {
@@ -66,6 +71,7 @@ record Machine(
         host = value;
       } else if (word.startsWith("memory=")) {
         memoryMb = 1024 * count("memory", value);
+        statesMemory = true;
       } else if (word.startsWith("disk=")) {
         diskGb = count("disk", value);
       } else if (word.startsWith("holds=")) {
@@ -81,16 +87,27 @@ record Machine(
         List.copyOf(roles),
         host,
         memoryMb,
+        statesMemory,
         diskGb,
         holds);
   }
 
+  /**
+   * Keeps its node's cache within the memory that the line gives. Otherwise the node sizes that by
+   * what it finds.
+   */
+  ClusterConfig.Node bound(ClusterConfig.Node node) {
+    return statesMemory && node.hasCache()
+        ? node.withCacheMb(NodeMemory.cacheMbWithin(memoryMb, node.heapMb()))
+        : node;
+  }
+
   Machine with(List<Role> chosen) {
-    return new Machine(name, dc, cores, chosen, host, memoryMb, diskGb, holds);
+    return new Machine(name, dc, cores, chosen, host, memoryMb, statesMemory, diskGb, holds);
   }
 
   Machine holding(Sharding.Kind kind) {
-    return new Machine(name, dc, cores, roles, host, memoryMb, diskGb, kind);
+    return new Machine(name, dc, cores, roles, host, memoryMb, statesMemory, diskGb, kind);
   }
 
   private static int count(String what, String word) {

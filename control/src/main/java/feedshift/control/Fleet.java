@@ -397,6 +397,15 @@ final class Fleet {
     return report == null ? 0 : report.bytes();
   }
 
+  /**
+   * The same with the entries that a list copy only refers to, since a row copy's replay writes
+   * them.
+   */
+  long expandedBytes(int shard, int copy) {
+    CopyReport report = report(shard, copy);
+    return report == null ? 0 : report.bytes() + report.referredBytes();
+  }
+
   long shortOfDisk(int shard) {
     return Shard.ROWS
         & where(shard, copy -> isReporting(copy.member) && copy.member.freeDisk < LEAST_FREE_DISK);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -108,7 +109,10 @@ final class Forecast {
         int node = fleet.node(number, copy);
         Peak peak =
             (Shard.LIST >> copy & 1) != 0
-                ? new Peak(node, (long) (growth * size(number)), fleet.listRoom(number, copy))
+                ? new Peak(
+                    node,
+                    (long) (growth * size(number, fleet::bytes)),
+                    fleet.listRoom(number, copy))
                 : new Peak(node, -fleet.bytes(number, copy), fleet.freeDisk(number, copy));
         peaks.merge(node, peak, (one, other) -> plus(one, other.peakBytes()));
       }
@@ -207,11 +211,16 @@ final class Forecast {
     };
   }
 
-  /** A list copy that is being rebuilt is as large as the row copies. */
+  /** What a replay of the shard has to write. */
   private long size(int number) {
+    return size(number, fleet::expandedBytes);
+  }
+
+  /** A list copy that is being rebuilt is as large as the row copies. */
+  private long size(int number, ToLongBiFunction<Integer, Integer> bytes) {
     long lists = Shard.LIST & fleet.built(number);
     return Shard.each(lists != 0 ? lists : fleet.placed(number))
-        .mapToLong(copy -> fleet.bytes(number, copy))
+        .mapToLong(copy -> bytes.applyAsLong(number, copy))
         .max()
         .orElse(0);
   }

@@ -104,7 +104,7 @@ final class Preflight {
 
   private long listBytes(int number) {
     return Shard.each(fleet.all(number) & Shard.LIST)
-        .mapToLong(copy -> fleet.bytes(number, copy))
+        .mapToLong(copy -> fleet.expandedBytes(number, copy))
         .max()
         .orElseThrow();
   }

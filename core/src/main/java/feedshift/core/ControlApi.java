@@ -118,6 +118,8 @@ public final class ControlApi {
    * @param shortage what a lack of memory or disk keeps it from, or empty
    * @param expectedBytes what a serving list copy will take once it is rebuilt, and the other data
    *     center's events have come; else 0
+   * @param referredBytes what a list copy's references stand for, as far as a row copy's replay
+   *     would write it out
    */
   public record CopyReport(
       int shard,
@@ -130,7 +132,36 @@ public final class ControlApi {
       boolean isVouched,
       byte[] sources,
       String shortage,
-      long expectedBytes) {}
+      long expectedBytes,
+      long referredBytes) {
+    /** A copy that refers to nothing which a replay would write out. */
+    public CopyReport(
+        int shard,
+        long appliedCut,
+        double progress,
+        long digestCut,
+        long[] digest,
+        long entries,
+        long bytes,
+        boolean isVouched,
+        byte[] sources,
+        String shortage,
+        long expectedBytes) {
+      this(
+          shard,
+          appliedCut,
+          progress,
+          digestCut,
+          digest,
+          entries,
+          bytes,
+          isVouched,
+          sources,
+          shortage,
+          expectedBytes,
+          0);
+    }
+  }
 
   /**
    * News for a store node.

@@ -5,14 +5,17 @@ import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ClusterFile;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
  * How a node's settings fit its machine.
  *
- * @param limitMb the machine's memory, or the process's cgroup's limit if that is less
+ * @param limitMb the machine's memory, or the limit on the process's cgroup or its parents if that
+ *     is less
+ * @param highMb the same with the limits past which the process is only slowed
  */
-public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
+public record NodeMemory(long machineMb, long limitMb, long highMb, long mostMappings) {
   /** The least that a JVM needs beside its heap, for code, threads and network buffers. */
   private static final int RUNTIME_MB = 128;
 
@@ -23,10 +26,20 @@ public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
 
   private static final int OTHER_MAPPINGS = 4096;
 
+  NodeMemory(long machineMb, long limitMb, long mostMappings) {
+    this(machineMb, limitMb, limitMb, mostMappings);
+  }
+
   public static NodeMemory ofThisMachine() {
     long bytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return new NodeMemory(Linux.machineBytes() >> 20, bytes >> 20, Linux.mostMappings());
+    CgroupMemory group = CgroupMemory.of(Path.of("/proc/self"));
+    long limit = Math.min(bytes, group.max());
+    return new NodeMemory(
+        Linux.machineBytes() >> 20,
+        limit >> 20,
+        Math.min(limit, group.high()) >> 20,
+        Linux.mostMappings());
   }
 
   /** The node's cache. Unless the file sets it, it is a part of what the host's nodes leave. */
@@ -44,9 +57,9 @@ public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
         onHost.stream().filter(other -> other.hasCache() && other.cacheMb() == null).count();
     // A cgroup that is too small for all of the host's nodes must be this node's own.
     long spare =
-        settled <= limitMb
-            ? (limitMb - settled) / sharers
-            : Math.min(limitMb - settledMb(node), (machineMb - settled) / sharers);
+        settled <= highMb
+            ? (highMb - settled) / sharers
+            : Math.min(highMb - settledMb(node), (machineMb - settled) / sharers);
     return cacheMbOf(spare);
   }
 
@@ -56,6 +69,11 @@ public record NodeMemory(long machineMb, long limitMb, long mostMappings) {
    */
   public static long cacheMbOf(long spareMb) {
     return Math.max(LEAST_CACHE_MB, spareMb / 2 + Math.max(0, spareMb - 2048) / 4);
+  }
+
+  /** The cache of a node that has so much memory for itself. */
+  public static int cacheMbWithin(int memoryMb, int heapMb) {
+    return (int) cacheMbOf((long) memoryMb - heapMb - RUNTIME_MB);
   }
 
   private static long settledMb(Node node) {

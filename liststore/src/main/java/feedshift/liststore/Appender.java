@@ -51,6 +51,10 @@ final class Appender {
     return voids;
   }
 
+  long replacedEntries() {
+    return writer.replacedEntries();
+  }
+
   void append(Batch batch, long version) {
     int count;
     do {

@@ -3,13 +3,14 @@ package feedshift.liststore;
 import feedshift.engine.CellSink;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteWriter;
+import feedshift.views.feeds.WithheldEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Writes one key's cells into a new block, in the form that {@link Link} reads. Long content goes
  * out piece by piece, so no row is ever whole on the heap. Any call may throw {@link Pages.Full}.
  */
-final class BlockWriter implements CellSink {
+final class BlockWriter implements CellSink, WithheldEntries.Counter {
   private final Blocks blocks;
   private final ByteWriter buffer = new ByteWriter();
   private final IntArrayList offsets = new IntArrayList();
@@ -21,6 +22,7 @@ final class BlockWriter implements CellSink {
   private int flushed;
   private int firstPiece;
   private int lastPiece;
+  private long replacedEntries;
 
   BlockWriter(Blocks blocks, Table any) {
     this.blocks = blocks;
@@ -56,9 +58,24 @@ final class BlockWriter implements CellSink {
     flush(blocks.pieceBytes);
   }
 
+  @Override
+  public void addReplaced(long entries) {
+    replacedEntries += entries;
+  }
+
+  /** How many feed entries its joins have dropped for references. */
+  long replacedEntries() {
+    return replacedEntries;
+  }
+
   /** What the block takes if it is short, or else 0. */
   int shortBytes() {
     return firstPiece == 0 ? Blocks.headBytes(table) + length() : 0;
+  }
+
+  /** What the block takes with the cells so far, and half a unit for its rounding. */
+  long storedBytes() {
+    return Blocks.headBytes(table) + (long) length() + (1 << blocks.pages.unitBits) / 2;
   }
 
   /** Makes a short block in memory that the caller has. */

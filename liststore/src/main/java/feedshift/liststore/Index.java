@@ -19,10 +19,16 @@ final class Index {
   /** One past the highest hash. */
   static final long END = 1L << Integer.SIZE;
 
+  /** A slot, in buckets that are three fifths full. */
+  static final int BYTES_PER_KEY = 14;
+
   private static final int SLOTS_SHIFT = 40;
   private static final int DEPTH_SHIFT = 32;
 
   private static final int LINE_BYTES = 64;
+
+  /** What outgrown buckets add to each key, times the slots of the longest bucket. */
+  private static final int OUTGROWN_BYTES = 400;
 
   /** Most blocks of counters are no longer. */
   private static final int COUNTER_BYTES = 44;
@@ -165,6 +171,45 @@ final class Index {
     setSlot(bucket, at, hash << Integer.SIZE | Integer.toUnsignedLong(block));
   }
 
+  boolean isEmpty() {
+    return bucket(0) == 0;
+  }
+
+  /**
+   * The most that {@link #sizeFor} and then so many keys take. Small buckets fill unevenly, so more
+   * of them are outgrown.
+   */
+  long bytesOnceSizedFor(long keys) {
+    return keys * (BYTES_PER_KEY + 1) + keys * OUTGROWN_BYTES / mostSlots;
+  }
+
+  /**
+   * Gives an empty index the buckets for so many keys. Growing to them would leave twice their size
+   * in garbage.
+   */
+  void sizeFor(long keys) {
+    long slots = keys * 5 / 3;
+    if (slots <= mostSlots) {
+      return;
+    }
+    int depth = Long.SIZE - Long.numberOfLeadingZeros((slots - 1) / mostSlots);
+    long[] buckets = new long[1 << depth];
+    Arrays.setAll(
+        buckets,
+        i -> newBucket(i * (END >>> depth), depth, (int) Math.ceilDiv(slots, buckets.length)));
+    directory = buckets;
+  }
+
+  private long newBucket(long first, int depth, int slots) {
+    int block =
+        blocks.take(Blocks.BUCKET, table, first, 0, Blocks.ROW_HEAD_BYTES + Long.BYTES * slots);
+    pages.clear(block, Blocks.ROW_HEAD_BYTES, Long.BYTES * slots);
+    pages.setInt(block, USED, 0);
+    return (long) slots << SLOTS_SHIFT
+        | (long) depth << DEPTH_SHIFT
+        | Integer.toUnsignedLong(block);
+  }
+
   private int used(long bucket) {
     return bucket == 0 ? 0 : pages.getInt((int) bucket, USED);
   }
@@ -195,12 +240,9 @@ final class Index {
       count += slot != 0 && (slot >>> Integer.SIZE & -(END >>> depth)) == first ? 1 : 0;
     }
     int slots = Math.min(2 * count + 4, mostSlots);
-    int block =
-        blocks.take(Blocks.BUCKET, table, first, 0, Blocks.ROW_HEAD_BYTES + Long.BYTES * slots);
-    pages.clear(block, Blocks.ROW_HEAD_BYTES, Long.BYTES * slots);
-    pages.setInt(block, USED, count);
-    long bucket =
-        (long) slots << SLOTS_SHIFT | (long) depth << DEPTH_SHIFT | Integer.toUnsignedLong(block);
+    long bucket = newBucket(first, depth, slots);
+    pages.setInt((int) bucket, USED, count);
+
     for (int i = 0; i < count; i++) {
       int at = home(kept[i] >>> Integer.SIZE, bucket);
       while (slot(bucket, at) != 0) {

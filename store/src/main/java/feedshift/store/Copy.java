@@ -5,6 +5,7 @@ import feedshift.core.Cut;
 import feedshift.engine.Store;
 import feedshift.liststore.ListStore;
 import feedshift.views.feeds.ChangedFeeds;
+import feedshift.views.feeds.WithheldEntries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,12 @@ final class Copy {
 
   /** How long a live step has lately taken to build and append its run. */
   volatile long buildNanos;
+
+  /** What the shard's list copy took when it was last live on this node, or 0. */
+  long formerBytes;
+
+  /** What a list copy's references stand for. */
+  final WithheldEntries withheld = new WithheldEntries();
 
   /** How often its replay has reached the cut that it aimed for. */
   int replayRounds;
@@ -228,6 +235,11 @@ final class Copy {
   /** What the store takes. A list store tells that without a lock, so it is never out of date. */
   long bytes() {
     return store instanceof ListStore ? store.bytes() : bytes;
+  }
+
+  /** What {@link ControlApi.CopyReport#referredBytes} is to say. */
+  long referredBytes() {
+    return store instanceof ListStore lists ? withheld.bytes(lists.replacedEntries()) : 0;
   }
 
   /** What {@link ControlApi.CopyReport#shortage} is to say. */

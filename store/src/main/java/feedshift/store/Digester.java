@@ -9,10 +9,11 @@ import feedshift.engine.Snapshot;
 import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
-import feedshift.runtime.Pacer;
 import feedshift.runtime.Refused;
 import feedshift.views.digest.Digest;
 import feedshift.views.digest.Sums;
+import feedshift.views.sort.Scratch;
+import feedshift.views.sort.Workspace;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ final class Digester {
   private final boolean isList;
   private final Step.Owner failures;
   private final Runnable onDigest;
+  private final Supplier<Scratch> scratch;
 
   /**
    * Content shards have the highest numbers. They go first, as their pins hold the most garbage.
@@ -58,8 +61,10 @@ final class Digester {
       CutHistory cuts,
       LogClient log,
       Throttle throttle,
+      Supplier<Scratch> scratch,
       Step.Owner failures,
       Runnable onDigest) {
+    this.scratch = scratch;
     host = node.host();
     loop = node.loop();
     layout = node.layout();
@@ -172,7 +177,8 @@ final class Digester {
           copy.isVouched,
           copy.sources(),
           copy.shortage(),
-          expectedBytes);
+          expectedBytes,
+          copy.referredBytes());
     }
     return new ControlApi.CopyReport(
         copy.shard,
@@ -185,7 +191,8 @@ final class Digester {
         copy.isVouched,
         copy.sources(),
         copy.shortage(),
-        expectedBytes);
+        expectedBytes,
+        copy.referredBytes());
   }
 
   private void nameRows(StoreApi.BucketQuery query, CompletableFuture<StoreApi.BucketRows> answer) {
@@ -198,7 +205,7 @@ final class Digester {
       return;
     }
     check.read(
-        (snapshot, pacer) -> Digest.rows(snapshot, query.bucket(), pacer),
+        (snapshot, space) -> Digest.rows(snapshot, query.bucket(), space),
         answer::complete,
         () -> answer.completeExceptionally(refusal));
   }
@@ -211,7 +218,7 @@ final class Digester {
     @Nullable Digest digest;
     boolean isStarted;
     long startedAt;
-    boolean isReading;
+    volatile boolean isReading;
     boolean isDropped;
     volatile boolean isUnpinned;
 
@@ -268,21 +275,51 @@ final class Digester {
     }
 
     <T> void read(
-        BiFunction<Snapshot, Pacer, Sums<T>> work, Consumer<T> onDone, Runnable onFailure) {
+        BiFunction<Snapshot, Workspace, Sums<T>> work, Consumer<T> onDone, Runnable onFailure) {
       Snapshot pinned = Objects.requireNonNull(snapshot);
+      Scratch files = scratch.get();
       isReading = true;
       loop.offload(
           host.background(),
-          () -> work.apply(pinned, throttle.pacer(() -> isUnpinned)),
+          () ->
+              work.apply(
+                  pinned,
+                  new Workspace(
+                      CacheBudget.digest(host, isList),
+                      files,
+                      throttle.pacer(() -> isUnpinned && isReading))),
           sums -> {
             endReading();
-            new ReferenceSums(log, layout, sums, positions)
-                .resolve(() -> !isDropped, () -> onDone.accept(sums.result()), onFailure);
+            resolve(sums, () -> onDone.accept(sums.result()), onFailure);
           },
           failure -> {
             endReading();
             failures.failed(copy, failure);
             onFailure.run();
+          });
+    }
+
+    /** Asks the log for the references, as many at a time as fit in memory, and closes the sums. */
+    private void resolve(Sums<?> sums, Runnable onDone, Runnable onFailure) {
+      if (sums.isComplete()) {
+        sums.close();
+        onDone.run();
+        return;
+      }
+      Runnable giveUp =
+          () -> {
+            sums.close();
+            onFailure.run();
+          };
+      loop.offload(
+          host.background(),
+          sums::lacking,
+          lacking ->
+              new ReferenceSums(log, layout, sums, lacking, positions)
+                  .resolve(() -> !isDropped, () -> resolve(sums, onDone, onFailure), giveUp),
+          failure -> {
+            failures.failed(copy, failure);
+            giveUp.run();
           });
     }
 

@@ -27,13 +27,16 @@ final class ListForecast {
    *
    * @param whole its size when it was last built
    * @param shared its size when it last had all of the other side's events
+   * @param last its size when it was last live, which stays when the row store takes over. Releases
+   *     before 0.5.0 lack it
    */
-  record Sizes(long[] whole, long[] shared) {}
+  record Sizes(long[] whole, long[] shared, long[] last) {}
 
   private final StoreNode node;
   private final SmallFile<Sizes> file;
   private final long[] whole;
   private final long[] shared;
+  private final long[] last;
 
   /**
    * What a rebuild while parted has saved here, as with references, and so not on the other side.
@@ -45,8 +48,10 @@ final class ListForecast {
 
   ListForecast(StoreNode node) {
     this.node = node;
-    file = new SmallFile<>(node.host().disk(), "list-sizes", 1, Codec.of(Sizes.class));
-    saved = new Sizes(new long[0], new long[0]);
+    file =
+        new SmallFile<>(
+            node.host().disk(), "list-sizes", 1, Codec.of(Sizes.class).paddedWithZeros(1));
+    saved = new Sizes(new long[0], new long[0], new long[0]);
     try {
       saved = node.role() == Role.LIST ? Objects.requireNonNullElse(file.read(), saved) : saved;
     } catch (DamagedData e) {
@@ -56,6 +61,7 @@ final class ListForecast {
     measured = new Copy[node.layout().shards()];
     whole = Arrays.copyOf(saved.whole, node.layout().shards());
     shared = Arrays.copyOf(saved.shared, node.layout().shards());
+    last = Arrays.copyOf(saved.last.length > 0 ? saved.last : saved.whole, node.layout().shards());
   }
 
   /** {@code isInTouch} is whether the other side's events are arriving as they are saved. */
@@ -68,6 +74,7 @@ final class ListForecast {
       }
     }
     for (Copy copy : copies) {
+      last[copy.shard] = copy.appliedCut() >= 0 ? copy.bytes() : last[copy.shard];
       if (copy.appliedCut() >= 0 && Role.servingIn(newest.epochs()[copy.shard]) == Role.LIST) {
         if (isInTouch) {
           rebuildSavings[copy.shard] = 0;
@@ -83,6 +90,11 @@ final class ListForecast {
     }
   }
 
+  /** Tells the copies that are being rebuilt what they took before. */
+  void remind(List<Copy> copies) {
+    copies.forEach(copy -> copy.formerBytes = last[copy.shard]);
+  }
+
   long expectedBytes(Copy copy) {
     return whole[copy.shard] + Math.max(0, whole[copy.shard] - shared[copy.shard]);
   }
@@ -90,8 +102,10 @@ final class ListForecast {
   /** Call once, on the loop. A save that fails is made good by the next. */
   void keepSaving() {
     Runnable again = () -> node.loop().schedule(SAVE_EVERY, this::keepSaving);
-    Sizes sizes = new Sizes(whole.clone(), shared.clone());
-    if (Arrays.equals(whole, saved.whole) && Arrays.equals(shared, saved.shared)) {
+    Sizes sizes = new Sizes(whole.clone(), shared.clone(), last.clone());
+    if (Arrays.equals(whole, saved.whole)
+        && Arrays.equals(shared, saved.shared)
+        && Arrays.equals(last, saved.last)) {
       again.run();
       return;
     }

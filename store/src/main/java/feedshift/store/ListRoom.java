@@ -3,6 +3,7 @@ package feedshift.store;
 import feedshift.core.Cut;
 import feedshift.core.ListBudget;
 import feedshift.core.Role;
+import feedshift.core.Sharding;
 import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
@@ -20,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * waits, and the lag slows the writers. When live data does, the copies that serve nothing are
  * emptied first, and last of all the copy that does not fit.
  *
- * <p>Only a copy that serves its shard may write references to save room, since its reads would
- * fail otherwise. It says so.
+ * <p>A copy that serves its shard writes references to save room, since its reads would fail
+ * otherwise. So does any copy in its replay, since it may have held references before. It says so.
  */
 final class ListRoom implements Room {
   private static final Logger LOG = LoggerFactory.getLogger(ListRoom.class);
@@ -69,14 +70,28 @@ final class ListRoom implements Room {
   }
 
   @Override
-  public FanOutLimits limit(Copy copy, FanOutLimits limits) {
+  public FanOutLimits limit(Copy copy, FanOutLimits limits, double progress) {
     if (lists(copy).pages().isPressed()) {
       letGo(copy);
     }
-    if (!serves(copy)) {
-      return limits;
-    }
+    FanOutLimits counted = limits.countingIn(copy.withheld);
+    int halvings = Math.min(copy.failures, MOST_HALVINGS);
     List<Copy> serving = copies.all().stream().filter(this::serves).toList();
+    if (!copy.isLive) {
+      RebuildShare share =
+          RebuildShare.of(
+              copy,
+              serves(copy) ? serving : copies.all(),
+              budget.roomBytes(),
+              node.layout().sharding());
+      return counted.within(
+          ((long) (progress * share.mostBytes()) - copy.bytes()) >> halvings,
+          ((long) (progress * share.aimBytes()) - copy.bytes()) >> halvings,
+          () -> noteReferences(copy));
+    }
+    if (!serves(copy)) {
+      return counted;
+    }
     long left =
         budget.roomBytes()
             + budget.reserveBytes() / 2
@@ -87,16 +102,30 @@ final class ListRoom implements Room {
             .filter(other -> Arrays.equals(other.positions, copy.positions))
             .filter(other -> node.layout().sharding().holdsFeeds(other.shard))
             .count();
-    return limits.within(
-        (left / Math.max(1, growing)) >> Math.min(copy.failures, MOST_HALVINGS),
-        () -> {
-          if (copy.slowedBy.isEmpty()) {
-            copy.slowedBy =
-                "memory is short on %s: its copy has references in place of entries, so pages are slower"
-                    .formatted(name);
-            LOG.warn("shard {}: {}", copy.shard, copy.slowedBy);
-          }
-        });
+    return counted.within((left / Math.max(1, growing)) >> halvings, () -> noteReferences(copy));
+  }
+
+  private void noteReferences(Copy copy) {
+    if (copy.slowedBy.isEmpty()) {
+      copy.slowedBy =
+          "memory is short on %s: its copy has references in place of entries, so pages are slower"
+              .formatted(name);
+      LOG.warn("shard {}: {}", copy.shard, copy.slowedBy);
+    }
+  }
+
+  /** Content cannot be made smaller, so feeds wait to see what it leaves, unless that is known. */
+  @Override
+  public boolean mayBuild(Copy copy) {
+    Sharding sharding = node.layout().sharding();
+    return copy.isLive
+        || !sharding.holdsFeeds(copy.shard)
+        || copies.all().stream()
+            .noneMatch(other ->
+                !sharding.holdsFeeds(other.shard)
+                    && other.formerBytes == 0
+                    && other.step == copy.step
+                    && Arrays.equals(other.positions, copy.positions));
   }
 
   /** A copy that serves nothing may not take the reserve, and is built only with room to spare. */

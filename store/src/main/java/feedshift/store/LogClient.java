@@ -1,6 +1,7 @@
 package feedshift.store;
 
 import feedshift.core.Dc;
+import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,8 @@ final class LogClient implements ChangeSource {
 
   /** For each partition, oldest first. */
   private final List<ArrayDeque<Early>> early;
+
+  private Supplier<@Nullable PaceBounds> presentPace = () -> null;
 
   LogClient(Loop loop, Layout layout, int node) {
     this.loop = loop;
@@ -206,6 +210,35 @@ final class LogClient implements ChangeSource {
         0);
   }
 
+  /**
+   * Names what gives a replay's calls their pace when they are repeated, as it may have risen
+   * since.
+   */
+  void repeatAt(Supplier<@Nullable PaceBounds> pace) {
+    presentPace = pace;
+  }
+
+  @SuppressWarnings("unchecked") // the query is the call's own
+  private <Q, R> Call<Q, R> atPresentPace(Call<Q, R> call, LogApi.ChangesQuery query) {
+    var paced =
+        new LogApi.ChangesQuery(
+            query.partition(),
+            query.from(),
+            query.to(),
+            query.shards(),
+            query.replay(),
+            query.lineage(),
+            presentPace.get());
+    return new Call<>(
+        call.method,
+        (Q) paced,
+        call.partition,
+        call.isReplay,
+        call.isWanted,
+        call.onAnswer,
+        call.onGivenUp);
+  }
+
   private <Q, R> void ask(Call<Q, R> call, int failures, int timeouts) {
     if (!call.isWanted.getAsBoolean()) {
       call.onGivenUp.run();
@@ -228,7 +261,7 @@ final class LogClient implements ChangeSource {
               && call.query instanceof LogApi.ChangesQuery query
               && query.pace() != null) {
             // The replica is keeping its pace, which the leader should not make up for.
-            loop.schedule(RETRY_DELAY, () -> ask(call, failures, timeouts));
+            loop.schedule(RETRY_DELAY, () -> ask(atPresentPace(call, query), failures, timeouts));
             return;
           }
           int timedOut = refusal.reason() == Refused.Reason.TIMEOUT ? 1 : 0;

@@ -20,13 +20,14 @@ final class ReferenceSums {
   private final List<Sums.Reference> references;
   private int next;
 
-  /** Takes the positions of the cut that was digested. */
-  ReferenceSums(LogClient log, Layout layout, Sums<?> sums, long[] positions) {
+  /** Takes some references that the sums lack, and the positions of the cut that was digested. */
+  ReferenceSums(
+      LogClient log, Layout layout, Sums<?> sums, List<Sums.Reference> lacking, long[] positions) {
     this.log = log;
     this.layout = layout;
     this.sums = sums;
     this.positions = positions;
-    references = new ArrayList<>(sums.lacking());
+    references = new ArrayList<>(lacking);
     references.sort(Comparator.comparingInt(this::partitionOf));
   }
 

@@ -22,8 +22,15 @@ interface Room {
     return node.role() == Role.LIST ? new ListRoom(node, copies, cuts) : new RowRoom(node, cuts);
   }
 
-  /** What a copy's next build must keep to. */
-  FanOutLimits limit(Copy copy, FanOutLimits limits);
+  /**
+   * What a copy's next build must keep to, which takes it through this part of its cut's events.
+   */
+  FanOutLimits limit(Copy copy, FanOutLimits limits, double progress);
+
+  /** Whether a copy's build may begin beside those that are running. */
+  default boolean mayBuild(Copy copy) {
+    return true;
+  }
 
   /** A pacer for a copy's next build, which may stop it. */
   default Pacer guard(Copy copy) {

@@ -17,7 +17,7 @@ final class RowRoom implements Room {
   }
 
   @Override
-  public FanOutLimits limit(Copy copy, FanOutLimits limits) {
+  public FanOutLimits limit(Copy copy, FanOutLimits limits, double progress) {
     if (copy.appliedCut() >= 0) {
       return limits;
     }

@@ -85,7 +85,13 @@ final class StepPlanner {
     relays.prepareFor(target.events());
     // The other copies carry a returning one's reads, so slowing it for their sake would not end.
     boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
-    Throttle pace = throttleFor(first.replayRounds + (isReturning ? 1 : 0));
+    Throttle pace =
+        isReturning
+            ? (first.replayRounds == 0 ? throttle.forReturningCopy() : null)
+            : throttleFor(first.replayRounds);
+    if (pace != null) {
+      log.repeatAt(pace::boundsForLog);
+    }
     return manner(true, source, host.background(), builders, pace, scratch);
   }
 

@@ -32,6 +32,8 @@ public final class StoreRole {
   /** The longest that a report waits for a live step to end. */
   private static final long REPORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /** A node is ready while its copies are within this many cuts of the newest. */
   private static final long READY_CUTS = 20;
 
@@ -61,6 +63,7 @@ public final class StoreRole {
   private long calls;
   private boolean isCalling;
   private long lastCall;
+  private long warnedAt;
   private long answeredAt;
   private long freeDiskBytes;
   private volatile boolean isReady;
@@ -68,6 +71,7 @@ public final class StoreRole {
   private StoreRole(Host host, Layout layout, Role role) {
     this.host = host;
     this.role = role;
+    warnedAt = host.nanoTime() - WARN_EVERY_NANOS;
     isOnlyRow = layout.node(host.node()).roles().equals(List.of(Role.ROW));
     String machine = layout.node(host.node()).host();
     hasOwnMachine =
@@ -88,7 +92,8 @@ public final class StoreRole {
     copies = new Copies(loop, layout, () -> Storage.open(role, host, layout, throttle, reserve));
     StoreNode node = new StoreNode(host, loop, layout, role);
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
-    digester = new Digester(node, cuts, advancer.log(), throttle, advancer, this::report);
+    digester =
+        new Digester(node, cuts, advancer.log(), throttle, copies::scratch, advancer, this::report);
     historyCheck = new HistoryCheck(layout, copies, cuts, advancer.log());
     vouching = new Vouching(host);
     forecast = new ListForecast(node);
@@ -156,15 +161,16 @@ public final class StoreRole {
     try {
       copies.openSaved();
       if (plan != null) {
-        copies.keepOnly(wanted);
+        despiteTheDisk(() -> copies.keepOnly(wanted));
         historyCheck.run(cuts.newest(), answeredAt);
-        makeWayForTheLog();
+        despiteTheDisk(this::makeWayForTheLog);
+        forecast.remind(copies.all());
         digester.follow(copies.all(), this::planOf, copies::vouchFor);
         reads.bar(vouching.barredAmong(copies.all(), this::planOf));
         advancer.advance();
       }
     } catch (UncheckedIOException e) {
-      advancer.waitForDisk(e);
+      noteDiskFault(e);
     }
     reads.retryWaiting();
     Cut newest = cuts.newest();
@@ -183,6 +189,22 @@ public final class StoreRole {
                     Role.servingIn(newest.epochs()[copy.shard]) != role
                         || (copy.store.isCached()
                             && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
+  }
+
+  /** A copy that cannot be opened or freed must not stop the others. The next tick tries again. */
+  private void despiteTheDisk(Runnable work) {
+    try {
+      work.run();
+    } catch (UncheckedIOException e) {
+      noteDiskFault(e);
+    }
+  }
+
+  private void noteDiskFault(UncheckedIOException fault) {
+    if (host.nanoTime() - warnedAt >= WARN_EVERY_NANOS) {
+      warnedAt = host.nanoTime();
+      LOG.warn("waiting for the disk: {}", fault.getMessage());
+    }
   }
 
   private void makeWayForTheLog() {

@@ -54,12 +54,14 @@ final class Throttle {
   private final Host host;
   private final Shared shared;
   private final double leastLimit;
+  private final boolean pacesLog;
 
   Throttle(Host host) {
-    this(host, new Shared(host), 0);
+    this(host, new Shared(host), 0, true);
   }
 
-  private Throttle(Host host, Shared shared, double leastLimit) {
+  private Throttle(Host host, Shared shared, double leastLimit, boolean pacesLog) {
+    this.pacesLog = pacesLog;
     this.host = host;
     this.shared = shared;
     this.leastLimit = leastLimit;
@@ -72,7 +74,15 @@ final class Throttle {
 
   /** A view in which the pace has a floor. A busy machine that is shared still slows the work. */
   Throttle atLeast(double limit) {
-    return new Throttle(host, shared, limit);
+    return new Throttle(host, shared, limit, pacesLog);
+  }
+
+  /**
+   * A view for a serving copy that returns. Its calls must not queue at the log behind a
+   * backfill's.
+   */
+  Throttle forReturningCopy() {
+    return new Throttle(host, shared, 1, false);
   }
 
   void setHasOwnMachine(boolean hasOwnMachine) {
@@ -87,6 +97,9 @@ final class Throttle {
 
   /** Null if the log need not pace this node's replay. */
   @Nullable PaceBounds boundsForLog() {
+    if (!pacesLog) {
+      return null;
+    }
     if (!shared.mindsMachines) {
       return limit() < 1 ? new PaceBounds(limit(), limit()) : null;
     }

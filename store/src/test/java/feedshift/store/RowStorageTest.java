@@ -22,9 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restart makes of a verified shard's folder. */
 class RowStorageTest {
-  private final SimWorld world = new SimWorld(1);
-  private final SimDisk disk = world.disk(0);
-  private final Layout layout =
+  static final Layout LAYOUT =
       new Layout(
           new ClusterConfig(
               1,
@@ -50,6 +48,9 @@ class RowStorageTest {
                       2,
                       256,
                       0))));
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimDisk disk = world.disk(0);
   private Storage storage;
   private Store store;
 
@@ -68,7 +69,7 @@ class RowStorageTest {
   private void open() {
     Host host = world.host(0);
     storage =
-        Storage.open(Role.ROW, host, layout, new Throttle(host), new LogReserve(host, layout));
+        Storage.open(Role.ROW, host, LAYOUT, new Throttle(host), new LogReserve(host, LAYOUT));
     store = storage.open(0, _ -> {});
   }
 

@@ -79,12 +79,18 @@ public record ShardAdvance(
       slices.close();
       long mostPostBytes =
           space.scratch() == null ? Long.MAX_VALUE : WORKSPACES_IN_PAGE_CACHE * space.memoryBytes();
+      boolean feedsGoLast = FeedAdvance.isMeasured(run, limits);
+      if (feedsGoLast) {
+        writeContent(bodies, counters, run);
+      }
       ChangedFeeds changed =
           feeds != null
               ? feeds.write(store, run, bodies.bytes(), mostPostBytes, runs::add)
               : ChangedFeeds.NONE;
-      bodies.write(run.table(PostBodies.TABLE));
-      counters.write(run);
+      if (!feedsGoLast) {
+        writeContent(bodies, counters, run);
+      }
+
       // The runs add up alike in any order. The largest goes lowest, where merges seldom reach.
       runs.addFirst(run.finish());
       return new Result(runs, changed);
@@ -92,5 +98,10 @@ public record ShardAdvance(
       runs.forEach(store::discard);
       throw e;
     }
+  }
+
+  private static void writeContent(PostBodies bodies, CounterAdvance counters, RunBuilder run) {
+    bodies.write(run.table(PostBodies.TABLE));
+    counters.write(run);
   }
 }

@@ -12,6 +12,20 @@ import feedshift.views.sort.Workspace;
  * PostTable}, so the sort by row handles one record for each author, not one for each entry.
  */
 final class Deliveries implements AutoCloseable {
+  /** Decides how far each delivery is cut. */
+  @FunctionalInterface
+  interface Limit {
+    Limit NONE = (_, _, _, _) -> Long.MAX_VALUE;
+
+    /**
+     * The most entries that the delivery may bring. The feed refers to the rest.
+     *
+     * @param isEarlier whether they are for a new follower
+     * @param hasOlder whether the log has left older posts out of these
+     */
+    long most(long author, long count, boolean isEarlier, boolean hasOlder);
+  }
+
   private static final int MARKER_CODE = 2;
 
   private final StepPosts posts;
@@ -52,8 +66,8 @@ final class Deliveries implements AutoCloseable {
     markers.add(row, author).set(MARKER_CODE, boundary << 1 | (resets ? 1 : 0));
   }
 
-  /** Writes the rows. Past {@code most} entries of one author, a row gets a reference instead. */
-  void write(long most, CellSink out, ChangedRows changed) {
+  /** Writes the rows. */
+  void write(Limit limit, CellSink out, ChangedRows changed) {
     RecordCursor sorted = deliveries.sorted();
     RecordCursor marks = markers.sorted();
     try (RowDraft draft = new RowDraft(space.part(4))) {
@@ -65,7 +79,7 @@ final class Deliveries implements AutoCloseable {
           draft.mark(marks.get(1), code >>> 1, (code & 1) != 0);
         }
         for (; hasDelivery(sorted) && batch[next] == row; next += 2) {
-          expand(batch[next + 1], most, draft);
+          expand(batch[next + 1], limit, draft);
         }
         draft.write(row, out);
         changed.add(row);
@@ -93,11 +107,17 @@ final class Deliveries implements AutoCloseable {
     return (delivery & 1) == 0 ? posts.changes() : posts.forNewFollowers();
   }
 
-  private void expand(long delivery, long most, RowDraft draft) {
+  private void expand(long delivery, Limit limit, RowDraft draft) {
     PostTable table = tableOf(delivery);
     long head = delivery >>> 1;
     long count = table.read(head, header).time;
     long author = header.id;
+    boolean isEarlier = (delivery & 1) != 0;
+    boolean hasOlder =
+        isEarlier
+            && !posts.isFromStart()
+            && table.read(head + count, header).kind == Header.Kind.BOUNDARY;
+    long most = limit.most(author, count, isEarlier, hasOlder);
     long boundary = count > most ? table.read(head + 1 + most, header).time : 0;
     for (long slot = head + 1, last = head + Math.min(count, most); slot <= last; slot++) {
       if (table.read(slot, header).kind == Header.Kind.BOUNDARY) {

@@ -9,9 +9,17 @@ final class EntryBudget {
 
   /** Counts a delivery of at least one entry. */
   void add(long count) {
+    tally(count, 1);
+  }
+
+  void remove(long count) {
+    tally(count, -1);
+  }
+
+  private void tally(long count, int sign) {
     int size = Long.SIZE - Long.numberOfLeadingZeros(count - 1);
-    deliveries[size]++;
-    entries[size] += count;
+    deliveries[size] += sign;
+    entries[size] += sign * count;
   }
 
   /**

@@ -1,5 +1,7 @@
 package feedshift.views.feeds;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What keeps any event from being heavy. Past each limit a shard writes references instead of
  * entries, which changes no answer.
@@ -8,8 +10,10 @@ package feedshift.views.feeds;
  * @param mostPerAuthor the most entries of one author that one step gives one home feed
  * @param baseEntries the home feed entries that a step may always write in the shard
  * @param entriesPerEvent what each post or follow adds to that
- * @param roomBytes what the shard may grow by. A step that would pass it aims at half of it
+ * @param roomBytes what the shard may grow by
+ * @param aimBytes what a step that would pass that aims at instead
  * @param onNoRoom hears of such a step first, and may throw to stop it
+ * @param withheld counts the entries that are not written, if anyone wants to know
  */
 public record FanOutLimits(
     int mostFollowers,
@@ -17,7 +21,9 @@ public record FanOutLimits(
     long baseEntries,
     int entriesPerEvent,
     long roomBytes,
-    Runnable onNoRoom) {
+    long aimBytes,
+    Runnable onNoRoom,
+    @Nullable WithheldEntries withheld) {
   private static final int MOST_FOLLOWERS_IN_ALL_SHARDS = 1 << 14;
   private static final int LEAST_FOLLOWERS = 64;
 
@@ -30,7 +36,15 @@ public record FanOutLimits(
   private static final int ENTRIES_PER_EVENT = 200;
 
   public FanOutLimits(int mostFollowers, int mostPerAuthor, long baseEntries, int entriesPerEvent) {
-    this(mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, Long.MAX_VALUE, () -> {});
+    this(
+        mostFollowers,
+        mostPerAuthor,
+        baseEntries,
+        entriesPerEvent,
+        Long.MAX_VALUE,
+        Long.MAX_VALUE,
+        () -> {},
+        null);
   }
 
   /** The limits of a live step. A heap of less than a few dozen megabytes lowers them. */
@@ -43,9 +57,33 @@ public record FanOutLimits(
         Math.clamp(heapBytes >> 16, 1, ENTRIES_PER_EVENT));
   }
 
+  /**
+   * A step that would pass the room aims at half of it, since a store that is left full would
+   * refuse writes.
+   */
   public FanOutLimits within(long room, Runnable onNoRoom) {
+    return within(room, room / 2, onNoRoom);
+  }
+
+  public FanOutLimits within(long room, long aim, Runnable onNoRoom) {
     return new FanOutLimits(
-        mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room, onNoRoom);
+        mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room, aim, onNoRoom, withheld);
+  }
+
+  public FanOutLimits countingIn(WithheldEntries count) {
+    return new FanOutLimits(
+        mostFollowers,
+        mostPerAuthor,
+        baseEntries,
+        entriesPerEvent,
+        roomBytes,
+        aimBytes,
+        onNoRoom,
+        count);
+  }
+
+  public boolean isForReplay() {
+    return baseEntries == Long.MAX_VALUE;
   }
 
   /**

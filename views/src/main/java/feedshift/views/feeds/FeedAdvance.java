@@ -1,6 +1,7 @@
 package feedshift.views.feeds;
 
 import feedshift.core.Sharding;
+import feedshift.engine.MeasuredRunBuilder;
 import feedshift.engine.Run;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Snapshot;
@@ -12,6 +13,8 @@ import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Workspace;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 
 /** Turns a range's changes into one shard's part of the {@link FeedTables}. */
 public final class FeedAdvance implements AutoCloseable {
@@ -26,7 +29,7 @@ public final class FeedAdvance implements AutoCloseable {
   private static final int STORE_BYTES_PER_LOOKUP = 16 << 10;
 
   /** What a home feed entry and a follow take, with their share of a row's overhead. */
-  private static final int STORED_ENTRY_BYTES = 18;
+  static final int STORED_ENTRY_BYTES = 18;
 
   private static final int STORED_FOLLOW_BYTES = 22;
 
@@ -46,6 +49,9 @@ public final class FeedAdvance implements AutoCloseable {
 
   /** Where the posts begin whose home feeds are yet to be written. */
   private long partStart;
+
+  /** What the runs of those parts take, if their store measures that. */
+  private long partsBytes;
 
   public FeedAdvance(
       Sharding sharding, int shard, StepPosts posts, FanOutLimits limits, Workspace space) {
@@ -70,6 +76,17 @@ public final class FeedAdvance implements AutoCloseable {
   /** Roughly what one shard's home feeds will take, for a usual fan-out. */
   public static long expectedBytes(StepPosts posts, Sharding sharding) {
     return ENTRY_BYTES * USUAL_FOLLOWERS * posts.changes().size() / sharding.feedShards();
+  }
+
+  /**
+   * Whether a step writes its home feeds last, and gives them just the room that the rest has left.
+   */
+  public static boolean isMeasured(RunBuilder run, FanOutLimits limits) {
+    return run instanceof MeasuredRunBuilder && limits.isForReplay();
+  }
+
+  private static long storedBytes(RunBuilder run) {
+    return run instanceof MeasuredRunBuilder measured ? measured.storedBytes() : 0;
   }
 
   /**
@@ -104,7 +121,8 @@ public final class FeedAdvance implements AutoCloseable {
       for (; fanOut.joinBatch(); space.pacer().step()) {
         if (fanOut.postBytesPassed() - partStart > mostPostBytes) {
           try (RunBuilder part = store.newRun(Long.MAX_VALUE, space.pacer())) {
-            writeHomeFeeds(part, fanOut.postBytesPassed());
+            writeHomeFeeds(part, run, fanOut.postBytesPassed());
+            partsBytes += storedBytes(part);
             moreRuns.accept(part.finish());
           }
         }
@@ -112,17 +130,68 @@ public final class FeedAdvance implements AutoCloseable {
     }
     follows.close();
     outbox.shared.write(
-        Long.MAX_VALUE, run.table(FeedTables.SHARED_POSTS), changed.of(FeedTables.SHARED_POSTS));
-    writeHomeFeeds(run, Long.MAX_VALUE);
-    outbox.userPosts.write(
-        Long.MAX_VALUE, run.table(FeedTables.USER_POSTS), changed.of(FeedTables.USER_POSTS));
-    restaurants.write(run, changed.of(FeedTables.RESTAURANT));
+        Deliveries.Limit.NONE,
+        run.table(FeedTables.SHARED_POSTS),
+        changed.of(FeedTables.SHARED_POSTS));
+    if (isMeasured(run, limits)) {
+      writeOtherFeeds(run);
+      writeHomeFeeds(run, run, Long.MAX_VALUE);
+    } else {
+      writeHomeFeeds(run, run, Long.MAX_VALUE);
+      writeOtherFeeds(run);
+    }
+    if (limits.withheld() != null) {
+      limits.withheld().endStep(limits.mostPerAuthor());
+    }
     return changed;
   }
 
-  private void writeHomeFeeds(RunBuilder run, long partEnd) {
+  private void writeOtherFeeds(RunBuilder run) {
+    outbox.userPosts.write(
+        Deliveries.Limit.NONE, run.table(FeedTables.USER_POSTS), changed.of(FeedTables.USER_POSTS));
+    restaurants.write(run, changed.of(FeedTables.RESTAURANT));
+  }
+
+  /** Writes to a part's run, or to the main one. */
+  private void writeHomeFeeds(RunBuilder out, RunBuilder main, long partEnd) {
     posts.changes().load(partStart, partEnd);
+    LongToIntFunction most;
+    if (isMeasured(main, limits)) {
+      double unwritten = 1.0 + posts.changes().size() * PostTable.SLOT_BYTES - partStart;
+      long elsewhere = partsBytes + (out.equals(main) ? 0 : storedBytes(main));
+      LongSupplier stored = () -> elsewhere + storedBytes(out);
+      most =
+          new EntryRation(
+                  outbox.cost, limits, stored, Math.min(1, (partEnd - partStart) / unwritten))
+              ::take;
+    } else {
+      int even = mostPerDelivery(partEnd);
+      most = _ -> even;
+    }
     partStart = partEnd;
+    outbox.home.write(
+        (author, count, isEarlier, hasOlder) -> {
+          int given = most.applyAsInt(count);
+          // The log does not say how many older posts there are.
+          countWithheld(author, hasOlder ? 2 * count : count, Math.min(count, given), isEarlier);
+          return given;
+        },
+        out.table(FeedTables.HOME),
+        changed.of(FeedTables.HOME));
+    outbox.home.close();
+    outbox.home = new Deliveries(posts, space.part(2));
+  }
+
+  private void countWithheld(long author, long posts, long given, boolean isEarlier) {
+    WithheldEntries withheld = limits.withheld();
+    long count = Math.min(posts, limits.mostPerAuthor()) - given;
+    if (withheld != null && count > 0) {
+      withheld.add(author, count, isEarlier);
+    }
+  }
+
+  private int mostPerDelivery(long partEnd) {
+
     long events = followEvents + posts.changes().size() / sharding.feedShards();
     long budget = limits.baseEntries() + events * limits.entriesPerEvent();
     long entries = Math.min(budget, outbox.cost.costAt(limits.mostPerAuthor()));
@@ -130,13 +199,9 @@ public final class FeedAdvance implements AutoCloseable {
     long removals = (long) (outbox.changed * posts.changes().hiddenShare);
     if (entries - removals > Math.max(0, entriesIn(limits.roomBytes(), partEnd))) {
       limits.onNoRoom().run();
-      // A store that is left full would refuse writes.
-      budget = Math.min(budget, entriesIn(limits.roomBytes() / 2, partEnd));
+      budget = Math.min(budget, entriesIn(limits.aimBytes(), partEnd));
     }
-    int most = outbox.cost.mostPerDelivery(budget, limits.mostPerAuthor());
-    outbox.home.write(most, run.table(FeedTables.HOME), changed.of(FeedTables.HOME));
-    outbox.home.close();
-    outbox.home = new Deliveries(posts, space.part(2));
+    return outbox.cost.mostPerDelivery(budget, limits.mostPerAuthor());
   }
 
   /** The part of a room's entries that is for the posts up to a part's end. */

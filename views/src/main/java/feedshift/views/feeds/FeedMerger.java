@@ -25,5 +25,8 @@ final class FeedMerger implements Table.RowMerger {
     Markers kept = isWhole && !all.isEmpty() ? all.withoutResets() : all;
     tools.sum.drainTo(tools.writer.start(row, kept, out));
     tools.writer.finish();
+    if (out instanceof WithheldEntries.Counter counter) {
+      counter.addReplaced(tools.sum.replaced());
+    }
   }
 }

@@ -111,19 +111,30 @@ public final class Markers {
 
   /** Whether the markers void an entry of the numbered run. */
   boolean voids(long author, long time, int run) {
+    int index = indexOf(author);
+    return index >= 0 && (time <= boundary(index) || run < resetIn(index));
+  }
+
+  /** Whether an entry is read from its author's own shard instead. */
+  boolean refersTo(long author, long time) {
+    int index = indexOf(author);
+    return index >= 0 && time <= boundary(index) && boundary(index) != SHARED;
+  }
+
+  private int indexOf(long author) {
     int low = 0;
     for (int high = size() - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       long found = author(middle);
       if (found == author) {
-        return time <= boundary(middle) || run < resetIn(middle);
+        return middle;
       } else if (found < author) {
         low = middle + 1;
       } else {
         high = middle - 1;
       }
     }
-    return false;
+    return -1;
   }
 
   /** The first byte is 0, where a {@link Chunk} has its count. */

@@ -30,6 +30,7 @@ public final class RowSum {
   private int open;
 
   private boolean isStarted;
+  private long replaced;
 
   public RowSum() {
     this(() -> {});
@@ -44,6 +45,7 @@ public final class RowSum {
   public void start(List<? extends Table.RowPart> runs) {
     markers.clear();
     open = 0;
+    replaced = 0;
     isStarted = false;
     if (parts.length < runs.size()) {
       parts = Arrays.copyOf(parts, runs.size());
@@ -67,6 +69,11 @@ public final class RowSum {
   /** The sum of the parts' markers. */
   public Markers markers() {
     return markers;
+  }
+
+  /** How many of the entries that it has passed a reference has replaced. */
+  long replaced() {
+    return replaced;
   }
 
   /** The entry that {@link #next} moved to. */
@@ -157,6 +164,7 @@ public final class RowSum {
         if (markers.isEmpty() || !markers.voids(chunk.author, chunk.time, part.run)) {
           return;
         }
+        replaced += markers.refersTo(chunk.author, chunk.time) ? 1 : 0;
         onVoidEntry.run();
       } else if (part.cells.next()) {
         chunk.open(part.cells.value());

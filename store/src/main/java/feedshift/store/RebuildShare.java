@@ -1,0 +1,50 @@
+package feedshift.store;
+
+import feedshift.core.Sharding;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The size that a list copy's replay may give it. A replay writes entries where live steps wrote
+ * references, so it may come out far larger than the copy was. Every copy is sure of its former
+ * size, and those that are being rebuilt share a part of the room that this leaves.
+ *
+ * @param mostBytes up to this size the copy gets all of its entries
+ * @param aimBytes the size of one that does not. It is lower, so that restarts do not fill a node
+ */
+record RebuildShare(long mostBytes, long aimBytes) {
+  /** How full entries may make a node. That is short of the warning. */
+  private static final double MOST_FULLNESS = 0.8;
+
+  private static final double AIMED_FULLNESS = 0.6;
+
+  /** A fuller node allows this part of its free room, since its sizes are a few seconds old. */
+  private static final int FREE_ROOM_PART = 4;
+
+  /** Takes the copies that must fit in the room, with this one. */
+  static RebuildShare of(Copy copy, List<Copy> all, long roomBytes, Sharding sharding) {
+    long claimed = all.stream().mapToLong(other -> claim(other, copy)).sum();
+    long sharers =
+        Math.max(
+            1,
+            all.stream()
+                .filter(other -> isUnbuilt(other, copy) && sharding.holdsFeeds(other.shard))
+                .count());
+    long most =
+        Math.max(
+            (long) (MOST_FULLNESS * roomBytes) - claimed, (roomBytes - claimed) / FREE_ROOM_PART);
+    long aim = (long) (AIMED_FULLNESS * roomBytes) - claimed;
+    long own = claim(copy, copy);
+    return new RebuildShare(own + Math.max(0, most) / sharers, own + Math.max(0, aim) / sharers);
+  }
+
+  private static long claim(Copy other, Copy next) {
+    return isUnbuilt(other, next) ? Math.max(other.bytes(), other.formerBytes) : other.bytes();
+  }
+
+  /** Whether a copy has as much of its replay ahead of it as the one that is built next. */
+  private static boolean isUnbuilt(Copy other, Copy next) {
+    return !other.isLive
+        && Arrays.stream(other.positions).sum() <= Arrays.stream(next.positions).sum();
+  }
+}

@@ -307,7 +307,14 @@ final class Controller {
     if (!busy || shard.isHeldByPause()) {
       return BackgroundPace.Work.NONE;
     }
-    return shard.wish().throttled() ? BackgroundPace.Work.THROTTLED : BackgroundPace.Work.FLAT_OUT;
+    // Then this work is what ends an outage.
+    boolean isUnserved =
+        shard.isOnRowStore()
+            ? (shard.readable() & Shard.ROWS & fleet.reachable(number) & fleet.built(number)) == 0
+            : shard.wish().mayTakeOver() && fleet.hasLostListCopies(number);
+    return shard.wish().throttled() && !(isUnserved && !isBlocked[number])
+        ? BackgroundPace.Work.THROTTLED
+        : BackgroundPace.Work.FLAT_OUT;
   }
 
   Plan plan() {

@@ -179,8 +179,16 @@ final class Move {
       case READY -> cutOver(number, shard);
       case MOVED, FINISHED -> tend(number, shard);
       case RETREATING -> retreat(number, shard);
-      case IDLE, ROLLING_BACK, FAILED -> NextStep.to(shard);
+      case FAILED -> fail(number, shard);
+      case IDLE, ROLLING_BACK -> NextStep.to(shard);
     };
+  }
+
+  private NextStep fail(int number, Shard shard) {
+    long absent = shard.disputed() & fleet.stuck(number);
+    return new NextStep(
+        shard,
+        absent == 0 ? "" : shard.check().fault() + "; verify needs " + fleet.names(number, absent));
   }
 
   private NextStep clear(int number, Shard shard) {

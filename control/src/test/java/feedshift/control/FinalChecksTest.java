@@ -7,6 +7,7 @@ import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,18 @@ class FinalChecksTest {
     bench.command(Action.CUTOVER);
     bench.runUntil(() -> bench.shard(SHARD).state() == ShardState.FAILED);
     assertThat(bench.shard(SHARD).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void noLimitSlowsTheDigestsThatEndAnOutage() {
+    hold();
+    bench.commands(Command.limit(5, "test"));
+    ROW_NODES.forEach(node -> bench.store(node).holdsDigests = true);
+    bench.command(Action.CUTOVER);
+    bench.runUntil(() -> bench.status().pace() == 0.05);
+    bench.frozen.add(LIST);
+    assertThat(bench.runUntil(() -> bench.status().pace() == 1)).isLessThan(3500);
+    assertThat(bench.shard(SHARD).verifying()).isTrue();
   }
 
   @Test

@@ -14,7 +14,7 @@ Control took any command whenever it came. A request can lie in a gateway's sock
 
 ## Fix
 
-Each command names the last one that its sender knew of, and control records it only while that is still the last. Its id is a hash of that name and its content, so a repeat is confirmed and not carried out again.
+Each command names the last one that its sender knew of, and control records it only while that is still the last. Its id is a hash of that name, its content and a nonce, so a repeat is confirmed and not carried out again.
 
 | sender | how it names the last command |
 | --- | --- |

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -138,6 +139,7 @@ final class Migration {
       JsonNode last = freshStatus(dc, dcGateways).path("last_command");
       if (last.isNumber()) {
         request.put("after", last.longValue());
+        request.put("nonce", ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
       }
       Deadline prompt = Deadline.after(PROMPT);
       Optional<MigrationStatus> status = post(dc, dcGateways, action, request);

@@ -31,7 +31,7 @@ public final class CommandOrder {
   /** It is the same for each repeat of a command, whichever gateway passes that on. */
   public static long idOf(Command command) {
     return id(
-        command.after(),
+        Bytes.mix(command.after(), command.nonce()),
         Arrays.hashCode(command.shards()),
         Objects.hash(
             command.action().name(),

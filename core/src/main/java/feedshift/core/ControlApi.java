@@ -500,6 +500,7 @@ public final class ControlApi {
    * @param limitPercent if above 0, the new limit on the pace
    * @param after if above 0, the id of the command that must still be the last; see {@link
    *     CommandOrder}
+   * @param nonce tells a repeat of this command from another one that is just like it
    */
   public record Command(
       Action action,
@@ -509,7 +510,8 @@ public final class ControlApi {
       String origin,
       long ifVersion,
       int limitPercent,
-      long after) {
+      long after,
+      long nonce) {
     public Command(
         Action action,
         int[] shards,
@@ -517,16 +519,17 @@ public final class ControlApi {
         boolean throttle,
         String origin,
         long ifVersion) {
-      this(action, shards, cutover, throttle, origin, ifVersion, 0, 0);
+      this(action, shards, cutover, throttle, origin, ifVersion, 0, 0, 0);
     }
 
-    public Command following(long last) {
-      return new Command(action, shards, cutover, throttle, origin, ifVersion, limitPercent, last);
+    public Command following(long last, long ownNonce) {
+      return new Command(
+          action, shards, cutover, throttle, origin, ifVersion, limitPercent, last, ownNonce);
     }
 
     /** It has no action of its own, since nodes of 0.3.0 could not read its record. */
     public static Command limit(int percent, String origin) {
-      return new Command(Action.RESUME, new int[0], true, true, origin, 0, percent, 0);
+      return new Command(Action.RESUME, new int[0], true, true, origin, 0, percent, 0, 0);
     }
   }
 }

@@ -27,6 +27,7 @@ final class MigrationEndpoint {
   static final String AFTER = "after";
   static final String LAST_COMMAND = "last_command";
 
+  private static final String NONCE = "nonce";
   private static final int MAX_COMMAND_BYTES = 256 * 1024;
 
   private final GatewayNode node;
@@ -57,17 +58,19 @@ final class MigrationEndpoint {
   void limit(Exchange exchange, String sender) {
     int percent = 0;
     long after = 0;
+    long nonce = newNonce();
     for (Map.Entry<String, JsonNode> member : members(exchange.request().body())) {
       switch (member.getKey()) {
         case "percent" -> percent = member.getValue().isInt() ? member.getValue().intValue() : 0;
         case AFTER -> after = fromStatus(member, LAST_COMMAND);
+        case NONCE -> nonce = positive(member, "a random integer above 0");
         default -> throw Problem.invalid(member.getKey(), "is not a field of this command");
       }
     }
     if (percent < 1 || percent > 100) {
       throw Problem.invalid("percent", "must be an integer from 1 to 100");
     }
-    send(exchange, ControlApi.Command.limit(percent, origin(sender)).following(after));
+    send(exchange, ControlApi.Command.limit(percent, origin(sender)).following(after, nonce));
   }
 
   private String origin(String sender) {
@@ -95,7 +98,7 @@ final class MigrationEndpoint {
     public void send(long after, Consumer<Response> onAnswer) {
       node.status()
           .command(
-              command.following(after),
+              command.following(after, command.nonce()),
               loop,
               refusal -> {
                 if (refusal == null) {
@@ -129,6 +132,7 @@ final class MigrationEndpoint {
     boolean throttle = true;
     long ifVersion = 0;
     long after = 0;
+    long nonce = newNonce();
     for (Map.Entry<String, JsonNode> member : members(request.body())) {
       String name = member.getKey();
       if (action != Action.REBALANCE && name.equals("shards")) {
@@ -137,6 +141,8 @@ final class MigrationEndpoint {
         ifVersion = fromStatus(member, "version");
       } else if (name.equals(AFTER)) {
         after = fromStatus(member, LAST_COMMAND);
+      } else if (name.equals(NONCE)) {
+        nonce = positive(member, "a random integer above 0");
       } else if (action == Action.START && name.equals("cutover")) {
         cutover = flag(name, member.getValue());
       } else if (action == Action.START && name.equals("throttle")) {
@@ -146,7 +152,7 @@ final class MigrationEndpoint {
       }
     }
     return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion)
-        .following(after);
+        .following(after, nonce);
   }
 
   static void checkSize(byte[] command) {
@@ -180,10 +186,18 @@ final class MigrationEndpoint {
     return list.valueStream().mapToInt(JsonNode::intValue).distinct().sorted().toArray();
   }
 
+  private long newNonce() {
+    return loop.random().nextLong();
+  }
+
   private static long fromStatus(Map.Entry<String, JsonNode> member, String field) {
+    return positive(member, "the " + field + " of a status");
+  }
+
+  private static long positive(Map.Entry<String, JsonNode> member, String what) {
     JsonNode value = member.getValue();
     if (!(value.isInt() || value.isLong()) || value.longValue() < 1) {
-      throw Problem.invalid(member.getKey(), "must be the " + field + " of a status");
+      throw Problem.invalid(member.getKey(), "must be " + what);
     }
     return value.longValue();
   }

@@ -29,11 +29,11 @@ class AdminTest {
         .isEqualTo(202);
     assertThat(sim.post("/v1/admin/migration/rollback", "").status()).isEqualTo(202);
     assertThat(cluster.commands)
-        .usingRecursiveFieldByFieldElementComparator()
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("nonce")
         .containsExactly(
             new ControlApi.Command(
                     ControlApi.Action.START, new int[] {0, 3}, false, true, "admin@test via n0", 7)
-                .following(1),
+                .following(1, 0),
             new ControlApi.Command(
                     ControlApi.Action.ROLLBACK,
                     new int[] {0, 1, 2, 3},
@@ -41,7 +41,7 @@ class AdminTest {
                     true,
                     "admin@test via n0",
                     0)
-                .following(1));
+                .following(1, 0));
   }
 
   @ParameterizedTest

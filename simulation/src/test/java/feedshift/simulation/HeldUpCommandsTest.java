@@ -70,13 +70,28 @@ class HeldUpCommandsTest {
   @Test
   void aRepeatIsConfirmedAndCarriedOutOnce() {
     play(s -> {
-      String body = "{\"after\":" + status(s, EAST).get("last_command") + "}";
+      String body = "{\"nonce\":7,\"after\":" + status(s, EAST).get("last_command") + "}";
       assertThat(send(s, EAST, "start", body).status()).isEqualTo(202);
       assertThat(send(s, EAST, "rollback", "{}").status()).isEqualTo(202);
       assertThat(send(s, EAST, "start", body).status()).isEqualTo(202);
+      assertThat(send(s, EAST, "start", body.replace("\"nonce\":7,", "")).status()).isEqualTo(412);
       assertThat(send(s, EAST, "pause", body).status()).isEqualTo(412);
       assertThat(send(s, WEST, "pause?dc=east", body).status()).isEqualTo(412);
       assertTrailStays(s, EAST, "start", "rollback");
+    });
+  }
+
+  @Test
+  void aCommandLikeAnEarlierOneIsNotTakenForItsRepeat() {
+    play(s -> {
+      int behind = s.east(Role.GATEWAY)[0];
+      s.world.pause(behind);
+      assertThat(send(s, EAST, "start", "{}").status()).isEqualTo(202);
+      assertThat(send(s, EAST, "rollback", "{}").status()).isEqualTo(202);
+      s.cluster.send(behind, Operator.call("start", "{}"), _ -> {});
+      s.runMillis(5);
+      s.world.resume(behind);
+      assertTrailStays(s, EAST, "start", "rollback", "start");
     });
   }
 

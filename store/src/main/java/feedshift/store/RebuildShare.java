@@ -21,6 +21,9 @@ record RebuildShare(long mostBytes, long aimBytes) {
   /** A fuller node allows this part of its free room, since its sizes are a few seconds old. */
   private static final int FREE_ROOM_PART = 4;
 
+  /** A build does not see the gaps between its blocks, which take up to this part of a copy. */
+  private static final int UNMEASURED_PART = 24;
+
   /** Takes the copies that must fit in the room, with this one. */
   static RebuildShare of(Copy copy, List<Copy> all, long roomBytes, Sharding sharding) {
     long claimed = all.stream().mapToLong(other -> claim(other, copy)).sum();
@@ -35,7 +38,9 @@ record RebuildShare(long mostBytes, long aimBytes) {
             (long) (MOST_FULLNESS * roomBytes) - claimed, (roomBytes - claimed) / FREE_ROOM_PART);
     long aim = (long) (AIMED_FULLNESS * roomBytes) - claimed;
     long own = claim(copy, copy);
-    return new RebuildShare(own + Math.max(0, most) / sharers, own + Math.max(0, aim) / sharers);
+    return new RebuildShare(
+        own + Math.max(0, most) / sharers,
+        own - own / UNMEASURED_PART + Math.max(0, aim) / sharers);
   }
 
   private static long claim(Copy other, Copy next) {

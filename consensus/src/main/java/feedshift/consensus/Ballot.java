@@ -6,6 +6,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
 import feedshift.runtime.SmallFile;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,16 @@ final class Ballot {
       return found == null ? 0 : found.lineage();
     } catch (DamagedData unreadable) {
       return 0;
+    }
+  }
+
+  /** Why the ballot in a folder cannot be read, or null. */
+  static @Nullable String flawIn(Disk folder) {
+    try {
+      fileIn(folder).read();
+      return null;
+    } catch (DamagedData unreadable) {
+      return unreadable.getMessage();
     }
   }
 

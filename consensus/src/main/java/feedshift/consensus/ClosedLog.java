@@ -46,6 +46,11 @@ public final class ClosedLog implements AutoCloseable {
             : null;
   }
 
+  /** Why its ballot cannot be read, or null. */
+  public static @Nullable String flawOfBallotIn(Disk folder) {
+    return Ballot.flawIn(folder);
+  }
+
   /** The last entry that can be read, or a later index. */
   public long lastIndex() {
     long last = catalog == null ? 0 : catalog.lastIndex();

@@ -17,6 +17,9 @@ final class Repair {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /** A sector that stays unreadable after it was written is left alone for so long. */
+  private static final long REST_MILLIS = 30_000;
+
   /** Further reports are dropped. The next read of such an entry reports it again. */
   private static final int MOST_SUSPECTS = 64;
 
@@ -27,15 +30,20 @@ final class Repair {
   private final ArrayDeque<Long> suspects = new ArrayDeque<>();
   private boolean busy;
   private int peerPlace;
+  private long restUntil;
 
   Repair(Group group, SegmentLog log, Ballot ballot, LongConsumer onUncommittedDamage) {
     this.group = group;
     this.log = log;
     this.ballot = ballot;
     this.onUncommittedDamage = onUncommittedDamage;
+    restUntil = group.millis();
   }
 
   void suspect(long index) {
+    if (group.millis() < restUntil && index <= log.committed()) {
+      return;
+    }
     if (suspects.size() < MOST_SUSPECTS && !suspects.contains(index)) {
       LOG.warn("{}: entry {} is damaged, and will be copied from a peer", group, index);
       suspects.add(index);
@@ -92,7 +100,18 @@ final class Repair {
     try {
       if (entries.getLast().index() <= log.committed()) {
         log.mend(damage, entries);
-        LOG.info("{} repaired entries {} to {}", group, damage.index(), entries.getLast().index());
+        Damage left = log.findDamage(damage.index());
+        if (left == null || left.index() > entries.getLast().index()) {
+          LOG.info(
+              "{} repaired entries {} to {}", group, damage.index(), entries.getLast().index());
+        } else {
+          LOG.warn(
+              "{} cannot read entry {} even after writing it again: replace the disk",
+              group,
+              left.index());
+          restUntil = group.millis() + REST_MILLIS;
+          suspects.removeFirst();
+        }
       }
     } catch (UncheckedIOException | DamagedData e) {
       retryLater(e);

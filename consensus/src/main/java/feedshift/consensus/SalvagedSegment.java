@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One segment of a {@link ClosedLog}. A sector that the disk cannot read is taken for damage. */
 final class SalvagedSegment implements Records {
-  private static final int SECTOR_BYTES = 512;
 
   private final Records segment;
   private final long following;
@@ -18,8 +17,6 @@ final class SalvagedSegment implements Records {
 
   /** The entry that the cursor is at, or 0 if that is not known. */
   private long cursorIndex;
-
-  private String readError = "";
 
   /** {@code following} is the next segment's first index, or {@link ClosedLog#END}. */
   SalvagedSegment(Records segment, long following) {
@@ -68,7 +65,8 @@ final class SalvagedSegment implements Records {
   }
 
   private Found flaw(String what, long next) {
-    return new Found(null, what + readError, next);
+    return new Found(
+        null, segment instanceof Segment local ? what + local.readError() : what, next);
   }
 
   @Override
@@ -96,24 +94,9 @@ final class SalvagedSegment implements Records {
       if (!(segment instanceof Segment)) {
         throw e;
       }
-      readError = " (" + e.getMessage() + ")";
-      readGoodSectors(offset, into, length);
+      Arrays.fill(into, 0, length, (byte) 0); // zeros fail the checksums
     }
     return length;
-  }
-
-  private void readGoodSectors(long offset, byte[] into, int length) {
-    Arrays.fill(into, 0, length, (byte) 0);
-    byte[] sector = new byte[SECTOR_BYTES];
-    for (int done = 0; done < length; ) {
-      int part = (int) Math.min(length - done, SECTOR_BYTES - (offset + done) % SECTOR_BYTES);
-      try {
-        System.arraycopy(sector, 0, into, done, segment.read(offset + done, sector, part));
-      } catch (UncheckedIOException _) {
-        // Its zeros fail the checksums.
-      }
-      done += part;
-    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
@@ -28,6 +29,7 @@ final class Segment implements Records {
   static final String INDEX_SUFFIX = ".idx";
   private static final int MAGIC = 0x46535246;
   static final int VERSION = 1;
+  private static final int SECTOR_BYTES = 512;
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
 
   private final Disk folder;
@@ -40,6 +42,7 @@ final class Segment implements Records {
   private volatile boolean headerIsIntact;
   private volatile boolean wasRead;
   private volatile boolean isGone;
+  private volatile String readError = "";
 
   Segment(Disk folder, long firstIndex, Consumer<Segment> onOpen) {
     this.onOpen = onOpen;
@@ -95,19 +98,49 @@ final class Segment implements Records {
     return isGone;
   }
 
+  /** A sector that the disk cannot read gives zeros, so that it is mended like other damage. */
   @Override
   public int read(long offset, byte[] into, int length) {
     wasRead = true;
     shrinking.readLock().lock();
     try {
       int available = Math.clamp(size() - offset, 0, length);
-      file().read(offset, into, 0, available);
+      DiskFile open = file();
+      try {
+        open.read(offset, into, 0, available);
+      } catch (UncheckedIOException e) {
+        readError = " (" + e.getMessage() + ")";
+        if (!readGoodSectors(open, offset, into, available)) {
+          throw e; // the whole disk may be away, and its data sound
+        }
+      }
       return available;
     } catch (DamagedData cutShort) {
       return 0;
     } finally {
       shrinking.readLock().unlock();
     }
+  }
+
+  /** Whether there was any. */
+  private static boolean readGoodSectors(DiskFile open, long offset, byte[] into, int length) {
+    boolean hasRead = false;
+    for (int done = 0; done < length; ) {
+      int part = (int) Math.min(length - done, SECTOR_BYTES - (offset + done) % SECTOR_BYTES);
+      try {
+        open.read(offset + done, into, done, part);
+        hasRead = true;
+      } catch (UncheckedIOException _) {
+        Arrays.fill(into, done, done + part, (byte) 0);
+      }
+      done += part;
+    }
+    return hasRead;
+  }
+
+  /** What the disk last said of a read that failed, to follow a sentence. Else empty. */
+  String readError() {
+    return readError;
   }
 
   void append(List<Entry> entries) {

@@ -66,6 +66,38 @@ class DiskFaultsTest {
     assertThat(contentOf(1, oldest)).isEqualTo(intact);
   }
 
+  @Test
+  void anUnreadableSectorIsWrittenAgain() {
+    group.write(300, 1000);
+    group.awaitHealthy();
+    String oldest = group.segments(1).getFirst();
+    byte[] intact = contentOf(1, oldest);
+    world.disk(1).failReads(oldest, 8192, 4096);
+
+    world.runFor(Scrub.FIRST_DELAY.plusSeconds(10));
+
+    assertThat(contentOf(1, oldest)).isEqualTo(intact);
+  }
+
+  /** The leader's whole file is out of reach, so it cannot mend it either. */
+  @Test
+  void anEmptyMemberCopiesFromTheThirdWhatTheLeaderCannotRead() {
+    group.write(300, 1000);
+    group.awaitHealthy();
+    int leader = group.leader().node;
+    int empty = (leader + 1) % 3;
+    String oldest = group.segments(leader).getFirst();
+    world.disk(leader).failReads(oldest, 0, Integer.MAX_VALUE);
+
+    world.kill(empty);
+    world.disk(empty).wipe();
+    group.start(empty);
+
+    group.awaitHealthy();
+    world.disk(leader).failReads(oldest, 0, 0);
+    group.assertAllAgree();
+  }
+
   private byte[] contentOf(int node, String segment) {
     try (DiskFile file = world.disk(node).folder("raft").open(segment.replace("raft/", ""))) {
       byte[] bytes = new byte[(int) file.size()];

@@ -323,7 +323,7 @@ final class IdentityIndex {
     if (unsaved.size() > MAX_BATCHES) {
       saveOldestOrKeepIt();
     }
-    partition.host().workers().execute(this::saveOldestOrKeepIt);
+    partition.host().workers().execute(this::saveAll);
   }
 
   private void startBatch() {
@@ -547,11 +547,21 @@ final class IdentityIndex {
     return rebuilding();
   }
 
-  private void saveOldestOrKeepIt() {
+  /** Also those that a full disk has left behind. */
+  private void saveAll() {
+    boolean goesOn = true;
+    for (int left = unsaved.size(); goesOn && left > 0; left--) {
+      goesOn = saveOldestOrKeepIt();
+    }
+  }
+
+  private boolean saveOldestOrKeepIt() {
     try {
       saveOldest();
+      return true;
     } catch (UncheckedIOException e) {
       LOG.warn("Cannot write the identity index of partition {}", partition.number(), e);
+      return false;
     }
   }
 

@@ -151,7 +151,9 @@ final class OldLog {
       return "its ballot, which says whose log it is, cannot be read: " + e.getMessage();
     }
     if (own == 0) {
-      return "its ballot, which says whose log it is, is damaged, missing or from release 0.1.0";
+      String flaw = ClosedLog.flawOfBallotIn(raftFolder());
+      return "its ballot, which says whose log it is, is damaged, missing or from release 0.1.0"
+          + (flaw == null ? "" : ": " + flaw);
     }
     return DcState.areRelated(own, lineage)
         ? null

@@ -84,6 +84,21 @@ class OldIdentitiesTest {
   }
 
   @Test
+  void aLeaderThatCannotReadItsOldIdentitiesRebuildsThem() {
+    send(EAST, 4000);
+    cluster.world.runFor(Duration.ofSeconds(3));
+    int leader = cluster.leader(EAST);
+    SimDisk disk = cluster.world.disk(leader);
+    files(disk, "past.times").forEach(file -> disk.failReads(file, 0, disk.size(file)));
+
+    assertEquals(SAVED, outcome(WEST, like(1_000_000, START + 5, 1)));
+
+    cluster.awaitReported(EAST, 4000, 1);
+    assertAllAreDuplicates(EAST);
+    assertEquals(1, cluster.counter(leader, "index_rebuilds"));
+  }
+
+  @Test
   void anOldEventIsStillKnownByItsTimeAndAPostByItsIdentity() {
     send(EAST, 4000);
     cluster.awaitReported(WEST, 4000, 0);

@@ -50,6 +50,9 @@ final class FileData implements Stored {
   synchronized void write(int position, byte[] written) {
     unsynced.add(new Change(position, written, held(position, position + written.length), size));
     put(position, written, 0, written.length);
+    if (position <= badFrom && badTo <= position + written.length) {
+      failReads(0, 0); // a disk replaces a bad sector when it is written
+    }
   }
 
   synchronized void truncate(int newSize) {

@@ -17,6 +17,8 @@ import feedshift.runtime.Pacer;
 import feedshift.runtime.SmallFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archived;
+import feedshift.runtime.archive.ObjectStore.Source;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,7 +204,7 @@ public final class OldIdentities {
         lookUpArchived(file, covered, found);
       } else {
         try (DiskFile open = openLocal(file)) {
-          TimeFile.Reader reader = file.new Reader(open::read);
+          TimeFile.Reader reader = file.new Reader(sourceOf(open, file));
           covered.forEach(each -> note(each, reader.get(each.time(), each.key()), found));
         }
       }
@@ -292,6 +294,17 @@ public final class OldIdentities {
     }
   }
 
+  /** A read error is damage, since the file can be made again from the log. */
+  private static Source sourceOf(DiskFile open, TimeFile file) {
+    return (position, into, offset, length) -> {
+      try {
+        open.read(position, into, offset, length);
+      } catch (UncheckedIOException e) {
+        throw new DamagedData(file.name() + " cannot be read: " + e.getMessage());
+      }
+    };
+  }
+
   /** Opening a file that has just been archived would create it anew, and empty. */
   private DiskFile openLocal(TimeFile file) {
     synchronized (deleting) {
@@ -320,7 +333,7 @@ public final class OldIdentities {
     }
     at.archive().requireOwnThread(file.name());
     try (DiskFile open = openLocal(file)) {
-      file.check(open::read);
+      file.check(sourceOf(open, file));
       Archive.Copy copy =
           at.archive().put(at.folder() + "/" + file.name(), open::read, file.bytes());
       replace(file, file.archivedAs(copy.hash()));

@@ -34,6 +34,9 @@ final class DiskBudget {
   private final DirectoryKeeper directory;
   private long savedAtBytes;
 
+  /** The other data center has the home events of the entries up to this one. */
+  private long mirroredIndex;
+
   DiskBudget(Partition partition, Loop loop, IndexKeeper indexKeeper, DirectoryKeeper directory) {
     this.directory = directory;
     this.partition = partition;
@@ -53,6 +56,7 @@ final class DiskBudget {
     long segmentBytes = Math.clamp(share / LEAST_SEGMENTS, LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
     loop.execute(() -> {
       archiveIdentities(archive, share / 4);
+      followMirror(indexKeeper.index().applied());
       loop.every(SAVE_PERIOD, () -> saveIfPast(segmentBytes));
     });
     return new Retention.Archiving(
@@ -60,7 +64,36 @@ final class DiskBudget {
         partition.folderName() + "/raft",
         segmentBytes,
         () -> (long) (FILLED * share) - derivedBytes(),
-        () -> Math.min(indexKeeper.index().savedIndex(), directory.savedIndex()));
+        () -> lastUnneeded(share));
+  }
+
+  /** The other side's mirror must not depend on the archive, unless the disk is running out. */
+  private long lastUnneeded(long share) {
+    long saved = Math.min(indexKeeper.index().savedIndex(), directory.savedIndex());
+    long spare = partition.host().disk().freeBytes() - 2 * DiskReserve.BYTES;
+    return spare < share ? saved : Math.min(saved, mirroredIndex);
+  }
+
+  /** Asks the other side until it has a point of the log, and then goes on with the newest. */
+  private void followMirror(LogPoint awaited) {
+    Runnable again = () -> loop.schedule(SAVE_PERIOD, () -> followMirror(awaited));
+    LogPoint end = indexKeeper.index().applied();
+    if (awaited.index() == mirroredIndex) {
+      loop.schedule(SAVE_PERIOD, () -> followMirror(indexKeeper.index().applied()));
+      return;
+    }
+    Mirror.askVerdicts(
+        partition,
+        loop,
+        partition.mirroredPosition(end.place()),
+        0,
+        verdicts -> {
+          if (verdicts.seen() >= partition.homePosition(awaited.place())) {
+            mirroredIndex = awaited.index();
+          }
+          again.run();
+        },
+        again);
   }
 
   /** What the replica has on the local disk. Safe on any thread. */

@@ -8,6 +8,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -199,7 +200,7 @@ final class Mirror {
     }
     EventView event = new EventView();
     for (SizedEvents slice : answer.slices()) {
-      slices.add(new Slice(position, slice));
+      queue(slice);
       heldBytes += slice.bytes().length;
       for (ByteReader in = new ByteReader(slice.bytes()); in.hasRemaining(); ) {
         checksum.add(event.wrapNext(in), position++);
@@ -208,6 +209,26 @@ final class Mirror {
     askBytes = Math.min(askBytes * 2, maxBytes);
     pullAgain();
     onArrival.run();
+  }
+
+  /** An entry costs a sync whatever it holds, so small answers that have to wait share one. */
+  private void queue(SizedEvents events) {
+    Slice last = slices.peekLast();
+    boolean joins =
+        last != null
+            && last.events.count() > 0
+            && last.found == null
+            && !last.isLookedUp
+            && last.events.bytes().length + events.bytes().length <= MirrorApi.SLICE_BYTES;
+    if (last == null || !joins) {
+      slices.add(new Slice(position, events));
+      return;
+    }
+    byte[] first = slices.removeLast().events.bytes();
+    byte[] both = Arrays.copyOf(first, first.length + events.bytes().length);
+    System.arraycopy(events.bytes(), 0, both, first.length, events.bytes().length);
+    slices.add(
+        new Slice(last.position, new SizedEvents(last.events.count() + events.count(), both)));
   }
 
   /**

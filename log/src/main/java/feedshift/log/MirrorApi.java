@@ -16,7 +16,7 @@ public final class MirrorApi {
   static final int MAX_BYTES = 6 << 20;
 
   /** Small enough that a home write does not wait long behind one mirrored entry. */
-  private static final int SLICE_BYTES = 512 * 1024;
+  static final int SLICE_BYTES = 512 * 1024;
 
   /** Committed home events, from any replica of the partition. */
   static final Method<Pull, Pulled> PULL = Method.of(24, "mirror_pull", Pull.class, Pulled.class);
@@ -26,6 +26,9 @@ public final class MirrorApi {
    * data center had sent, and commits an entry to prove that it leads.
    */
   static final Method<Seal, Sealed> SEAL = Method.of(38, "mirror_seal", Seal.class, Sealed.class);
+
+  /** Where any replica's mirror of the caller's stream ends. It changes nothing. */
+  static final Method<Seal, Sealed> END = Method.of(133, "mirror_end", Seal.class, Sealed.class);
 
   /** At least one committed event of the caller's own home stream, for a refill. */
   static final Method<PullBack, Pulled> PULL_BACK =

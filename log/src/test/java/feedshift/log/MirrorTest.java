@@ -29,6 +29,24 @@ import org.junit.jupiter.api.Test;
 class MirrorTest {
   private final TestCluster cluster = new TestCluster(2);
 
+  /** The east commits an entry in 200 ms, and an answer to a pull comes every 60 ms. */
+  @Test
+  void aSideWithSlowCommitsKeepsUpWithATrickle() {
+    for (int from : TestCluster.EAST_LOG) {
+      for (int to : TestCluster.EAST_LOG) {
+        cluster.world.setDelay(from, to, Duration.ofMillis(100), Duration.ZERO);
+      }
+    }
+
+    for (int id = 0; id < 500; id++) {
+      cluster.append(WEST, TestCluster.checkIns(id, 1));
+      cluster.world.runFor(Duration.ofMillis(40));
+    }
+    cluster.world.runFor(Duration.ofSeconds(2));
+
+    assertEquals(new Place(0, 500), cluster.reported[EAST.ordinal()]);
+  }
+
   @Test
   void aRepeatOfAVisibleMirroredEventIsNotAppended() {
     cluster.append(EAST, checkIns(0, 2));

@@ -100,6 +100,10 @@ final class DirectoryKeeper {
     return pointOf(store.savedPosition()).index();
   }
 
+  long appliedIndex() {
+    return applied.index();
+  }
+
   void saveSoon() {
     store.saveSoon();
   }
@@ -162,7 +166,8 @@ final class DirectoryKeeper {
   /**
    * Starts catching up on a worker, unless that is under way.
    *
-   * @param isLogCurrent whether the replica has all that its group has committed
+   * @param isLogCurrent whether the replica has been given all that its group has committed up to
+   *     {@link #appliedIndex}. After a restart, its last entries are in doubt until it has a leader
    */
   void keepUp(boolean isLogCurrent) {
     boolean hasWork =

@@ -51,6 +51,9 @@ final class OwnWritesService {
   private final Deque<Unsettled> unsettled = new ConcurrentLinkedDeque<>();
   private int unsettledCount;
 
+  /** The last entry of either stream that may not be committed yet. */
+  private long lastAppended;
+
   /** Entries up to this index were too many to track, and must be delivered before any answer. */
   private volatile long backlogEnd;
 
@@ -64,6 +67,7 @@ final class OwnWritesService {
 
   void appended(LogEntry entry) {
     long index = entry.after().index();
+    lastAppended = index;
     if (entry.stream() != partition.home() || index <= recent.committed().index()) {
       return;
     }
@@ -79,6 +83,7 @@ final class OwnWritesService {
       settle(unsettled.removeLast());
     }
     backlogEnd = Math.min(backlogEnd, index - 1);
+    lastAppended = Math.min(lastAppended, index - 1);
   }
 
   /**
@@ -94,6 +99,11 @@ final class OwnWritesService {
   /** Whether the replica knows of every entry that it has acknowledged. Safe on any thread. */
   boolean isReady() {
     return log.get().isCurrent() && log.get().committedIndex() >= backlogEnd;
+  }
+
+  /** Whether every entry that the group has committed up to an index has been delivered. */
+  boolean isSettledThrough(long index) {
+    return isReady() && log.get().committedIndex() >= Math.min(index, lastAppended);
   }
 
   CompletableFuture<OwnWrites> answer(OwnWritesQuery query) {

@@ -117,7 +117,10 @@ final class Replica implements ReplicatedLog.Listener {
             this));
     loop.execute(() -> loop.every(TICK, this::tick));
     loop.execute(() -> log().watchRouteTo(Mirror.sourcesOf(partition)));
-    loop.execute(() -> loop.every(DIRECTORY_TICK, () -> directory.keepUp(ownWrites.isReady())));
+    loop.execute(() ->
+        loop.every(
+            DIRECTORY_TICK,
+            () -> directory.keepUp(ownWrites.isSettledThrough(directory.appliedIndex()))));
   }
 
   OwnWritesService ownWrites() {

@@ -29,6 +29,7 @@ import feedshift.simhost.SimObjectStore.State;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -212,6 +213,51 @@ class ArchivedLogTest {
     for (Dc dc : Dc.values()) {
       cluster.awaitReported(dc, 2 * MANY, 400);
       assertEquals(ids(sent), ids(cluster.counted(cluster.leader(dc), Places.START, end)));
+    }
+  }
+
+  @Test
+  void whatTheOtherSideLacksStaysLocal() {
+    world.partition(EAST_LOG, WEST_LOG);
+    send(MANY);
+    world.runFor(Duration.ofSeconds(3));
+
+    cluster.archive.setState(State.DOWN);
+    world.heal();
+
+    cluster.awaitReported(WEST, MANY, 0);
+  }
+
+  @Test
+  void aDiskThatIsRunningOutIsRelievedInAPartitionToo() {
+    for (int node : EAST_LOG) {
+      world.disk(node).setCapacity(2 * DiskReserve.BYTES);
+    }
+    world.partition(EAST_LOG, WEST_LOG);
+    send(MANY);
+    world.runFor(Duration.ofSeconds(3));
+    assertTrue(cluster.archive.keys().stream().anyMatch(key -> key.contains("/raft/")));
+
+    world.heal();
+
+    cluster.awaitReported(WEST, MANY, 0);
+  }
+
+  /** Their last entry is not known to be committed until they have elected a leader. */
+  @Test
+  void replicasThatRestartTogetherKeepTheirPostDirectories() {
+    fill();
+    cluster.archive.setState(State.DOWN);
+    for (int round = 0; round < 2; round++) {
+      send(200);
+      world.runFor(Duration.ofSeconds(35)); // the directories are saved
+      Arrays.stream(EAST_LOG).forEach(world::kill);
+      world.setLoss((_, _, method) -> method.equals("raft.message"));
+      Arrays.stream(EAST_LOG).forEach(cluster::boot);
+      world.runFor(Duration.ofSeconds(1));
+      world.setLoss((_, _, _) -> false);
+
+      cluster.awaitReady();
     }
   }
 

@@ -36,7 +36,8 @@ public record Origin(
    * Why the data center answers nothing.
    *
    * @param partition one that is short, or -1
-   * @param position the halt ends if that partition's home stream reaches this
+   * @param position the halt ends if that partition's home stream reaches this. If no length will
+   *     do, it ends once the stream agrees with the other side's mirror
    */
   public record Halt(Cause cause, String reason, int partition, long position) {
     Halt(Cause cause, String reason) {

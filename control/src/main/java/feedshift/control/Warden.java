@@ -21,6 +21,7 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,13 +63,14 @@ final class Warden {
 
   private boolean isConfirmed;
   private boolean isTurnedAway;
+  private boolean wasForked;
   private Refilling refilling;
   private Rewind rewind;
 
   /** The last point of the log that this leader has given. */
   private DcState.Point point = new DcState.Point(0, 0, 0);
 
-  /** The entry that last took the cuts back, or 0. */
+  /** The entry before which the cuts no longer count, or 0. */
   private long rewoundAt;
 
   /** {@code onChange} runs whenever {@link #mayMakeCuts} may have changed. */
@@ -84,6 +86,7 @@ final class Warden {
     replicas = ControlRole.replicas(layout, dc);
     complainAt = now() + QUIET_MILLIS;
     isChecked = others.length == 0;
+    wasForked = isForked(ledger.origin());
     refilling = new Refilling(layout, dc);
     rewind = new Rewind(layout, dc);
   }
@@ -164,12 +167,16 @@ final class Warden {
 
   /** The ledger has taken a new origin. */
   void committed() {
+    if (wasForked && !isForked(ledger.origin())) {
+      rewound(log.committedIndex() + 1);
+    }
+    wasForked = isForked(ledger.origin());
     isRecording = false;
     rewind = new Rewind(layout, dc);
     onChange.run();
   }
 
-  /** The ledger has taken its cuts back, so every node that has seen them must restart. */
+  /** The earlier cuts may be of other events, so every node that has seen them must restart. */
   void rewound(long index) {
     rewoundAt = index;
     point = new DcState.Point(loop.random().nextLong(), 0, 0);
@@ -264,10 +271,17 @@ final class Warden {
     } else if (loss == null
         && halt != null
         && halt.partition() == state.partition()
-        && state.committed().position(dc) >= halt.position()) {
+        && (isForked(origin)
+            ? state.holdsMirror()
+            : state.committed().position(dc) >= halt.position())) {
       LOG.info("Partition {} has its events again", state.partition());
       record(origin.haltedBy(null));
     }
+  }
+
+  /** Whether it has stopped because a log has other events than the other side's mirror of it. */
+  private static boolean isForked(@Nullable Origin origin) {
+    return origin != null && origin.halt() != null && origin.halt().position() == Loss.FOR_GOOD;
   }
 
   private void poll() {

@@ -43,13 +43,15 @@ public final class DcApi {
    *
    * @param peerLineage that of the data center whose word the replica has taken
    * @param isFilled in a refill, whether it has all home events that the other data center has
+   * @param holdsMirror in a stop, whether it has just been seen to have those, and no others
    */
   public record LogState(
       int partition,
       long peerLineage,
       LogApi.Place committed,
       boolean isFilled,
-      @Nullable Loss loss) {}
+      @Nullable Loss loss,
+      boolean holdsMirror) {}
 
   /**
    * Proof that a partition has lost saved events.

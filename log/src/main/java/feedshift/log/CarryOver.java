@@ -5,9 +5,11 @@ import feedshift.consensus.Retention;
 import feedshift.core.Dc;
 import feedshift.core.DcState;
 import feedshift.core.LogApi;
+import feedshift.runtime.Disk;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +101,7 @@ final class CarryOver {
     }
     lineage = current;
     pending.forEach(this::carry);
+    arePeersDone = folder().list().contains(markerName());
     if (DcState.isOfRefill(lineage)) {
       Arrays.stream(replicas)
           .filter(node -> node != partition.host().node())
@@ -118,11 +121,30 @@ final class CarryOver {
           saved -> {
             awaitedPeers.remove(peer);
             if (saved.isWhole() || awaitedPeers.isEmpty()) {
-              arePeersDone = true;
+              notePeersDone();
             }
           },
           _ -> loop.schedule(RETRY, () -> awaitPeer(peer)));
     }
+  }
+
+  /** A later start must not need all three replicas again. */
+  private void notePeersDone() {
+    arePeersDone = true;
+    try {
+      folder().open(markerName()).close();
+      folder().sync();
+    } catch (UncheckedIOException _) {
+      // The disk is full, and the peers are asked again at the next start.
+    }
+  }
+
+  private Disk folder() {
+    return partition.host().disk().folder(partition.folderName());
+  }
+
+  private String markerName() {
+    return "peers-carried-%x".formatted(lineage);
   }
 
   /** Whether today's log is proven to have the same events of a stream, up to a point. */

@@ -100,8 +100,9 @@ final class ControlLink {
 
   /** Reports if there is news, or a heartbeat is due. */
   void report() {
-    // Control makes cuts of whatever it is told, so a foreign log's length must never reach it.
-    if (!provenance.isProven()) {
+    // Control makes cuts of whatever it is told, so the length of a foreign or abandoned log must
+    // never reach it.
+    if (!provenance.mayReport()) {
       return;
     }
     Place committed = recent.committed().place();

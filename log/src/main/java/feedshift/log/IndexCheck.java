@@ -2,7 +2,7 @@ package feedshift.log;
 
 import feedshift.consensus.ReplicatedLog;
 import feedshift.core.Dc;
-import feedshift.core.NodeApi;
+import feedshift.core.DcApi;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Checks that the identity index which a replica started with was derived from its log. The index
  * names the last entry that it holds, with the checksums of both streams.
  *
- * <p>The replica's memory starts from the index too. So a foreign one is marked, the node stops,
- * and the next start rebuilds it.
+ * <p>The replica's memory starts from the index too. So a foreign one is marked, and the node
+ * restarts and rebuilds it.
  */
 final class IndexCheck {
   private static final Logger LOG = LoggerFactory.getLogger(IndexCheck.class);
@@ -91,9 +91,9 @@ final class IndexCheck {
         folder.sync();
         hasFailed = true;
         LOG.warn(
-            "The identity index of partition {} is not of its log. The node stops, and rebuilds it at its next start",
+            "The identity index of partition {} is not of its log. The node restarts, and rebuilds it",
             partition.number());
-        loop.send(partition.host().node(), NodeApi.STOP, Method.NONE);
+        loop.send(partition.host().node(), DcApi.RESTART, Method.NONE);
       }
     } catch (DamagedData | UncheckedIOException e) {
       LOG.debug("The index of partition {} is not checked yet", partition.number(), e);

@@ -116,6 +116,8 @@ public final class LogRole {
     host.serve(
         MirrorApi.VERDICTS,
         (from, query) -> replica(query.partition()).rangesAbroad().verdicts(query));
+    host.serve(
+        MirrorApi.END, (from, query) -> replica(query.partition()).rangesAbroad().mirrorEnd());
     host.serve(MirrorApi.SEAL, (from, seal) -> replica(seal.partition()).seal());
     host.serve(
         MirrorApi.PULL_BACK,

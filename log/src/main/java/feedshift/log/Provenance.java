@@ -29,6 +29,7 @@ final class Provenance {
   private final Witnesses witnesses;
   private final IndexCheck indexCheck;
   private final DcWatch watch;
+  private final MirrorCheck mirrorCheck;
 
   private volatile boolean hasBeenCurrent;
 
@@ -38,6 +39,7 @@ final class Provenance {
   private long peerLineage;
   private boolean isProving;
   private boolean isCarrying = true;
+  private boolean isCleared;
   private boolean hasComplained;
 
   Provenance(
@@ -53,6 +55,7 @@ final class Provenance {
     this.recent = recent;
     this.witnesses = witnesses;
     this.indexCheck = indexCheck;
+    mirrorCheck = new MirrorCheck(partition, loop, recent, new LogReader(log, recent));
     watch = DcWatch.start(partition.host(), loop, partition.layout());
   }
 
@@ -79,8 +82,12 @@ final class Provenance {
     return isCarrying || !isServing();
   }
 
-  boolean isProven() {
-    return provenState() != null;
+  /**
+   * Whether control may make cuts of this log. One of an abandoned history would name events that
+   * the right disks lack, and so keep them from coming back. Call on the loop.
+   */
+  boolean mayReport() {
+    return isCleared && isServing() && !witnesses.hasDiverged();
   }
 
   boolean isServing() {
@@ -140,12 +147,24 @@ final class Provenance {
     }
     hasBeenLinked = hasBeenLinked || state.isLinked();
     LogPoint end = recent.committed();
+    boolean isStopped = state.phase() == DcState.Phase.STOPPED;
+    isCleared =
+        isCleared || (state.isServing() && (!state.isLinked() || mirrorCheck.isUnopposed()));
+    if (isCleared && !isStopped) {
+      mirrorCheck.forget();
+    }
     DcApi.Loss loss = witnesses.lossAt(end);
     if (loss != null || (leads && !state.isServing())) {
       loop.send(
           watch.controlLeader(),
           DcApi.LOG_STATE,
-          new DcApi.LogState(partition.number(), peerLineage, end.place(), isFilled, loss));
+          new DcApi.LogState(
+              partition.number(),
+              peerLineage,
+              end.place(),
+              isFilled,
+              loss,
+              isStopped && leads && mirrorCheck.isPassed()));
     } else if (leads && !isProving && witnesses.objectionTo(end) != null) {
       proveLoss(witnesses.furthest(), peerLineage);
     }

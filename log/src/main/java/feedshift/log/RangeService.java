@@ -192,6 +192,13 @@ final class RangeService {
     return new MirrorApi.Verdicts(seen, twins.toIntArray());
   }
 
+  CompletableFuture<MirrorApi.Sealed> mirrorEnd() {
+    LogPoint end = recent.committed();
+    return CompletableFuture.completedFuture(
+        new MirrorApi.Sealed(
+            partition.mirroredPosition(end.place()), end.checksum(partition.remote())));
+  }
+
   CompletableFuture<MirrorApi.Pulled> pullBack(MirrorApi.PullBack pull) {
     if (partition.mirroredPosition(recent.committed().place()) <= pull.position()) {
       throw new Refused(Refused.Reason.NOT_READY, "the replica has mirrored no more than that");

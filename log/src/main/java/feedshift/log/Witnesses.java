@@ -44,6 +44,10 @@ final class Witnesses {
     return hasHeardControl && objectionTo(end) == null;
   }
 
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
   long furthest() {
     return furthest.get();
   }

@@ -68,7 +68,7 @@ final class Disaster {
           world.runFor(Duration.ofMillis(random.nextInt(2000)));
           cluster.refill(dc);
           if (random.nextBoolean()) {
-            sufferStorm(trial, random);
+            sufferStorm(trial, dc, random);
             acceptDamage(cluster, dc);
           }
         });
@@ -105,22 +105,20 @@ final class Disaster {
     cluster.await(
         () -> {
           cluster.decideOnOldLogs(dc, false);
-          // A source that has restarted as a whole has no witness but the operator.
-          if (new App(cluster).once(dc.other(), App.read("/readyz")).text().contains("vouch")) {
-            cluster.vouch(dc.other());
-          }
           return Arrays.stream(cluster.nodes(dc, Role.LOG)).allMatch(cluster::isReady);
         },
         Duration.ofSeconds(60),
         () -> "the refill's log nodes are not ready");
   }
 
-  private static void sufferStorm(Trial trial, RandomGenerator random) {
+  private static void sufferStorm(Trial trial, Dc dc, RandomGenerator random) {
     Nemesis nemesis = new Nemesis(trial.cluster, _ -> "refilling");
     trial.clients.excusing(() -> {
       nemesis.start();
       trial.world.runFor(Duration.ofMillis(random.nextInt(1000, 6000)));
       nemesis.stop();
+      // A source that has restarted as a whole has no witness but the operator.
+      trial.cluster.vouch(dc.other());
     });
   }
 }

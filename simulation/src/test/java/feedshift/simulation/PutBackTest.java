@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.cli.Roles;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.DcState;
 import feedshift.core.Role;
+import feedshift.runtime.Codec;
+import feedshift.runtime.SmallFile;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
@@ -109,16 +113,41 @@ class PutBackTest {
     assertPhotosInBoth(0, 1, 2);
   }
 
+  /** Control's newest disks come first, and hear of the fork from the log that is still there. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aStopForAForkEndsWhenTheRightLogIsBack(int forked) {
+    Disks old = Disks.of(cluster);
+    savePhotos(WEST, 0, 3);
+    cluster.cutLink();
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    savePhotos(WEST, 100, forked);
+    world.heal();
+    assertWestStops();
+    newest.putBack(cluster.nodes(WEST, Role.CONTROL));
+    assertWestStops();
+    cluster.kill(logs);
+    cluster.start(logs);
+    assertWestStops();
+
+    newest.putBack(logs);
+
+    assertPhotosInBoth(0, 1, 2);
+  }
+
   /** Control never goes back here, so only the log's own events can show the fork. */
-  @Test
-  void aListCopyNoticesALogThatChangesUnderIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aListCopyNoticesALogThatChangesUnderIt(int forked) {
     Disks old = Disks.of(cluster);
     cluster.cutLink();
     savePhotos(WEST, 0, 3);
     Disks newest = Disks.of(cluster);
     old.putBack(cluster.nodes(WEST));
     cluster.vouch(WEST);
-    savePhotos(WEST, 100, 1);
+    savePhotos(WEST, 100, forked);
 
     newest.putBack(logs);
     runSeconds(5);
@@ -276,6 +305,53 @@ class PutBackTest {
 
     assertPhotosInBoth(30_000);
     assertThat(app.counter(EAST, "/v1/users/" + later, "photos")).isOne();
+  }
+
+  @Test
+  void aRefillGoesOnPastWhatTheSurvivorsLeaderCannotRead() {
+    savePhotos(WEST, 0, 2);
+    app.save(WEST, App.each(0, 20_000, id -> app.like(AUTHOR, 100 + id, 1, 1)));
+    runSeconds(6);
+    int partition = cluster.layout.partitionOf(AUTHOR);
+    String segment = "log-" + partition + "/raft/00000000000000000001.log";
+    world
+        .disk(cluster.layout.logReplicas(EAST, partition)[0])
+        .failReads(segment, 0, Integer.MAX_VALUE);
+
+    cluster.refill(WEST);
+
+    assertPhotosInBoth(0, 1);
+  }
+
+  @Test
+  void aSideThatWasOnceRefilledNeedsNoMoreLogNodesThanAnother() {
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(30));
+    cluster.cutLink();
+    Disks.of(cluster).putBack(cluster.nodes(WEST));
+    runSeconds(5);
+    cluster.kill(logs[2]);
+
+    cluster.vouch(WEST);
+
+    savePhotos(WEST, 0, 1);
+    assertThat(app.counter(WEST, OF_AUTHOR, "photos")).isOne();
+  }
+
+  @Test
+  void theOrderOfARefillTakesEffectAtOnceOrNever() {
+    savePhotos(WEST, 0, 1);
+    var order = new DcApi.RefillOrder(DcState.drawSuccessor(world.random(), 0));
+    new SmallFile<>(world.disk(logs[0]), "refill-order", 1, Codec.of(DcApi.RefillOrder.class))
+        .replaceDurably(order);
+    cluster.kill(logs[0]);
+    cluster.start(logs[0]);
+    assertPhotosInBoth(0);
+
+    world.call(logs[0], logs[1], DcApi.PREPARE_REFILL, order);
+    runSeconds(1);
+
+    assertThat(world.disk(logs[1]).list()).doesNotContain("refill-order").contains("refilled");
   }
 
   private void savePhotos(Dc dc, int from, int count) {

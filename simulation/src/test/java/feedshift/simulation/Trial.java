@@ -121,6 +121,9 @@ final class Trial {
     if (random.nextBoolean()) {
       operator.reach("start", "moved");
     }
+    if (drained == NONE && random.nextInt(8) == 0) {
+      Mishap.strike(this, random);
+    }
   }
 
   /** Anything may be down meanwhile. A few storms outlast the row store's flush period. */

@@ -22,6 +22,9 @@ final class HistoryCheck {
   /** Control may only be behind the log, and then catches up well within this time. */
   private static final long AHEAD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How often one partition is compared, in case the log alone has been given other disks. */
+  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Layout layout;
   private final Copies copies;
   private final CutHistory cuts;
@@ -30,8 +33,12 @@ final class HistoryCheck {
   /** The copies that wait for their check, and since when. */
   private final Map<Copy, Long> waiting = new LinkedHashMap<>();
 
-  private boolean hasSeenSaved;
+  /** False until every copy has been put up for a check: at the start, and after a bad sample. */
+  private boolean areAllListed;
+
   private boolean isChecking;
+  private long sampledAt;
+  private int samples;
 
   HistoryCheck(Layout layout, Copies copies, CutHistory cuts, LogClient log) {
     this.layout = layout;
@@ -50,12 +57,16 @@ final class HistoryCheck {
       return;
     }
     for (Copy copy : copies.all()) {
-      if (!CutHistory.holds(newest, copy.positions) || (!hasSeenSaved && hasEvents(copy))) {
+      if (!CutHistory.holds(newest, copy.positions) || (!areAllListed && hasEvents(copy))) {
         waiting.putIfAbsent(copy, nowNanos);
         cuts.holdBack(copy);
       }
     }
-    hasSeenSaved = true;
+    if (!areAllListed || nowNanos - sampledAt > SAMPLE_NANOS) {
+      sampledAt = nowNanos;
+      sample(samples++ % layout.partitions());
+    }
+    areAllListed = true;
 
     List<Copy> due = new ArrayList<>();
     waiting.forEach((copy, since) -> {
@@ -71,6 +82,40 @@ final class HistoryCheck {
     }
   }
 
+  /** Live copies have the same events, so one of them speaks for all. */
+  private void sample(int partition) {
+    Copy copy =
+        copies.all().stream()
+            .filter(each -> each.isLive && each.step == null)
+            .findAny()
+            .orElse(null);
+    if (copy == null) {
+      return;
+    }
+    Mark mark = Mark.of(copy.store, layout);
+    if (isKnown(mark, partition)) {
+      int sample = samples;
+      log.checksums(
+          queryOf(mark, partition),
+          () -> sample == samples,
+          found -> {
+            if (!matches(mark, partition, found)) {
+              areAllListed = false;
+            }
+          },
+          () -> {});
+    }
+  }
+
+  private boolean isKnown(Mark mark, int partition) {
+    return Arrays.stream(Dc.values())
+        .anyMatch(home -> mark.checksum(layout.stream(home, partition)) != 0);
+  }
+
+  private static LogApi.ChecksumsQuery queryOf(Mark mark, int partition) {
+    return new LogApi.ChecksumsQuery(partition, LogApi.Place.of(mark.positions(), partition));
+  }
+
   private static boolean hasEvents(Copy copy) {
     return Arrays.stream(copy.positions).sum() > 0;
   }
@@ -84,11 +129,10 @@ final class HistoryCheck {
       }
       Mark mark = Mark.of(copy.store, layout);
       for (int partition = 0; partition < layout.partitions(); partition++) {
-        if (mark.checksum(layout.stream(Dc.EAST, partition)) != 0
-            || mark.checksum(layout.stream(Dc.WEST, partition)) != 0) {
-          var query =
-              new LogApi.ChecksumsQuery(partition, LogApi.Place.of(mark.positions(), partition));
-          queries.computeIfAbsent(query, _ -> new LinkedHashMap<>()).put(copy, mark);
+        if (isKnown(mark, partition)) {
+          queries
+              .computeIfAbsent(queryOf(mark, partition), _ -> new LinkedHashMap<>())
+              .put(copy, mark);
         }
       }
     }
@@ -107,20 +151,20 @@ final class HistoryCheck {
             query,
             () -> !marks.keySet().stream().allMatch(Copy::isClosed),
             found -> {
-              marks.forEach((copy, mark) -> compare(copy, mark, query.partition(), found));
+              marks.forEach((copy, mark) -> {
+                if (!matches(mark, query.partition(), found)) {
+                  copies.discard(copy, Mark.otherEvents());
+                }
+              });
               answered.run();
             },
             answered));
     answered.run();
   }
 
-  private void compare(Copy copy, Mark mark, int partition, LogApi.Checksums found) {
-    try {
-      for (Dc home : Dc.values()) {
-        Mark.requireSameEvents(mark.checksum(layout.stream(home, partition)), found.of(home));
-      }
-    } catch (DamagedData other) {
-      copies.discard(copy, other);
-    }
+  private boolean matches(Mark mark, int partition, LogApi.Checksums found) {
+    return Arrays.stream(Dc.values())
+        .noneMatch(
+            home -> Mark.differ(mark.checksum(layout.stream(home, partition)), found.of(home)));
   }
 }

@@ -37,11 +37,19 @@ record Mark(int format, long[] positions, long owner, long[] checksums) {
     return stream < checksums.length ? checksums[stream] : 0;
   }
 
-  /** Throws if two checksums of one stream at one position are known, and differ. */
+  /** Whether two checksums of one stream at one position are both known, and differ. */
+  static boolean differ(long one, long other) {
+    return one != 0 && other != 0 && one != other;
+  }
+
   static void requireSameEvents(long one, long other) {
-    if (one != 0 && other != 0 && one != other) {
-      throw new DamagedData("it holds other events than the log, which has been put back");
+    if (differ(one, other)) {
+      throw otherEvents();
     }
+  }
+
+  static DamagedData otherEvents() {
+    return new DamagedData("it holds other events than the log, which has been put back");
   }
 
   /**

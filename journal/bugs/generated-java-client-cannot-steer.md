@@ -16,8 +16,8 @@ The OpenAPI document gave `cutover` and `throttle` defaults, so the client alway
 
 The defaults are gone, and `shards` starts as null in a generated client. An empty list is still refused.
 
-The document also lacked the 403 of a write, and its `additionalProperties: false` on entries and counters overrode the generator's flag for new fields. `unevaluatedProperties` keeps the tests' check of answers as strict.
+Its `additionalProperties: false` on entries and counters overrode the generator's flag for new fields. `unevaluatedProperties` keeps the tests' check of answers as strict.
 
 ## Test
 
-`GeneratedClientsIT` now sends two commands. `faults/generated_java_client_cannot_steer.py` passes.
+`GeneratedClientsIT` now sends two commands. It was not run on 199fe28, where `faults/generated_java_client_cannot_steer.py` shows the same calls failing.

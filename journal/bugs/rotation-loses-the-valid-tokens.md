@@ -14,8 +14,8 @@ The tokens were written first. The other order would lose the new ones instead.
 
 ## Fix
 
-The new tokens wait in `FILE.next.tokens` until the cluster file has their hashes. `rotate` and `retire` finish an interrupted rotation.
+The new tokens wait in `FILE.next.tokens` until the cluster file has their hashes. `rotate` and `retire` finish an interrupted rotation. A `FILE.tokens` that is a link was also replaced by a plain file, which left the real one stale. Private files are now written through links.
 
 ## Test
 
-`OperationsTest.anInterruptedRotationLosesNoToken`.
+`OperationsTest.anInterruptedRotationLosesNoToken` and `aRotationWritesThroughALink`.

@@ -141,13 +141,7 @@ final class LocalCluster {
     try (var _ = folder.lock()) {
       config = read();
       node = config.nodes().get(Target.nodeNumber(config, name));
-      if (!Path.of(node.dataDir()).startsWith(folder.dir())) {
-        throw Failure.usage(
-            name
-                + " keeps its data outside "
-                + folder.dir()
-                + "; after moving the folder, run local up");
-      }
+      requireInside(node);
       running = survivors(config, List.of(node));
       if (!running.containsKey(RELAY)) {
         running.put(RELAY, processes.startRelay(config));
@@ -168,6 +162,7 @@ final class LocalCluster {
   List<Node> launch(List<Node> nodes) throws IOException {
     try (var _ = folder.lock()) {
       ClusterConfig config = read();
+      nodes.forEach(this::requireInside);
       Map<String, ProcessHandle> running = survivors(config, withSameNames(config, nodes));
       if (!running.containsKey(RELAY)) {
         running.put(RELAY, processes.startRelay(config));
@@ -234,6 +229,17 @@ final class LocalCluster {
                 ? "stopped"
                 : state.cut() ? "cut" : state.roundTripMs() + " ms round trip")
         .toString();
+  }
+
+  /** The file of a folder that was copied or moved still names the original's data. */
+  private void requireInside(Node node) {
+    if (!Path.of(node.dataDir()).startsWith(folder.dir())) {
+      throw Failure.usage(
+          node.name()
+              + " keeps its data outside "
+              + folder.dir()
+              + "; after moving the folder, run local up");
+    }
   }
 
   private ClusterConfig read() {

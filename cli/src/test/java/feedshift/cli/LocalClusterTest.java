@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
@@ -22,6 +23,17 @@ class LocalClusterTest {
     Files.createFile(
         Files.createDirectories(Path.of(config.nodes().getLast().dataDir())).resolve("label"));
     assertThat(LocalCluster.hasNeverStarted(config)).isFalse();
+  }
+
+  @Test
+  void aCopyStartsNoNodeOnTheOriginalsData() throws IOException {
+    LocalFolder copy = LocalFolder.at(Files.createDirectory(dir.resolve("copy")));
+    ClusterConfig config =
+        LocalPlan.placed(LocalPlan.create(null, null, 4.5), LocalFolder.at(dir), 10_240);
+    ClusterFile.write(copy.clusterFile(), config);
+
+    assertThatThrownBy(() -> new LocalCluster(copy).launch(config.nodes()))
+        .hasMessageContaining("keeps its data outside");
   }
 
   @Test

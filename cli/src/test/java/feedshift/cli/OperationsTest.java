@@ -258,6 +258,16 @@ class OperationsTest {
   }
 
   @Test
+  void aRotationWritesThroughALink() throws IOException {
+    deploy();
+    Path vault = Files.move(Credentials.file(file), dir.resolve("vault.tokens"));
+    Files.createSymbolicLink(Credentials.file(file), vault);
+
+    assertThat(run("tokens", "rotate")).isZero();
+    assertThat(nameOf(Credentials.readBeside(dir.resolve("vault")).appToken())).isEqualTo("app");
+  }
+
+  @Test
   void aReplacedGatewayKeepsItsPorts() {
     deploy();
     ClusterConfig config = read();

@@ -23,10 +23,14 @@ public final class PrivateFiles {
 
   private PrivateFiles() {}
 
-  /** Replaces a file atomically and durably. It keeps its owner, even if root replaces it. */
-  public static void replace(Path file, String text) {
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+  /**
+   * Replaces a file atomically and durably. It keeps its owner, even if root replaces it, and any
+   * link to it.
+   */
+  public static void replace(Path path, String text) {
     try {
+      Path file = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
+      Path folder = Objects.requireNonNull(file.getParent());
       Path draft = Files.createTempFile(folder, ".cluster", ".tmp", FILE);
       try {
         Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
@@ -39,7 +43,7 @@ public final class PrivateFiles {
         channel.force(true);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + file, e);
+      throw new UncheckedIOException("cannot write " + path, e);
     }
   }
 

@@ -13,6 +13,7 @@ final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(10);
   private static final int MAX_DOUBLINGS = 5;
+  private static final String MOVED = "it has a new address";
 
   /** From 8 to 12 seconds. Networks forget the way to a peer that gets nothing for much longer. */
   private static final int LEAST_IDLE_TICKS = 20;
@@ -50,7 +51,11 @@ final class Peer {
     if (objection != null) {
       return unreachable(objection);
     }
-    dropIfMoved();
+    if (hasMoved()) {
+      // Not here, since that would run other calls' replies before this call has returned.
+      loop.execute(this::dropIfMoved);
+      return unreachable(MOVED);
+    }
     connectIfIdle();
     if (connection == null) {
       return backingOff;
@@ -79,9 +84,13 @@ final class Peer {
     }
   }
 
+  private boolean hasMoved() {
+    return connection != null && machine != transport.layout().machineOf(node);
+  }
+
   private void dropIfMoved() {
-    if (connection != null && machine != transport.layout().machineOf(node)) {
-      lost(connection, "it has a new address");
+    if (connection != null && hasMoved()) {
+      lost(connection, MOVED);
     }
   }
 

@@ -117,6 +117,11 @@ record Credentials(
     return Path.of(clusterFile + ".next");
   }
 
+  /** The previous app token is not kept, but the previous admin token can write events too. */
+  List<String> appTokens() {
+    return previousAdminToken == null ? List.of(appToken) : List.of(appToken, previousAdminToken);
+  }
+
   /** The current one first. */
   List<String> adminTokens() {
     return previousAdminToken == null

@@ -58,7 +58,7 @@ final class ExportCommand implements Callable<Integer> {
     Gateways gateways =
         new Gateways(
             target.client().gateways(dc),
-            target.credentials().adminToken(),
+            target.credentials().adminTokens(),
             Duration.ofSeconds(60),
             Duration.ofSeconds(10));
     List<String> query = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +34,7 @@ final class Gateways {
   private static final int LEAST_BYTES_PER_MILLI = 256;
 
   private final List<String> urls;
-  private final String token;
+  private final List<String> tokens;
   private final AtomicInteger preferred = new AtomicInteger();
   private final Duration timeout;
   private final Duration patience;
@@ -64,14 +65,19 @@ final class Gateways {
   /**
    * Gateways that are tried in turn.
    *
+   * @param tokens tried in turn, since a gateway may have yet to get a rotation
    * @param timeout how long one gateway may stay silent
    * @param patience how long a call goes on trying
    */
-  Gateways(List<String> urls, String token, Duration timeout, Duration patience) {
+  Gateways(List<String> urls, List<String> tokens, Duration timeout, Duration patience) {
     this.urls = urls;
-    this.token = token;
+    this.tokens = tokens;
     this.timeout = timeout;
     this.patience = patience;
+  }
+
+  Gateways(List<String> urls, String token, Duration timeout, Duration patience) {
+    this(urls, List.of(token), timeout, patience);
   }
 
   static List<String> urls(ClusterConfig config, Dc dc) {
@@ -123,12 +129,17 @@ final class Gateways {
       String trouble;
       long restMillis = 250;
       try {
-        HttpURLConnection connection = open(url, path, timeout);
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-        int status =
-            contentType == null
-                ? connection.getResponseCode()
-                : send(connection, contentType, body);
+        HttpURLConnection connection;
+        int status;
+        Iterator<String> token = tokens.iterator();
+        do {
+          connection = open(url, path, timeout);
+          connection.setRequestProperty("Authorization", "Bearer " + token.next());
+          status =
+              contentType == null
+                  ? connection.getResponseCode()
+                  : send(connection, contentType, body);
+        } while (status == 401 && token.hasNext());
         InputStream content =
             status < 400 ? connection.getInputStream() : connection.getErrorStream();
         Answer answer =

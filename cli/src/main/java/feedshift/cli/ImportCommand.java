@@ -75,7 +75,7 @@ final class ImportCommand implements Callable<Integer> {
       requireWhole(EventBatches.scan(files, idsAreExact), position, "Nothing is saved. ");
     }
     Importer importer =
-        new Importer(senders(urls), gateways(urls, target.credentials().adminToken()));
+        new Importer(senders(urls), gateways(urls, target.credentials().adminTokens()));
     EventBatches batches = new EventBatches(files, idsAreExact);
     try (batches;
         ProgressLine progress = new ProgressLine()) {
@@ -112,13 +112,13 @@ final class ImportCommand implements Callable<Integer> {
     List<Gateways> senders = new ArrayList<>();
     int count = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_REQUEST, 1, parallel);
     for (int i = 0; i < count; i++) {
-      senders.add(gateways(List.copyOf(urls), target.credentials().appToken()));
+      senders.add(gateways(List.copyOf(urls), target.credentials().appTokens()));
       Collections.rotate(urls, 1);
     }
     return senders;
   }
 
-  private static Gateways gateways(List<String> urls, String token) {
-    return new Gateways(urls, token, Duration.ofSeconds(20), Duration.ofSeconds(60));
+  private static Gateways gateways(List<String> urls, List<String> tokens) {
+    return new Gateways(urls, tokens, Duration.ofSeconds(20), Duration.ofSeconds(60));
   }
 }

@@ -148,21 +148,17 @@ final class Inventory implements AutoCloseable {
     }
   }
 
-  /** The previous token is tried too, for gateways that have yet to get a rotation. */
   private @Nullable JsonNode status(Dc dc) throws InterruptedException {
     statusFailures.remove(dc);
-    for (String token : tokens) {
-      try {
-        JsonNode status =
-            new Gateways(Gateways.urls(config, dc), token, TIMEOUT, Duration.ZERO)
-                .get("/v1/admin/migration", Inventory::freshStatus);
-        statusFailures.remove(dc);
-        return status;
-      } catch (Failure e) {
-        statusFailures.putIfAbsent(dc, e);
-      }
+    try {
+      return tokens.isEmpty()
+          ? null
+          : new Gateways(Gateways.urls(config, dc), tokens, TIMEOUT, Duration.ZERO)
+              .get("/v1/admin/migration", Inventory::freshStatus);
+    } catch (Failure e) {
+      statusFailures.put(dc, e);
+      return null;
     }
-    return null;
   }
 
   private static JsonNode freshStatus(Gateways.Answer answer) throws IOException {

@@ -117,6 +117,17 @@ class FlowControlTest {
   }
 
   @Test
+  void anImportInALongPartitionIsCaughtUpInNineSecondsForEachMinute() {
+    model.run(5000, () -> east.importSome(Load.POST, 40));
+    model.part();
+    model.run(180_000, () -> east.importSome(Load.POST, 40));
+    model.heal();
+    model.run(27_000, () -> east.importSome(Load.POST, 40));
+
+    assertThat(west.flow.trailing()).isLessThan(1000);
+  }
+
+  @Test
   void trafficGivesWayInOrderAsTheLagGrows() {
     FlowControl flow = east.flow;
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);

@@ -39,9 +39,11 @@ final class SimConnection {
   }
 
   void toCaller(Runnable arrival) {
-    if (!back.cut) {
-      lastAnswerDue = carry(back, lastAnswerDue, caller, arrival);
-    }
+    world.afterSyncs(() -> {
+      if (!back.cut) {
+        lastAnswerDue = carry(back, lastAnswerDue, caller, arrival);
+      }
+    });
   }
 
   private long carry(SimNetwork.Link link, long notBefore, SimHost to, Runnable arrival) {

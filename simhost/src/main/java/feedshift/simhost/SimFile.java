@@ -60,7 +60,7 @@ final class SimFile implements DiskFile {
 
   @Override
   public void sync() {
-    volume.beforeChange();
+    volume.beforeSync();
     data().sync();
   }
 

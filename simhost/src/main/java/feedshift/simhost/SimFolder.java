@@ -62,7 +62,7 @@ record SimFolder(Volume volume, List<String> path) implements Disk {
   @Override
   public void sync() {
     synchronized (volume) {
-      volume.beforeChange();
+      volume.beforeSync();
       data().sync();
     }
   }

@@ -33,9 +33,11 @@ final class SimLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    long due = world.nanoTime() + 1 + world.random().nextLong(TASK_DELAY_NANOS);
-    lastTaskDue = Math.max(lastTaskDue, due);
-    world.agenda().add(lastTaskDue, host, () -> run(task));
+    world.afterSyncs(() -> {
+      long due = world.nanoTime() + 1 + world.random().nextLong(TASK_DELAY_NANOS);
+      lastTaskDue = Math.max(lastTaskDue, due);
+      world.agenda().add(lastTaskDue, host, () -> run(task));
+    });
   }
 
   @Override
@@ -92,6 +94,8 @@ final class SimLoop implements Loop {
     if (volume.changesWhileHung() > before) {
       waitsForDisk = true;
       awaitDisk();
+    } else {
+      waitIfStalled();
     }
   }
 
@@ -101,8 +105,16 @@ final class SimLoop implements Loop {
       return;
     }
     waitsForDisk = false;
-    while (host.isAlive() && !behindTheDisk.isEmpty()) {
+    while (host.isAlive() && !waitsForDisk && !behindTheDisk.isEmpty()) {
       behindTheDisk.remove().run();
+      waitIfStalled();
+    }
+  }
+
+  private void waitIfStalled() {
+    if (world.isStalled() && !waitsForDisk) {
+      waitsForDisk = true;
+      world.agenda().add(world.nanoTime(), host, this::awaitDisk);
     }
   }
 

@@ -90,6 +90,11 @@ public final class SimWorld {
   private long backgroundDelayNanos = 2_000_000;
   private long trace;
 
+  /** How long the running event has waited for syncs. Only that event sees this time pass. */
+  private long stallNanos;
+
+  private boolean isInNode;
+
   public SimWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -107,7 +112,7 @@ public final class SimWorld {
 
   /** The virtual time, as every host's {@link Host#nanoTime} gives it. */
   public long nanoTime() {
-    return agenda.now();
+    return agenda.now() + stallNanos;
   }
 
   /** A digest of when each event ran and what each message said. Equal runs have equal hashes. */
@@ -226,6 +231,11 @@ public final class SimWorld {
     network.link(from, to).setDelay(least, jitter);
   }
 
+  /** Makes each sync of a node's disk take so long. All that its thread does next is that late. */
+  public void setSyncTime(int node, Duration time) {
+    disk(node).volume().slowSyncs(() -> stallNanos += isInNode ? time.toNanos() : 0);
+  }
+
   /** Moves the node's wall clock, forward or back. */
   public void jumpClock(int node, Duration by) {
     clockShifts.merge(node, by.toMillis(), Long::sum);
@@ -288,6 +298,19 @@ public final class SimWorld {
       throw (Refused) outcome.exceptionNow();
     }
     return outcome.resultNow();
+  }
+
+  boolean isStalled() {
+    return stallNanos > 0;
+  }
+
+  /** Runs a step when the running event's syncs have ended, so that it holds up no earlier one. */
+  void afterSyncs(Runnable step) {
+    if (isStalled()) {
+      after(Duration.ZERO, step);
+    } else {
+      step.run();
+    }
   }
 
   long workerDelayNanos() {
@@ -370,7 +393,7 @@ public final class SimWorld {
 
   private void runOn(SimHost host, Runnable task) {
     try {
-      task.run();
+      runWithSyncTimes(task);
     } catch (SimDisk.PowerCut _) {
       powerLoss(host);
     } catch (RuntimeException | Error failure) {
@@ -378,6 +401,16 @@ public final class SimWorld {
         kill(host);
         onCrash.accept(host.node(), failure);
       }
+    }
+  }
+
+  private void runWithSyncTimes(Runnable task) {
+    isInNode = true;
+    try {
+      task.run();
+    } finally {
+      isInNode = false;
+      stallNanos = 0;
     }
   }
 

@@ -15,7 +15,17 @@ final class Volume {
   private long capacity = UNLIMITED;
   private long changesUntilPowerCut = Long.MAX_VALUE;
   private boolean isHung;
+  private Runnable onSync = () -> {};
   private long changesWhileHung;
+
+  synchronized void slowSyncs(Runnable onSync) {
+    this.onSync = onSync;
+  }
+
+  synchronized void beforeSync() {
+    beforeChange();
+    onSync.run();
+  }
 
   synchronized void setHung(boolean hung) {
     isHung = hung;

@@ -136,6 +136,13 @@ final class Clients {
     faults.add(new Fault("failover", Fault.Reach.MINORITY, micros(), micros()));
   }
 
+  /** Runs for the time that the cluster has to get around a fault which goes on. */
+  void excuseFor(Duration time) {
+    long start = micros();
+    world.runFor(time);
+    faults.add(new Fault("half fault", Fault.Reach.MINORITY, start, micros()));
+  }
+
   /** Ends the traffic, and sends every unanswered write again until it has an answer. */
   void stop() {
     callsPerSecond = 0;

@@ -46,6 +46,7 @@ final class Nemesis {
     FOREIGN_FOLDER,
     HUNG_DISK,
     STARVE,
+    SLOW_SYNCS,
     /** A node gets a new machine. The old one returns, and some nodes get the old file again. */
     REPLACE
   }
@@ -156,6 +157,7 @@ final class Nemesis {
           case FOREIGN_FOLDER -> giveForeignFolder(node);
           case FULL_DISK -> fillDisks(sometimesAll(local, node));
           case HUNG_DISK -> stall(Stall.HUNG_DISKS, sometimesAll(local, node));
+          case SLOW_SYNCS -> slowSyncs(sometimesAll(local, node));
           case STARVE -> stall(Stall.STARVED, sometimesAll(local, node));
           case DAMAGE -> damage(pick(local)) + damage(pick(local)) + damage(node);
         };
@@ -206,6 +208,16 @@ final class Nemesis {
     stalls.add(end);
     undoLater(end);
     return names(nodes);
+  }
+
+  private String slowSyncs(int[] nodes) {
+    Duration time = Duration.ofMillis(40L << random.nextInt(5));
+    Arrays.stream(nodes).forEach(node -> world.setSyncTime(node, time));
+    Runnable end =
+        () -> Arrays.stream(nodes).forEach(node -> world.setSyncTime(node, Duration.ZERO));
+    stalls.add(end);
+    later(random.nextInt(8000), end);
+    return names(nodes) + " of " + time;
   }
 
   private String cut(int[] senders, int[] receivers, boolean bothWays) {

@@ -70,11 +70,10 @@ public final class FlowControl {
   /** Whatever the lag, this many mirrored events are admitted for each home event. */
   private static final double MIRRORED_PER_HOME_EVENT = 1.25;
 
-  /** The other side must catch up within ten seconds after a partition of up to a minute. */
+  /** The other side must catch up within ten seconds for each minute of a partition. */
   private static final double PARTED_BULK_SHARE = 0.15;
 
   private static final long PARTED_AFTER = 1500;
-  private static final long SHORT_PARTITION = 60_000;
 
   /** How long a report from a gateway or from the other data center counts. */
   private static final long HEEDED = 500;
@@ -300,8 +299,7 @@ public final class FlowControl {
   }
 
   private boolean isParted() {
-    long silence = now - remoteHeardAt;
-    return hasRemote && silence > PARTED_AFTER + slack && silence < SHORT_PARTITION;
+    return hasRemote && now - remoteHeardAt > PARTED_AFTER + slack;
   }
 
   private boolean isRecent(long at) {

@@ -75,7 +75,6 @@ class HalfFaultsTest {
           s.runMillis(1000);
           String what = s.cluster.name(node) + " has " + fault.begin(s, node, random);
           s.cluster.diary.note(what);
-          System.out.println("HALF " + seed + " " + what);
           s.clients.excuseFor(Duration.ofSeconds(5));
           s.runMillis(15_000);
           s.clients.excusing(

@@ -3,6 +3,7 @@ package feedshift.simulation;
 import feedshift.engine.Run;
 import feedshift.engine.Store;
 import feedshift.engine.Table;
+import feedshift.runtime.Codec;
 import feedshift.runtime.DiskFile;
 import feedshift.views.Tables;
 import feedshift.views.posts.PostBodies;
@@ -28,7 +29,12 @@ public final class PlantedBugs {
     return all;
   }
 
-  public static void appendTogether(Store store, List<Run> runs, byte[] position) {
+  /** A shard's position without the log's checksums, by which the product would catch the bug. */
+  public record BareMark(int format, long[] positions, long owner) {}
+
+  public static void appendTogether(Store store, List<Run> runs, byte[] mark) {
+    Codec<BareMark> bare = Codec.of(BareMark.class);
+    byte[] position = bare.encode(bare.decode(mark));
     store.appendTogether(
         runs, Objects.requireNonNullElse(PREVIOUS_POSITIONS.put(store, position), position));
   }

@@ -14,7 +14,7 @@ The mark of a passed verification was removed only if the shard's whole folder w
 
 ## Fix
 
-The mark goes whenever the opened store is empty. A small copy that is killed before its first flush is therefore verified again too.
+The mark goes whenever the opened store is empty. That alone barred a lone copy that was killed before its first flush, which `FoundFaultsTest` caught. So a copy is now saved as soon as it passes, and the copy of an empty log saves its position too.
 
 ## Test
 

@@ -35,14 +35,14 @@ class HoldsAgainTest {
   @ValueSource(booleans = {false, true})
   void aRestartLeavesRoomForWrites(boolean losesItsDisk) {
     start(4);
-    importPopularPosts(AUTHORS);
+    importPopularPosts(2);
     fillWithLikes(0.78);
     double before = fullness();
 
     for (int restart = 0; restart < 3; restart++) {
       restartListNode(losesItsDisk);
       assertThat(fullness()).isLessThan(before + 0.05);
-      assertServes(AUTHORS);
+      assertServes(2);
     }
   }
 

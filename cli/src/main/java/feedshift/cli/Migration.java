@@ -49,10 +49,10 @@ final class Migration {
     client = target.client();
     shards = ShardList.parse(named == null ? "0-" + (client.shards() - 1) : named, client.shards());
     areNamed = named != null;
-    String token = target.credentials().adminToken();
+    List<String> tokens = target.credentials().adminTokens();
     this.json = json;
     for (Dc dc : dcs) {
-      gateways.put(dc, new Gateways(client.gateways(dc), token, Duration.ofSeconds(6), PATIENCE));
+      gateways.put(dc, new Gateways(client.gateways(dc), tokens, Duration.ofSeconds(6), PATIENCE));
     }
   }
 

@@ -35,11 +35,14 @@ final class Fleet {
   private static final long RECOVERY_MILLIS = 5000;
   private static final long STALLED_MILLIS = 10_000;
 
-  /** At the lowest limit, a chunk of the log takes many seconds. */
+  /** At full pace. A lower limit stretches it. */
   private static final long FETCH_PATIENCE_MILLIS = 50_000;
 
   /** A copy's progress at the end of its fetch. */
   static final double FETCHED = 0.5;
+
+  /** Progress is a part of a log that grows meanwhile, so a build may show less than the above. */
+  private static final double SURELY_FETCHING = 0.4;
 
   private static final class Member {
     final int node;
@@ -51,7 +54,7 @@ final class Fleet {
     long heapBytes;
     int machineCores;
 
-    /** The sum of its replays' progress, and when that last changed or had no need to. */
+    /** The sum of its replays' progress, and when that last rose or had no need to. */
     double fetched;
 
     long fetchedAt;
@@ -106,6 +109,7 @@ final class Fleet {
   private final long[] seated;
   private final BitSet paused = new BitSet();
   private long followedPlan = -1;
+  private long fetchPatienceMillis = FETCH_PATIENCE_MILLIS;
 
   private long now;
 
@@ -123,6 +127,7 @@ final class Fleet {
    * kept.
    */
   void follow(Ledger ledger) {
+    fetchPatienceMillis = FETCH_PATIENCE_MILLIS * 100 / ledger.limitPercent();
     if (followedPlan == ledger.planVersion()) {
       return;
     }
@@ -224,8 +229,8 @@ final class Fleet {
             .filter(copy -> !paused.get(copy.shard()))
             .mapToDouble(CopyReport::progress)
             .summaryStatistics();
-    boolean fetches = replays.getCount() > 0 && replays.getMax() < FETCHED;
-    if (wasAway || !fetches || replays.getSum() != member.fetched) {
+    boolean fetches = replays.getCount() > 0 && replays.getMax() < SURELY_FETCHING;
+    if (wasAway || !fetches || replays.getSum() > member.fetched) {
       member.fetchedAt = now;
     }
     member.fetched = replays.getSum();
@@ -234,7 +239,7 @@ final class Fleet {
   /** A copy is not at fault for standing still while all do, as when the log is down. */
   private boolean isMoving(int shard, Copy copy) {
     return copy.applied() < 0
-        ? !copy.lacksRoom() && now - copy.member.fetchedAt < FETCH_PATIENCE_MILLIS
+        ? !copy.lacksRoom() && now - copy.member.fetchedAt < fetchPatienceMillis
         : copy.applied() != copy.lastApplied || isLive(copy) || live(shard) == 0;
   }
 

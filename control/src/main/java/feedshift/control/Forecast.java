@@ -167,9 +167,14 @@ final class Forecast {
                 longest(replayed, (_, bytes) -> bytes / FETCH_BYTES_PER_SECOND));
     double build =
         COLD_SECONDS
-            + longest(replayed, (node, bytes) -> bytes / BUILD_BYTES_PER_CORE_SECOND / cores(node));
-    fetch *= 100.0 / ledger.limitPercent();
-    build *= 100.0 / ledger.limitPercent();
+            + longest(
+                replayed,
+                (node, bytes) ->
+                    bytes
+                        / BUILD_BYTES_PER_CORE_SECOND
+                        / cores(node)
+                        * slowdown(cores(node) / ownCores(node), ledger));
+    fetch *= slowdown(SPARE_SHARE, ledger);
     double toBuild = mostOf(unbuilt, replayed);
     double buildLeft = build * toBuild;
     double catchUp = (fetch + build) * Math.min(CATCH_UP_SHARE, toBuild);
@@ -187,6 +192,15 @@ final class Forecast {
             .mapToDouble(trial::secondsLeft)
             .max()
             .orElse(0));
+  }
+
+  /** The limit is a cap on the pace, so it slows only work that would have more. */
+  private static double slowdown(double usualPace, Ledger ledger) {
+    return Math.max(1, usualPace * 100 / ledger.limitPercent());
+  }
+
+  private int ownCores(int node) {
+    return layout.knows(node) ? Math.max(1, layout.node(node).cores()) : 1;
   }
 
   /** The copies that a shard's replay is for. */
@@ -270,7 +284,7 @@ final class Forecast {
     }
     ClusterConfig.Node node = layout.node(number);
     List<ClusterConfig.Node> neighbours = machines.getOrDefault(node.host(), List.of(node));
-    int own = Math.max(1, node.cores());
+    int own = ownCores(number);
     if (neighbours.size() == 1) {
       return node.roles().equals(List.of(Role.ROW)) ? own : own * SPARE_SHARE;
     }

@@ -27,6 +27,7 @@ final class TimeLeft {
   private double recentWork;
   private double recentTime;
   private double shown;
+  private boolean wasFetching;
 
   /** Takes the work that is left after a period. */
   void endPeriod(Stages stages, int limitPercent) {
@@ -45,7 +46,11 @@ final class TimeLeft {
       double kept = 1 - PERIOD / Math.max(LEAST_MEMORY, elapsed / 2);
       recentWork = Math.max(0, kept * recentWork + work - left);
       recentTime = kept * recentTime + PERIOD;
-      double slowness = (recentTime + prior) / (recentWork + prior);
+      if (wasFetching && stages.fetch() == 0) {
+        // The build keeps the part of the fetch's slowness that it was expected to share.
+        recentTime = (recentWork + prior) * Math.sqrt(slowness()) - prior;
+      }
+      double slowness = slowness();
       // Later stages run on other nodes and resources, so they share only a part of it.
       double current =
           stages.fetch() > 0
@@ -59,7 +64,12 @@ final class TimeLeft {
               / Math.clamp(Math.min(elapsed, expected) / 10, 1, LONGEST_SMOOTHING);
     }
     work = left;
+    wasFetching = stages.fetch() > 0;
     this.limitPercent = limitPercent;
+  }
+
+  private double slowness() {
+    return (recentTime + prior) / (recentWork + prior);
   }
 
   /** 0 if nothing is under way. */

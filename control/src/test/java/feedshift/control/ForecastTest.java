@@ -7,6 +7,7 @@ import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
@@ -59,6 +60,19 @@ class ForecastTest {
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);
     assertThat(plan(Layouts.allShards()).shards()).isEmpty();
+  }
+
+  @Test
+  void aLimitSlowsThePlanOnlyAsFarAsItIsBelowTheUsualPace() {
+    PlanApi.Stages usual = plan(Layouts.allShards()).stages();
+    bench.commands(Command.limit(50, "test"));
+    assertThat(plan(Layouts.allShards()).stages().fetch()).isEqualTo(usual.fetch());
+    bench.commands(Command.limit(10, "test"));
+    PlanApi.Stages limited = plan(Layouts.allShards()).stages();
+    assertThat(limited.fetch() / usual.fetch()).isBetween(3.0, 4.0);
+    assertThat(limited.build() / usual.build())
+        .as("with 8 of 9 parts of a core")
+        .isBetween(8.5, 9.0);
   }
 
   @Test

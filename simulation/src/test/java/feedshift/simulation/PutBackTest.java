@@ -302,6 +302,11 @@ class PutBackTest {
 
     cluster.refill(WEST);
     world.heal();
+    // Each partition prefers another leader, so this holds back only one of them.
+    int leader = cluster.layout.logReplicas(WEST, slow)[0];
+    world.setLoss((_, to, method) -> to == leader && method.equals("restore"));
+    runSeconds(8);
+    world.setLoss((_, _, _) -> false);
 
     assertPhotosInBoth(30_000);
     assertThat(app.counter(EAST, "/v1/users/" + later, "photos")).isOne();

@@ -1,0 +1,21 @@
+# A frozen leader of the survivor stopped the refilled side
+
+## Found by
+
+An independent test of leads to lost data in release 0.4.0, by a model.
+
+## How it showed
+
+A deposed leader woke after a refill, and pulled from a position of the lost history. The refilled side took that for proof of a loss, and stopped.
+
+## Cause
+
+A pull's position included uncommitted events, and named no history.
+
+## Fix
+
+A pull names the lineage that its position is of, and any other refuses it. A deposed leader may hear of the new lineage before it hears of its successor, so a mirror changes its lineage only after it has committed an empty entry.
+
+## Test
+
+`PutBackTest.aDeposedLeaderOfTheSurvivorDoesNotStopTheRefilledSide`, which fails on 199fe28. `faults/frozen_survivor_halts_the_refilled_side.py` passes.

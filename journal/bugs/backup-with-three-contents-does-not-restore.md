@@ -14,7 +14,7 @@ One side restores a pair of rivals in a partition, and the other accepts a third
 
 ## Fix
 
-The restore call now saves any content that the identity does not have yet. Raising the limit to three would only have moved the bug to the next restore. Ordinary writes still get 409. The post directory already ranks any number of siblings.
+The restore call now saves up to 16 contents of an identity. A limit of three would only have moved the bug to the next restore, and [no limit at all](many-contents-of-one-post-stall-both-sides.md) was worse. Ordinary writes still get 409. The post directory already ranks any number of siblings.
 
 The same kind of fault was in `import`: it held at most 32 MiB of rivals, and reported the rest as conflicts. They now wait in a temporary file, and are settled in rounds.
 

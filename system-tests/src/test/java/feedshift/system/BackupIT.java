@@ -92,6 +92,10 @@ class BackupIT {
       restored.moveToRowStore();
       town.check(restored.west());
       assertThat(answersAbout(restored.west(), post, rival)).isEqualTo(answers);
+
+      Gateway.settle(() -> restored.admin("east").post("/v1/admin/restore", third.toString())).ok();
+      eventually(() ->
+          assertThat(restored.west().read(counters).ok().findPath("reviews").asInt()).isEqualTo(3));
     }
   }
 

@@ -1,12 +1,17 @@
 package feedshift.log.identity;
 
 import feedshift.core.EventView;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 
 /** The saved events that share one event's identity. Reused from event to event. */
 public final class Sightings {
   /** Stands in for the mirrored offset of an event that the home stream holds. */
   public static final long AT_HOME = -1;
 
+  /** The post directory's work grows with the square of a post's contents. */
+  private static final int MOST_CONTENTS = 16;
+
+  private final LongArraySet otherContents = new LongArraySet(MOST_CONTENTS);
   private long contentHash;
   private boolean known;
   private boolean atHome;
@@ -30,6 +35,7 @@ public final class Sightings {
     known = false;
     atHome = false;
     mirroredOffset = -1;
+    otherContents.clear();
   }
 
   /** Notes a saved event with this identity, at a mirrored offset or {@link #AT_HOME}. */
@@ -39,6 +45,8 @@ public final class Sightings {
       atHome = true;
     } else if (hash == contentHash) {
       mirroredOffset = where;
+    } else if (otherContents.size() < MOST_CONTENTS) {
+      otherContents.add(hash);
     }
   }
 
@@ -52,11 +60,12 @@ public final class Sightings {
   }
 
   /**
-   * Whether this content is new. An identity can have any number: each side may accept one while
-   * the other restores more, and a refill carries over what a lost side had accepted.
+   * Whether this content is new, and has room. An identity can have more than two: each side may
+   * accept one while the other restores more, and a refill carries over what a lost side had
+   * accepted.
    */
   public boolean canBeRestored() {
-    return !atHome && !isMirrored();
+    return !atHome && !isMirrored() && otherContents.size() < MOST_CONTENTS;
   }
 
   /** Whether the home stream holds this content. */

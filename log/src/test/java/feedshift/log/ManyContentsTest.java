@@ -1,0 +1,38 @@
+package feedshift.log;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.LogApi.Outcome.CONFLICT;
+import static feedshift.core.LogApi.Outcome.DUPLICATE;
+import static feedshift.core.LogApi.Outcome.SAVED;
+import static feedshift.log.TestCluster.CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Event;
+import feedshift.core.EventType;
+import feedshift.core.LogApi;
+import feedshift.core.LogApi.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManyContentsTest {
+  private static final long START = 1_700_000_000_000L;
+
+  private final TestCluster cluster = new TestCluster(1);
+
+  @Test
+  void aRestoreSavesSixteenContentsOfAnIdentityAndNoMore() {
+    List<Event> contents =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Event(5, 100, START + i, EventType.CHECKIN, 7, 0, 0, null, null))
+            .toList();
+    for (Outcome ofTheFirst : List.of(SAVED, DUPLICATE)) {
+      List<Outcome> outcomes =
+          TestCluster.outcomes(
+              cluster.world.call(
+                  CLIENT, cluster.leader(EAST), LogApi.RESTORE, TestCluster.request(contents)));
+      assertThat(outcomes.subList(0, 16)).containsOnly(ofTheFirst);
+      assertThat(outcomes.subList(16, 100)).containsOnly(CONFLICT);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+"""A list node keeps an abandoned history if control's last record looks the same in both, and shows a deleted post.
+
+The west's disks are copied while it is stopped. It starts again and saves a delete. Later it is started on the copies during a partition,
+is vouched for, takes one write, and stops when the link returns. Its newest disks are put back, as the runbook says.
+Control's record for "one more event" has the same index, term and bytes in both histories, so the list node, which kept running, is told
+that control has all that it has seen. It stands at the same positions, so no step compares a checksum.
+Right: the west shows what the east shows.
+
+control: the west takes two writes on the old disks, so that control's last records differ.
+"""
+
+import os
+import re
+import shutil
+import time
+
+from fs import Cluster, checkin, launcher, until
+from loss_lib import CONTROL, EAST, SMALL, WEST, delete, detail, folder, need, posts, run, say, start
+
+
+def start_west(c):
+    """Gives control's log. Restarts race for their terms, and the two histories must draw the same."""
+    first = c.names("west", "control")
+    joins = lambda: [re.findall(r"group -1 on node \d+ is current at entry \d+ in term (\d+)", c.log(name)) for name in first]
+    before = joins()
+    start(c, first)
+    need(until(lambda: all(len(now) > len(then) for now, then in zip(joins(), before)), 60), "control does not start")
+    start(c, [name for name in c.names("west") if name not in first])
+    need(until(lambda: c.run("vouch", "--dc", "west").returncode == 0, 90), "vouch fails")
+    need(until(lambda: c.get("/v1/users/1/posts", WEST)[0] == 200, 60), "the west does not serve")
+    time.sleep(6)  # the preferred leaders take over
+    with open(os.path.join(folder(c, first[0]), "control", "raft", "%020d.log" % 1), "rb") as segment:
+        return segment.read()
+
+
+def main():
+    with Cluster(launcher(), *SMALL, "--partitions", "1") as c:
+        disks = sorted({*c.names("west", "log"), *c.names("west", "control"), *c.names("west", "row")})
+        c.save([checkin(1, 1)], WEST)
+        need(until(lambda: posts(c, EAST) == [1], 30), "the east does not show the first post")
+        time.sleep(3)
+        c.kill(*c.names("west"))
+        for name in disks:
+            shutil.copytree(folder(c, name), folder(c, name) + ".old")
+        place = start_west(c)
+        c.save([delete(1, 2, 1)], WEST)
+        need(until(lambda: posts(c, EAST) == [] == posts(c, WEST), 30), "the delete is not shown")
+
+        c.run("local", "partition")
+        for attempt in range(8):
+            c.kill(*c.names("west"))
+            for name in disks:
+                shutil.rmtree(folder(c, name)) if attempt else os.rename(folder(c, name), folder(c, name) + ".newest")
+                shutil.copytree(folder(c, name) + ".old", folder(c, name))
+            say("starting on the old disks")
+            if start_west(c) == place:
+                break
+        else:
+            need(False, "control never drew the same term")
+        for id in (101, 102) if CONTROL else (101,):
+            c.save([checkin(1, id)], WEST)
+            time.sleep(2)
+        c.run("local", "heal")
+        need(until(lambda: "has stopped" in str(c.get("/v1/users/1/posts", WEST)[1]), 60), "the west does not stop")
+        say("the west says", detail(c.get("/v1/users/1/posts", WEST)))
+
+        c.kill(*disks)
+        for name in disks:
+            shutil.rmtree(folder(c, name))
+            os.rename(folder(c, name) + ".newest", folder(c, name))
+        start(c, disks)
+        need(until(lambda: posts(c, WEST) is not None, 90, 1), "the west does not go on: " + detail(c.get("/v1/users/1/posts", WEST)))
+        c.save([checkin(2, 1)], EAST)
+        time.sleep(10)
+        need(until(lambda: posts(c, WEST) is not None, 30), "the west does not serve")
+        west, east, ready = posts(c, WEST), posts(c, EAST), c.get("/readyz", WEST)[0]
+        first = [c.get("/v1/users/1/posts/1", gateway)[0] for gateway in (WEST, EAST)]
+        restarts = {name: c.log(name).count("control lacks records") for name in c.names("west") if name not in disks}
+        say("restarts for another history:", restarts)
+    need(east == [], "the east shows %s" % east)
+    return west == east, "user 1 has the posts %s in the west (/readyz %d) and %s in the east; the deleted post 1 gets %d and %d" % (west, ready, east, *first)
+
+
+run(main)

@@ -17,6 +17,8 @@ The client took every 503 for a failed gateway. The 503 of one costly read did t
 A gateway that is ready says so in its 503s, with `Feedshift-Ready`, and is not shunned. A read that it refuses goes to the fallbacks only if the problem's `field` names the session.
 Otherwise the other side could lack the reader's own writes.
 
+A 503 for replicas that have been out of reach for seconds lacks the header, since `/readyz` does not see one cut link.
+
 Never shunning a gateway that answers would have been simpler, but in a real outage every write would then wait 6 s at each near gateway.
 
 ## Test

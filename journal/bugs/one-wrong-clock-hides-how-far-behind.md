@@ -19,7 +19,7 @@ A replica uses its wall clock only to measure its own downtime. A starting gatew
 
 `CompleteAt` and the file `complete-at` gain last fields, about 450 bytes. A gateway that restarts in a partition while control still runs 0.4.0 overstates how far behind it is.
 
-The first version was never ready beside control of release 0.2.0, which lacks the call, and `UpgradeIT` caught it. A refusal from a control that already gives cuts now counts as knowing nothing.
+The first version was never ready beside control of release 0.2.0, which lacks the call, and `UpgradeIT` caught it. A replica that refuses the call right after it has given a cut now counts as knowing nothing.
 
 ## Test
 

@@ -194,7 +194,9 @@ final class BulkWriter {
             write.onDone.run();
           } else if (write.receipt.saved() == 0
               && host.nanoTime() - write.startNanos < LONGEST_REQUEST_NANOS) {
-            // It keeps its turn until it is past what an earlier attempt saved.
+            // It keeps its turn until it is past what an earlier attempt saved, but takes no one
+            // else's.
+            sendSlices();
             send(write, host.nanoTime());
           } else {
             write.waitingSinceNanos = host.nanoTime();

@@ -1,6 +1,7 @@
 package feedshift.gateway;
 
 import feedshift.core.CompleteTimes;
+import feedshift.core.ControlApi;
 import feedshift.core.DcApi;
 import feedshift.core.DcApi.CompleteAt;
 import feedshift.core.Layout;
@@ -61,10 +62,14 @@ final class CompleteTimesLink {
   }
 
   private void compareWith(int replica) {
+    compareWith(replica, false);
+  }
+
+  private void compareWith(int replica, boolean hasJustGivenCut) {
     Word last = words.get(replica);
     CompleteTimes times = own.get();
     long askedMillis = millis();
-    boolean isControlUp = node.safeCut().number() > 0;
+
     loop.call(
         replica,
         DcApi.COMPLETE_AT,
@@ -81,13 +86,27 @@ final class CompleteTimesLink {
           loop.schedule(PERIOD, () -> compareWith(replica));
         },
         refusal -> {
-          // Release 0.2.0 lacks this call. A majority that has given a cut is not merely starting.
-          if (isControlUp && refusal.reason() == Refused.Reason.NOT_READY && last == null) {
+          if (last != null || refusal.reason() != Refused.Reason.NOT_READY) {
+            retry(replica);
+          } else if (hasJustGivenCut) {
+            // It is not merely starting, so it runs release 0.2.0, which lacks this call.
             words.put(replica, new Word(0, millis(), null));
             heard();
+            retry(replica);
+          } else {
+            loop.call(
+                replica,
+                ControlApi.VISIBLE,
+                new ControlApi.VisibleQuery(Long.MAX_VALUE, null),
+                PERIOD,
+                _ -> compareWith(replica, true),
+                _ -> retry(replica));
           }
-          loop.schedule(hasHeardMajority ? PERIOD : RETRY, () -> compareWith(replica));
         });
+  }
+
+  private void retry(int replica) {
+    loop.schedule(hasHeardMajority ? PERIOD : RETRY, () -> compareWith(replica));
   }
 
   private void heard() {

@@ -22,6 +22,7 @@ final class Exchange {
   private @Nullable Consumer<Response> diversion;
   private @Nullable Problem sessionProblem;
   private boolean isSessionUnread;
+  private boolean metOutage;
   private boolean isAnswered;
   private GatewayMetrics.Kind kind = GatewayMetrics.Kind.OTHER;
 
@@ -81,6 +82,11 @@ final class Exchange {
     return isAnswered || diversion != null;
   }
 
+  /** Its 503 is not to say that others are served, since readiness does not see this outage. */
+  void noteOutage() {
+    metOutage = true;
+  }
+
   void countAs(GatewayMetrics.Kind kind) {
     this.kind = kind;
   }
@@ -101,7 +107,7 @@ final class Exchange {
     if (!isSessionUnread) {
       response.with(Session.HEADER, session.encode());
     }
-    if (response.status() == 503 && node.isReady()) {
+    if (response.status() == 503 && !metOutage && node.isReady()) {
       response.with(READY_HEADER, "true");
     }
     isAnswered = true;

@@ -10,6 +10,11 @@ sealed interface Query {
     return 1;
   }
 
+  /** Whether it gives way to other reads under overload. */
+  default boolean isHeavy() {
+    return false;
+  }
+
   /** What it holds besides its URL. */
   default int bytes() {
     return 0;
@@ -39,6 +44,11 @@ sealed interface Query {
     @Override
     public int slots() {
       return Math.ceilDiv(limit(), Parameters.DEFAULT_LIMIT) + paging.marks() / MARKS_PER_SLOT;
+    }
+
+    @Override
+    public boolean isHeavy() {
+      return paging.marks() >= MARKS_PER_SLOT;
     }
 
     @Override

@@ -64,7 +64,7 @@ final class Read {
         reads.admission.ticket(
             query.slots(),
             requestBytes(),
-            isEager,
+            isEager || query.isHeavy(),
             () -> refuse("reads", "too many reads are in flight"));
   }
 
@@ -146,6 +146,7 @@ final class Read {
             + refusal.reason().name().toLowerCase(Locale.ROOT)
             + ")";
     if (HedgedCall.isOutage(refusal)) {
+      exchange.noteOutage();
       fail(obstacle);
       return;
     }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rest queue. A queue that empties within a second was a burst or a stall, and is served in
  * order. One that stands for longer is an overload: then the newest reads are served and the others
- * refused within a tenth of a second. Reads from eager clients go last, and leave some slots free.
+ * refused within a tenth of a second. Reads from eager clients and heavy ones go last, and leave
+ * some slots free.
  */
 final class ReadAdmission {
   /** In default pages. Each may hold about 100 KB of posts. */
@@ -21,6 +22,9 @@ final class ReadAdmission {
   private static final int FEWEST_SLOTS = 32;
   private static final double EAGER_SHARE = 0.8;
   private static final int MOST_QUEUED_BYTES = 8 << 20;
+
+  /** More room, which reads that go last cannot fill. */
+  private static final int RESERVED_BYTES = 1 << 20;
 
   /** Slower reads shrink the limit, before calls time out and their work is wasted. */
   private static final long SLOW_NANOS = HedgedCall.TIMEOUT.toNanos() / 2;
@@ -63,7 +67,7 @@ final class ReadAdmission {
       }
       if (patient.isEmpty() && (!isEager || eager.isEmpty()) && hasRoom(isEager)) {
         admit(this, task);
-      } else if (queuedBytes < MOST_QUEUED_BYTES) {
+      } else if (queuedBytes < MOST_QUEUED_BYTES + (isEager ? 0 : RESERVED_BYTES)) {
         onAdmitted = task;
         enqueue(this);
       } else {
@@ -111,7 +115,8 @@ final class ReadAdmission {
    * Makes a read's ticket.
    *
    * @param bytes what its request holds while it waits
-   * @param isEager its client left no pause after its last answer, or ignored a {@code Retry-After}
+   * @param isEager its client left no pause after its last answer, or ignored a {@code
+   *     Retry-After}; or the read is heavy
    */
   Ticket ticket(int slots, int bytes, boolean isEager, Runnable onRefused) {
     return new Ticket(slots, bytes, isEager, onRefused);

@@ -61,6 +61,7 @@ final class FakeCluster {
   FlowApi.WriteGate gate = FlowApi.WriteGate.OPEN;
   long bulkNanosPerUnit = 1;
   boolean answersStatus = true;
+  boolean keepsTimeBehind = true;
   long ownWritesWaitFor;
   boolean doubtsOwnWrites;
   volatile long lastExportableOffset = Long.MAX_VALUE;
@@ -119,7 +120,9 @@ final class FakeCluster {
                 new PlanApi.Stages(5, 4, 3, 2, 1),
                 List.of(new PlanApi.Peak(Fixtures.LIST, 7, 9)),
                 -1));
-    serve(host, DcApi.COMPLETE_AT, _ -> new DcApi.CompleteAt(0));
+    if (keepsTimeBehind) {
+      serve(host, DcApi.COMPLETE_AT, _ -> new DcApi.CompleteAt(0));
+    }
     serve(
         host,
         DcApi.STATE,

@@ -102,10 +102,7 @@ class ReadLimitsTest {
 
   @Test
   void waitingRefreshesAreBoundedByTheirBytesAndLeaveRoomForOthers() {
-    Coverage seen = new Coverage(new FeedKey(Fixtures.TIME, 0, 0));
-    IntStream.range(0, Coverage.MOST_MARKS)
-        .forEach(i -> seen.add(new Coverage.Mark(Fixtures.TIME + i, i)));
-    String token = new Cursor(new FeedKey(Fixtures.TIME + 5000, 0, 0), seen, "").encode();
+    String token = fullTop();
     sim.keepSessionOf(sim.write(checkin(1, 1)));
     List<CompletableFuture<Reply>> refreshes = new ArrayList<>();
     for (int round = 0; round < 25; round++) {
@@ -115,6 +112,16 @@ class ReadLimitsTest {
 
     assertThat(refreshes).filteredOn(read -> !read.isDone()).hasSizeBetween(10, 250);
     assertThat(sim.getBeforeCut("/v1/users/2/counters").status()).isEqualTo(200);
+  }
+
+  @Test
+  void refreshesOfABusyFeedLeaveRoomInTheQueue() {
+    sim.world.setDelay(Fixtures.LIST, Fixtures.GATEWAY, Duration.ofMillis(50), Duration.ZERO);
+    var refreshes = start(1500, "/v1/users/2/posts?newer_than=" + fullTop());
+    var others = start(200, "/v1/users/3/feed");
+
+    assertThat(others).allMatch(read -> sim.await(read).status() == 200);
+    assertThat(refreshes).anyMatch(read -> sim.await(read).status() == 503);
   }
 
   @Test
@@ -208,6 +215,13 @@ class ReadLimitsTest {
 
     assertThat(calls.stream().filter(call -> sim.await(call).status() == 503)).hasSize(100 - 64);
     assertThat(sim.get("/v1/admin/nodes").status()).isEqualTo(200);
+  }
+
+  private static String fullTop() {
+    Coverage seen = new Coverage(new FeedKey(Fixtures.TIME, 0, 0));
+    IntStream.range(0, Coverage.MOST_MARKS)
+        .forEach(i -> seen.add(new Coverage.Mark(Fixtures.TIME + i, i)));
+    return new Cursor(new FeedKey(Fixtures.TIME + 5000, 0, 0), seen, "").encode();
   }
 
   private void writeLargePosts(int count, String character) {

@@ -53,6 +53,27 @@ class SessionHistoryTest {
   }
 
   @Test
+  void aGatewayThatCannotReachAStoreDoesNotSayThatItServesOthers() {
+    api.world.cut(Fixtures.GATEWAY, Fixtures.LIST);
+    for (int i = 0; i < 4; i++) {
+      api.get("/v1/users/1/feed");
+    }
+    Reply refused = api.get("/v1/users/1/feed");
+    assertThat(api.get("/readyz").status()).isEqualTo(200);
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.headers()).doesNotContainKey("Feedshift-Ready");
+  }
+
+  @Test
+  void aGatewayBecomesReadyBesideControlThatKeepsNoTimeBehind() {
+    assertThat(
+            new SimulatedGateway(1, cluster -> cluster.keepsTimeBehind = false)
+                .get("/readyz")
+                .status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void aRefusalSaysIfItConcernsOnlyItsOwnCall() {
     api.cluster.costlyUser = 3;
     Reply costly = api.get("/v1/users/3/feed");

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /** A ready gateway in front of a {@link FakeCluster}, in virtual time. */
@@ -43,6 +44,11 @@ final class SimulatedGateway {
   private final Gateway gateway;
 
   SimulatedGateway(long seed) {
+    this(seed, _ -> {});
+  }
+
+  SimulatedGateway(long seed, Consumer<FakeCluster> setUp) {
+    setUp.accept(cluster);
     world = new SimWorld(seed);
     world.jumpClock(
         Fixtures.GATEWAY,

@@ -67,6 +67,24 @@ class WriteFlowTest {
     assertThat(saved).isEqualTo(1500);
   }
 
+  @Test
+  void aLongRunOfDuplicatesHoldsNoOtherBulkWriteBack() {
+    sim.await(start(1, 3000));
+    cluster.bulkNanosPerUnit = 2 * MILLI;
+    cluster.beforeAppend =
+        () -> {
+          CompletableFuture<Boolean> synced = new CompletableFuture<>();
+          sim.world.after(Duration.ofMillis(50), () -> synced.complete(true));
+          return synced;
+        };
+    sim.world.runFor(Duration.ofSeconds(1));
+    var repeat = start(1, 3000);
+    sim.world.runFor(Duration.ofMillis(200));
+
+    assertThat(sim.await(start(2, 150)).status()).isEqualTo(200);
+    assertThat(repeat).isNotDone();
+  }
+
   private void keepLoading(long actor) {
     var _ = start(actor, 150).thenRun(() -> keepLoading(actor + 1));
   }

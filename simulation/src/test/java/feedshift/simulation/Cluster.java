@@ -347,7 +347,7 @@ final class Cluster {
     } catch (ForeignData refusal) {
       diary.note(name(node) + " refuses to start: " + refusal.getMessage());
       readiness[node] = () -> false;
-      world.after(Duration.ZERO, () -> world.kill(node));
+      world.after(Duration.ZERO, () -> world.kill(host));
       return;
     }
     readiness[node] = roles::isReady;

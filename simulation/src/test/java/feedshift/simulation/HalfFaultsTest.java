@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -56,6 +57,17 @@ class HalfFaultsTest {
         });
   }
 
+  @Test
+  void aGatewayThatIsCutOffFromALogsLeaderGoesOnWriting() {
+    Scenario.play(
+        1,
+        HEAP,
+        s -> {
+          s.world.partition(new int[] {s.east(Role.GATEWAY)[0]}, new int[] {s.east(Role.LOG)[0]});
+          goOnAndMend(s, s.east(Role.LOG)[0]);
+        });
+  }
+
   private interface HalfFault {
     /** Starts the fault, and describes it. */
     String begin(Scenario s, int node, Random random);
@@ -75,14 +87,18 @@ class HalfFaultsTest {
           s.runMillis(1000);
           String what = s.cluster.name(node) + " has " + fault.begin(s, node, random);
           s.cluster.diary.note(what);
-          s.clients.excuseFor(Duration.ofSeconds(5));
-          s.runMillis(15_000);
-          s.clients.excusing(
-              Reach.MINORITY,
-              () -> {
-                s.world.heal();
-                s.world.setSyncTime(node, Duration.ZERO);
-              });
+          goOnAndMend(s, node);
+        });
+  }
+
+  private static void goOnAndMend(Scenario s, int node) {
+    s.clients.excuseFor(Duration.ofSeconds(5));
+    s.runMillis(15_000);
+    s.clients.excusing(
+        Reach.MINORITY,
+        () -> {
+          s.world.heal();
+          s.world.setSyncTime(node, Duration.ZERO);
         });
   }
 }

@@ -20,12 +20,12 @@ Each node keeps a `Roster` of the machines and tokens that are out, and `Fence` 
 | --- | --- |
 | A generation in the file alone | hand edits do not raise it, and two edits of an old copy overtake it. It is kept, because a file that merely lacks a new token must not be taken for that token's removal |
 | End an address as soon as a file changes it | a typing mistake could never be put right. So after a hand edit the old machine ends only when the node has been met on the new one |
-| Pass on every removed token | an old copy of the same generation looks like a hand edit, and would end a valid token everywhere. So those stay with the node until the generation rises |
+| Pass on every token that a file lacks | an old copy would [end a valid token everywhere](refused-file-revokes-tokens-at-a-restart.md). So only those that a command names as removed are passed on |
 | No field in the file at all | a wiped old machine with the old file cannot be told from a deliberate move back. `incarnation` tells them apart |
 
 A replaced machine that is given the new file is found by a call back to the node's address, at which another process answers.
 
-Cost: two optional fields in the cluster file, which older releases refuse, so commands must not edit it during the upgrade. One new small file and one new call, made two to four times a second by each node. A replica joins about 50 ms later. Moving a node back to a former address takes its newest folder or `nodes replace`, and a removed token comes back only under a new name.
+Cost: three optional fields in the cluster file, which older releases refuse, so commands must not edit it during the upgrade. One new small file and one new call, made two to four times a second by each node. A replica joins about 50 ms later. Moving a node back to a former address takes its newest folder or `nodes replace`, and a removed token comes back only under a new name.
 
 ## Test
 

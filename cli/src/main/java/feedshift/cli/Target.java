@@ -57,7 +57,7 @@ final class Target {
     Path file = file().toRealPath();
     try (var _ = LocalFolder.lock(file)) {
       ClusterConfig before = read();
-      ClusterConfig after = change.apply(before).withGeneration(before.generation() + 1);
+      ClusterConfig after = change.apply(before).asEditOf(before);
       new Layout(before).update(after); // refuses what running nodes would
       ClusterFile.write(file, after);
       return after;

@@ -3,6 +3,7 @@ package feedshift.core;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation how many edits commands have made, by which a node knows an older file
  * @param appToken empty, like {@code adminToken}, if the file has only its hash
  * @param tokenHashes the tokens whose text the file does not have
+ * @param removedTokens the {@link Token#fingerprint}s of the tokens that commands have removed
  * @param secret proves to a node that a peer belongs to the cluster
  * @param partitions log partitions in each data center; fixed for the cluster's life
  * @param shards shards in each data center; fixed for the cluster's life
@@ -35,6 +37,7 @@ public record ClusterConfig(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String appToken,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String adminToken,
     @Nullable List<Token> tokenHashes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedTokens,
     String secret,
     int partitions,
     int shards,
@@ -59,6 +62,7 @@ public record ClusterConfig(
 
   public ClusterConfig {
     drained = drained == null ? List.of() : drained; // a file may leave it out
+    removedTokens = removedTokens == null ? List.of() : removedTokens;
     id = id == null ? "" : id;
     appToken = appToken == null ? "" : appToken;
     adminToken = adminToken == null ? "" : adminToken;
@@ -112,6 +116,7 @@ public record ClusterConfig(
         appToken,
         adminToken,
         null,
+        List.of(),
         secret,
         partitions,
         sharding.count(),
@@ -379,6 +384,21 @@ public record ClusterConfig(
     return copy(it -> it.tokenHashes = List.copyOf(hashes));
   }
 
+  /**
+   * This file as a command's edit of another: of the next generation, and naming what it removed.
+   */
+  public ClusterConfig asEditOf(ClusterConfig before) {
+    List<String> removed =
+        Stream.concat(
+                before.removedTokens.stream(),
+                Token.acceptedBy(before).stream()
+                    .filter(token -> !token.isIn(this))
+                    .map(Token::fingerprint))
+            .distinct()
+            .toList();
+    return withGeneration(before.generation + 1).copy(it -> it.removedTokens = removed);
+  }
+
   public ClusterConfig withNodes(List<Node> nodes) {
     return copy(it -> it.nodes = List.copyOf(nodes));
   }
@@ -402,6 +422,7 @@ public record ClusterConfig(
     long generation = generation();
     Tokens tokens = tokens();
     @Nullable List<Token> tokenHashes = tokenHashes();
+    List<String> removedTokens = removedTokens();
     List<Node> nodes = nodes();
     List<String> drained = drained();
     @Nullable Tokens previous = previous();
@@ -421,6 +442,7 @@ public record ClusterConfig(
         draft.tokens.appToken(),
         draft.tokens.adminToken(),
         draft.tokenHashes,
+        draft.removedTokens,
         secret,
         partitions,
         shards,

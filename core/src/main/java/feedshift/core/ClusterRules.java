@@ -98,6 +98,9 @@ final class ClusterRules {
       require(
           !config.appToken().equals(config.adminToken()), "app_token and admin_token must differ");
     }
+    require(
+        config.removedTokens().stream().allMatch(Objects::nonNull),
+        "removed_tokens must list texts");
     checkPrevious(config);
     Set<String> tokenNames = new HashSet<>();
     Map<String, Token.Scope> scopes = new HashMap<>();

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,7 @@ public final class Fence {
   /** By node, the process that last answered a call back. */
   private final Map<Integer, Long> processes = new HashMap<>();
 
+  private final Set<Integer> admitters = new HashSet<>();
   private volatile Roster roster;
   private volatile boolean isMovingBack;
   private @Nullable Roster saved;
@@ -82,6 +84,8 @@ public final class Fence {
     }
     if (saved != null && saved.cluster().equals(roster.cluster())) {
       roster = saved;
+    } else {
+      layout.setInformed(false);
     }
     isMovingBack = roster.isMovingBack(self, ownMachine);
     if (isReplaced()) {
@@ -96,7 +100,7 @@ public final class Fence {
           return answer;
         });
     loop.execute(() -> {
-      raftPeers().forEach(peer -> meet(peer, false));
+      firstPeers().forEach(peer -> meet(peer, false));
       trade();
     });
   }
@@ -127,10 +131,15 @@ public final class Fence {
         isDouble -> {
           boolean isAdmitted =
               !isDouble && layout.knows(from) && layout.admits(from, greeting.machine());
-          if (isAdmitted && from != self) {
+          // One node's file may be an older copy, so that alone ends no machine.
+          if (isAdmitted && greeting.isConfirmed() && from != self) {
             noteMeeting(from, greeting.machine());
           }
-          reply.accept(new NodeApi.Greeted(process, isAdmitted, isDouble, roster.revocations()));
+          boolean isRecorded =
+              isAdmitted
+                  && (layout.config().runsLocally() || roster.seats(from, greeting.machine()));
+          reply.accept(
+              new NodeApi.Greeted(process, isAdmitted, isRecorded, isDouble, roster.revocations()));
         };
     if (greeting.process() == 0
         || !layout.knows(from)
@@ -143,7 +152,7 @@ public final class Fence {
     loop.call(
         from,
         NodeApi.GREET,
-        new NodeApi.Greeting(ownMachine, 0, roster.revocations()),
+        new NodeApi.Greeting(ownMachine, 0, false, roster.revocations()),
         CALL_BACK_TIMEOUT,
         greeted -> {
           processes.put(from, greeted.process());
@@ -161,7 +170,7 @@ public final class Fence {
     greet(
         peer,
         greeted -> {
-          if (greeted.isAdmitted()) {
+          if (greeted.isRecorded()) {
             met.add(peer);
           } else {
             again.run();
@@ -171,6 +180,7 @@ public final class Fence {
           if (refusal.reason() != Refused.Reason.NOT_READY) {
             again.run();
           } else if (hasStarted) {
+            layout.setInformed(true);
             met.add(peer);
           } else {
             loop.call(
@@ -221,10 +231,20 @@ public final class Fence {
     loop.call(
         node,
         NodeApi.GREET,
-        new NodeApi.Greeting(ownMachine, node == self ? 0 : process, roster.revocations()),
+        new NodeApi.Greeting(
+            ownMachine,
+            node == self ? 0 : process,
+            isConfirmedIn(layout.node(node).dc()),
+            roster.revocations()),
         TIMEOUT,
         greeted -> {
           merge(greeted.known());
+          if (node != self) {
+            layout.setInformed(true);
+            if (greeted.isAdmitted()) {
+              admitters.add(node);
+            }
+          }
           if (greeted.isDouble()) {
             onReplaced.accept(
                 "another process answers at the address of %s, so this machine is not that node's"
@@ -233,6 +253,11 @@ public final class Fence {
           onAnswer.accept(greeted);
         },
         onRefusal);
+  }
+
+  private boolean isConfirmedIn(Dc dc) {
+    return Arrays.stream(layout.nodes(dc, Role.CONTROL)).filter(admitters::contains).count()
+        > Layout.RAFT_REPLICAS / 2;
   }
 
   private void merge(Revocations heard) {
@@ -276,10 +301,11 @@ public final class Fence {
         .formatted(layout.nameOf(self));
   }
 
-  private IntStream raftPeers() {
+  /** A node's Raft peers. A gateway cannot wait for control's turn in {@link #trade} either. */
+  private IntStream firstPeers() {
     ClusterConfig.Node own = layout.node(self);
     IntStream control =
-        own.roles().contains(Role.CONTROL)
+        own.roles().contains(Role.CONTROL) || own.roles().contains(Role.GATEWAY)
             ? Arrays.stream(layout.nodes(own.dc(), Role.CONTROL))
             : IntStream.empty();
     IntStream log =

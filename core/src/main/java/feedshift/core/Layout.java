@@ -24,6 +24,7 @@ public final class Layout {
   private volatile ClusterConfig config;
   private volatile int[][][] nodesByDcAndRole;
   private volatile Revocations revocations = Revocations.NONE;
+  private volatile boolean isInformed = true;
 
   public Layout(ClusterConfig config) {
     partitions = config.partitions();
@@ -76,6 +77,15 @@ public final class Layout {
   /** What is out although the file may list it. */
   public Revocations revocations() {
     return revocations;
+  }
+
+  /** False from a start on an empty disk until another node has told its revocations. */
+  public boolean isInformed() {
+    return isInformed;
+  }
+
+  void setInformed(boolean informed) {
+    isInformed = informed;
   }
 
   void revoke(Revocations all) {

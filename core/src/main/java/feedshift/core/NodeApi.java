@@ -40,16 +40,20 @@ public final class NodeApi {
    *
    * @param machine the caller's {@link Machines#idOf}, as it started
    * @param process a random number, new at each start; or 0 in a call back, which gets none itself
+   * @param isConfirmed whether two control nodes of the callee's data center have admitted the
+   *     caller
    */
-  public record Greeting(long machine, long process, Revocations known) {}
+  public record Greeting(long machine, long process, boolean isConfirmed, Revocations known) {}
 
   /**
    * What the callee makes of the caller, and what it knows.
    *
    * @param isAdmitted whether the callee takes the caller's machine for that node's
+   * @param isRecorded whether it has also shut out any machine that the node had before
    * @param isDouble whether the callee has called that node back, and another process has answered
    */
-  public record Greeted(long process, boolean isAdmitted, boolean isDouble, Revocations known) {}
+  public record Greeted(
+      long process, boolean isAdmitted, boolean isRecorded, boolean isDouble, Revocations known) {}
 
   public static final Method<Method.None, Metrics> METRICS =
       Method.of(81, "metrics", Method.None.class, Metrics.class);

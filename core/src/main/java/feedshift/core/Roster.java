@@ -2,7 +2,6 @@ package feedshift.core;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster's id
  * @param generation the highest that it has followed
  * @param seats by node, the machine on which it was last met, or else first listed
- * @param tokens those of every file of this generation, and their earlier names
- * @param dropped those of them that a file of this generation lacked. That may have been a hand
- *     edit or an older copy, so they are not passed on, and a higher generation may keep them
+ * @param tokens those of every file that it has followed
+ * @param dropped those of them that a later file lacked without naming them as removed. That may
+ *     have been a hand edit or another line of edits, so they are not passed on, and a file of a
+ *     higher generation may bring them back
  */
 public record Roster(
     String cluster,
@@ -49,7 +49,9 @@ public record Roster(
             .formatted(node.name());
       }
     }
-    Revocations refused = file.generation() == generation ? inForce() : revocations;
+    Revocations refused =
+        (file.generation() == generation ? inForce() : revocations)
+            .withTokens(file.removedTokens());
     return Token.acceptedBy(file).stream()
         .filter(refused::hasToken)
         .map(token ->
@@ -59,12 +61,9 @@ public record Roster(
         .orElse(null);
   }
 
-  /** After the node has started with a file, or has taken it over. */
+  /** After the node has started with a file, or has taken it over. An older one ends no token. */
   Roster following(ClusterConfig file) {
-    if (file.generation() < generation) {
-      return this;
-    }
-    Roster next = this;
+    Roster next = with(revocations.withTokens(file.removedTokens()));
     for (int node = 0; node < file.nodes().size(); node++) {
       long listed = Machines.idOf(file.nodes().get(node));
       if (node >= seats.size()) {
@@ -73,7 +72,12 @@ public record Roster(
         next = next.meeting(node, listed);
       }
     }
-    return next.withTokensOf(file);
+    return whyOlder(file) == null ? next.withTokensOf(file) : next;
+  }
+
+  /** Whether a node was last met on this machine. */
+  boolean seats(int node, long machine) {
+    return node < seats.size() && machineOf(node) == machine;
   }
 
   /**
@@ -121,23 +125,17 @@ public record Roster(
   }
 
   private Roster withTokensOf(ClusterConfig file) {
-    List<Token> listed = Token.acceptedBy(file);
-    Predicate<Token> isKept =
-        token ->
-            listed.stream()
-                .anyMatch(it -> it.sha256().equals(token.sha256()) && it.scope() == token.scope());
-    List<Token> gone = tokens.stream().filter(isKept.negate()).toList();
-    if (file.generation() == generation) {
-      return new Roster(
-          cluster, generation, seats, union(tokens, listed), union(dropped, gone), revocations);
-    }
+    List<Token> known =
+        union(tokens, Token.acceptedBy(file)).stream()
+            .filter(token -> !revocations.hasToken(token))
+            .toList();
     return new Roster(
         cluster,
         file.generation(),
         seats,
-        union(tokens.stream().filter(isKept).toList(), listed),
-        List.of(),
-        revocations.withTokens(gone.stream().map(Token::fingerprint).toList()));
+        known,
+        known.stream().filter(token -> !token.isIn(file)).toList(),
+        revocations);
   }
 
   private static List<Token> union(List<Token> some, List<Token> more) {

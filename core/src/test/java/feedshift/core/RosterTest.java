@@ -48,13 +48,31 @@ class RosterTest {
 
   @Test
   void aRemovedTokenStaysOutAndOthersLearnOfIt() {
-    Roster roster = after(WITH_ANN, PLAIN.withGeneration(1));
+    Roster roster = after(WITH_ANN, PLAIN.asEditOf(WITH_ANN));
 
     assertThat(roster.following(WITH_ANN).inForce().hasToken(ANN)).isTrue();
     assertThat(roster.whyOlder(WITH_ANN.withGeneration(5))).contains("the token ann");
     assertThat(after(WITH_ANN).with(roster.revocations()).inForce().hasToken(ANN)).isTrue();
     Token renamed = new Token("ann2", ANN.scope(), ANN.sha256());
     assertThat(roster.whyOlder(PLAIN.withGeneration(1).withTokenHashes(List.of(renamed)))).isNull();
+  }
+
+  @Test
+  void aRefusedFileEndsNoTokenAtAStart() {
+    ClusterConfig rotated =
+        PLAIN.withTokens(new ClusterConfig.Tokens("new app", "new admin"), null).asEditOf(PLAIN);
+    Roster roster = after(PLAIN, rotated, PLAIN.withGeneration(9));
+
+    assertThat(Token.acceptedBy(rotated)).noneMatch(roster.inForce()::hasToken);
+    assertThat(roster.whyOlder(rotated)).isNull();
+  }
+
+  @Test
+  void anotherLineOfEditsEndsNoTokenElsewhere() {
+    Roster roster = after(WITH_ANN.withGeneration(1), PLAIN.withGeneration(2));
+
+    assertThat(roster.revocations().tokens()).isEmpty();
+    assertThat(roster.following(WITH_ANN.withGeneration(3)).inForce().tokens()).isEmpty();
   }
 
   @Test
@@ -70,19 +88,20 @@ class RosterTest {
     assertThat(roster.following(WITH_ANN).inForce().hasToken(ANN)).isTrue();
     assertThat(roster.revocations().hasToken(ANN)).isFalse();
     assertThat(roster.whyOlder(WITH_ANN.withGeneration(1))).isNull();
-    assertThat(roster.following(PLAIN.withGeneration(1)).revocations().hasToken(ANN)).isTrue();
+    assertThat(roster.following(PLAIN.withGeneration(1)).inForce().hasToken(ANN)).isTrue();
   }
 
   @Test
   void aRotationEndsTheOldTokensOnlyWhenTheyAreRetired() {
     var fresh = new ClusterConfig.Tokens("new app", "new admin");
     Token first = Token.of(Token.APP, Token.Scope.APP, PLAIN.appToken());
-    Roster rotated = after(PLAIN, PLAIN.withTokens(fresh, PLAIN.tokens()).withGeneration(1));
+    ClusterConfig both = PLAIN.withTokens(fresh, PLAIN.tokens()).asEditOf(PLAIN);
+    Roster rotated = after(PLAIN, both);
 
     assertThat(rotated.inForce().tokens()).isEmpty();
     assertThat(
             rotated
-                .following(PLAIN.withTokens(fresh, null).withGeneration(2))
+                .following(PLAIN.withTokens(fresh, null).asEditOf(both))
                 .inForce()
                 .hasToken(first))
         .isTrue();

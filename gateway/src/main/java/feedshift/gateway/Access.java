@@ -49,6 +49,9 @@ final class Access {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Problem(401, "send the header Authorization: Bearer TOKEN");
     }
+    if (!node.layout().isInformed()) {
+      throw new Problem(503, "this gateway has yet to hear from control which tokens were removed");
+    }
     if (accepted.config() != node.layout().config()
         || accepted.revoked() != node.layout().revocations()) {
       accepted = Accepted.by(node.layout());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Each machine's own copy of the cluster file, as far as it says where the nodes are. */
@@ -49,6 +50,11 @@ final class MachineFiles {
   /** The operator's copy. */
   ClusterConfig newest() {
     return newest;
+  }
+
+  /** What the node's running process goes by. */
+  Layout layoutOf(int node) {
+    return Objects.requireNonNull(views.get(node)).layout();
   }
 
   /** Gives a starting process its machine's file. */

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.Machines;
+import feedshift.core.NodeApi;
+import feedshift.core.Revocations;
 import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld.OldMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +130,52 @@ class ReplacedMachineTest {
           for (Dc dc : Dc.values()) {
             assertThat(s.app.counter(dc, POST, "likes")).isEqualTo(10);
           }
+        });
+  }
+
+  /** No roster knows the first machine, as after an upgrade, and one node's file names it again. */
+  @Test
+  void oneNodesFileDoesNotOustAMachineThatTheOthersAdmit() {
+    Scenario.play(
+        3,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int[] logs = s.east(Role.LOG);
+          ClusterConfig right = cluster.files.newest();
+          List<ClusterConfig.Node> nodes = new ArrayList<>(right.nodes());
+          nodes.set(logs[0], nodes.get(logs[0]).withAddress("former", 1, 0, null));
+          cluster.files.copy(right.withNodes(nodes), logs[1]);
+
+          var former =
+              new NodeApi.Greeting(Machines.idOf(nodes.get(logs[0])), 0, false, Revocations.NONE);
+          assertThat(s.world.call(logs[0], logs[1], NodeApi.GREET, former).isRecorded()).isFalse();
+          s.clients.excusing(() -> {
+            cluster.files.copy(right, logs[1]);
+            s.runMillis(2000);
+          });
+          assertThat(s.world.isUp(logs[0])).isTrue();
+        });
+  }
+
+  @Test
+  void aGatewayOnAnEmptyDiskTakesNoTokenUntilControlHasAnswered() {
+    Scenario.play(
+        4,
+        HEAP,
+        s -> {
+          int gateway = s.east(Role.GATEWAY)[0];
+          s.clients.excusing(() -> {
+            s.world.setLoss((from, _, method) -> from == gateway && method.equals("greet"));
+            s.cluster.kill(gateway);
+            s.world.disk(gateway).wipe();
+            s.cluster.start(gateway);
+            s.runMillis(2000);
+            assertThat(s.cluster.files.layoutOf(gateway).isInformed()).isFalse();
+            s.world.setLoss((_, _, _) -> false);
+            s.runMillis(1500);
+            assertThat(s.cluster.files.layoutOf(gateway).isInformed()).isTrue();
+          });
         });
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Dc;
 import feedshift.core.Role;
+import feedshift.runtime.MetricsText;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,9 +34,16 @@ class UnfitLeaderTest {
     Scenario.play(
         2,
         HEAP,
-        s ->
-            lastsAfterAFewSeconds(
-                s, () -> Stall.NEARLY_FULL_DISKS.begin(s.world, s.east(Role.LOG)[0])));
+        s -> {
+          int full = s.east(Role.LOG)[0];
+          lastsAfterAFewSeconds(s, () -> Stall.NEARLY_FULL_DISKS.begin(s.world, full));
+          assertThat(
+                  MetricsText.of(s.world.host(full).metrics())
+                      .lines()
+                      .filter(line -> line.matches("feedshift_log_hand_?overs_total.*")))
+              .isNotEmpty()
+              .allMatch(line -> line.matches(".* [01](\\.0)?"));
+        });
   }
 
   @Test

@@ -22,10 +22,11 @@ class RefillAgainIT {
   void forADiskThatTurnsUpLaterAndForTwoLostLogs(@TempDir Path dir, @TempDir Path shelf) {
     try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
       cluster.partition();
+      cluster.kill(LOGS.getLast()); // so the first must have whatever is acknowledged
       ObjectNode onlyInTheWest = checkin(newId());
-      cluster.west().save(List.of(onlyInTheWest)).ok();
+      eventually(() -> cluster.west().save(List.of(onlyInTheWest)).ok());
       eventually(() -> cluster.west().get(pathOf(onlyInTheWest)).is(200));
-      LOGS.forEach(cluster::kill);
+      LOGS.subList(0, 2).forEach(cluster::kill);
       for (String name : LOGS) {
         Shell.run("mv", folder(cluster, name), shelf.resolve(name)).succeeded();
       }

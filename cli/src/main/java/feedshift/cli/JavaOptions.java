@@ -21,12 +21,16 @@ final class JavaOptions implements Runnable {
   /** A list node's heap can be smaller than this, which the pause-free collector would stall in. */
   private static final int LEAST_PAUSE_FREE_HEAP_MB = 192;
 
+  /** A replay holds a few copies of two chunks of the log, however small the node is. */
+  private static final int LEAST_LIST_HEAP_MB = 64;
+
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
   static List<String> of(Node node) {
     if (node.roles().contains(Role.LIST)) {
       int heapMb = (int) (ListBudget.of(node).heapBytes() >> 20);
-      return of(heapMb, node.heapMb() - heapMb, node.cores(), node.roles());
+      return of(
+          Math.max(heapMb, LEAST_LIST_HEAP_MB), node.heapMb() - heapMb, node.cores(), node.roles());
     }
     // A cache that is sized by the machine is about as large as the heap, or larger.
     int cacheMb = node.hasCache() ? Objects.requireNonNullElse(node.cacheMb(), node.heapMb()) : 0;

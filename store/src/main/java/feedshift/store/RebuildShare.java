@@ -1,8 +1,10 @@
 package feedshift.store;
 
+import feedshift.core.ListBudget;
 import feedshift.core.Sharding;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The size that a list copy's replay may give it. A replay writes entries where live steps wrote
@@ -25,8 +27,20 @@ record RebuildShare(long mostBytes, long aimBytes) {
   private static final int UNMEASURED_PART = 24;
 
   /** Takes the copies that must fit in the room, with this one. */
-  static RebuildShare of(Copy copy, List<Copy> all, long roomBytes, Sharding sharding) {
-    long claimed = all.stream().mapToLong(other -> claim(other, copy)).sum();
+  static RebuildShare of(Copy copy, List<Copy> all, ListBudget budget, Sharding sharding) {
+    long roomBytes = budget.roomBytes();
+    long former = all.stream().mapToLong(other -> other.formerBytes).sum();
+    // Sizes that the node cannot have held are from a time when it had more memory.
+    double scale = former > budget.roomForDeletesBytes() ? AIMED_FULLNESS * roomBytes / former : 1;
+    ToLongFunction<Copy> claim =
+        other ->
+            isUnbuilt(other, copy)
+                ? Math.max(
+                    other.bytes(),
+                    (long) (other.formerBytes * (sharding.holdsFeeds(other.shard) ? scale : 1)))
+                : other.bytes();
+
+    long claimed = all.stream().mapToLong(claim).sum();
     long sharers =
         Math.max(
             1,
@@ -37,14 +51,15 @@ record RebuildShare(long mostBytes, long aimBytes) {
         Math.max(
             (long) (MOST_FULLNESS * roomBytes) - claimed, (roomBytes - claimed) / FREE_ROOM_PART);
     long aim = (long) (AIMED_FULLNESS * roomBytes) - claimed;
-    long own = claim(copy, copy);
+    long own = claim.applyAsLong(copy);
+    long excess =
+        Math.max(
+            0,
+            claimed
+                - (scale < 1 ? (long) (MOST_FULLNESS * roomBytes) : budget.roomForDeletesBytes()));
     return new RebuildShare(
-        own + Math.max(0, most) / sharers,
-        own - own / UNMEASURED_PART + Math.max(0, aim) / sharers);
-  }
-
-  private static long claim(Copy other, Copy next) {
-    return isUnbuilt(other, next) ? Math.max(other.bytes(), other.formerBytes) : other.bytes();
+        own + (Math.max(0, most) - excess) / sharers,
+        own - own / UNMEASURED_PART + (Math.max(0, aim) - excess) / sharers);
   }
 
   /** Whether a copy has as much of its replay ahead of it as the one that is built next. */

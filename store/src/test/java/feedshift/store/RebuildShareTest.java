@@ -1,0 +1,41 @@
+package feedshift.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ListBudget;
+import feedshift.core.Sharding;
+import feedshift.simhost.SimWorld;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RebuildShareTest {
+  private static final int SHARDS = 4;
+  private static final ListBudget BUDGET = new ListBudget(200 << 20);
+
+  @Test
+  void aFullNodesCopiesMayTakeTheirFormerSizes() {
+    long former = BUDGET.roomBytes() / SHARDS;
+
+    assertThat(firstShare(former).mostBytes()).isEqualTo(former);
+  }
+
+  @Test
+  void formerSizesThatNoLongerFitAreScaledDownForAll() {
+    RebuildShare share = firstShare(2 * BUDGET.roomBytes() / SHARDS);
+
+    assertThat(SHARDS * share.mostBytes())
+        .isBetween(BUDGET.roomBytes() / 2, BUDGET.roomBytes() * 85 / 100);
+    assertThat(share.aimBytes()).isLessThan(share.mostBytes());
+  }
+
+  private static RebuildShare firstShare(long formerBytes) {
+    SimWorld world = new SimWorld(1);
+    List<Copy> copies =
+        IntStream.range(0, SHARDS)
+            .mapToObj(shard -> new Copy(shard, ViewsRig.listStore(world.host(shard)), new long[2]))
+            .toList();
+    copies.forEach(copy -> copy.formerBytes = formerBytes);
+    return RebuildShare.of(copies.getFirst(), copies, BUDGET, Sharding.unsplit(SHARDS));
+  }
+}

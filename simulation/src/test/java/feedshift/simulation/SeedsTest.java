@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Role;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,10 +25,34 @@ class SeedsTest {
   @MethodSource("fixedSeeds")
   @CsvFileSource(resources = "/failed-once.csv")
   void everyPromiseHolds(long seed) {
-    Cluster cluster = Trial.random(seed).cluster;
+    Cluster cluster =
+        Trial.play(
+                seed,
+                Shape::draw,
+                trial -> {
+                  trial.sufferAndRecover();
+                  readPastAShortCache(trial);
+                })
+            .cluster;
     assertThat(cluster.diary.counts().get("checked: same in the end")).isPositive();
     assertThat(mostOnARowNode(cluster, "cold_reads")).as("cold reads").isPositive();
     assertThat(mostOnARowNode(cluster, "shortfalls")).as("a short cache").isGreaterThan(1);
+  }
+
+  /**
+   * A run with large heaps may end before a row node has written much to its disk. Then the traffic
+   * goes on, on the row store, until it has.
+   */
+  private static void readPastAShortCache(Trial trial) {
+    Cluster cluster = trial.cluster;
+    BooleanSupplier hasDone =
+        () ->
+            mostOnARowNode(cluster, "cold_reads") > 0 && mostOnARowNode(cluster, "shortfalls") > 1;
+    if (!hasDone.getAsBoolean()) {
+      trial.operator.reach("start", "moved");
+      cluster.await(
+          hasDone, Duration.ofMinutes(3), () -> "no row node has read past a short cache");
+    }
   }
 
   private static double mostOnARowNode(Cluster cluster, String counter) {

@@ -82,7 +82,7 @@ final class Trial {
     return play(seed, Shape::draw, Trial::sufferAndRecover);
   }
 
-  private void sufferAndRecover() {
+  void sufferAndRecover() {
     SplittableRandom random = world.random().split();
     clients.setRate(40 << random.nextInt(3));
     clients.keepExporting();

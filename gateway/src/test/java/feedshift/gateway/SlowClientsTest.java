@@ -258,6 +258,10 @@ class SlowClientsTest {
           .startsWith("HTTP/1.1 200");
     }
     gateway.cluster.show();
+    // On a starved machine, cold code takes longer over the first such page than a read may.
+    while (!gateway.exchange(LARGE_PAGE).startsWith("HTTP/1.1 200")) {
+      Thread.sleep(100);
+    }
     return gateway;
   }
 

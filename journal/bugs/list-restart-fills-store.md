@@ -18,6 +18,8 @@ A list replay writes its home feeds last, when it has measured all the rest. It 
 
 At first a copy that needed references aimed at its whole former size. It then grew by 1.7% of the room at each restart, since a build does not see the gaps between blocks. It now aims a 24th lower.
 
+A first version granted every former size, even when their sum no longer fitted. An independent test of the move, by a model, showed a node that stayed down after its `heap_mb` was lowered, and a rollback that waited after other shards had grown. Such sizes are now scaled down, which `RebuildShareTest` covers.
+
 A node that has lost its disk as well knows no former sizes. If it was over 80% full, it may come back with references that it did not have.
 
 ## Test

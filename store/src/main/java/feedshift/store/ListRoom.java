@@ -80,7 +80,11 @@ final class ListRoom implements Room {
     if (!copy.isLive) {
       RebuildShare share =
           RebuildShare.of(
-              copy, serves(copy) ? serving : copies.all(), budget, node.layout().sharding());
+              copy,
+              serves(copy),
+              serves(copy) ? serving : copies.all(),
+              budget,
+              node.layout().sharding());
       return counted.within(
           ((long) (progress * share.mostBytes()) - copy.bytes()) >> halvings,
           ((long) (progress * share.aimBytes()) - copy.bytes()) >> halvings,

@@ -26,12 +26,18 @@ record RebuildShare(long mostBytes, long aimBytes) {
   /** A build does not see the gaps between its blocks, which take up to this part of a copy. */
   private static final int UNMEASURED_PART = 24;
 
-  /** Takes the copies that must fit in the room, with this one. */
-  static RebuildShare of(Copy copy, List<Copy> all, ListBudget budget, Sharding sharding) {
+  /**
+   * Takes the copies that must fit in the room, with this one.
+   *
+   * @param serves whether it serves, and so may reach into the reserve
+   */
+  static RebuildShare of(
+      Copy copy, boolean serves, List<Copy> all, ListBudget budget, Sharding sharding) {
     long roomBytes = budget.roomBytes();
     long former = all.stream().mapToLong(other -> other.formerBytes).sum();
-    // Sizes that the node cannot have held are from a time when it had more memory.
-    double scale = former > budget.roomForDeletesBytes() ? AIMED_FULLNESS * roomBytes / former : 1;
+    long limit = serves ? budget.roomForDeletesBytes() : roomBytes - budget.reserveBytes() / 3;
+    // The node had more memory then, or other copies have since grown into the room.
+    double scale = former > limit ? AIMED_FULLNESS * roomBytes / former : 1;
     ToLongFunction<Copy> claim =
         other ->
             isUnbuilt(other, copy)
@@ -52,11 +58,7 @@ record RebuildShare(long mostBytes, long aimBytes) {
             (long) (MOST_FULLNESS * roomBytes) - claimed, (roomBytes - claimed) / FREE_ROOM_PART);
     long aim = (long) (AIMED_FULLNESS * roomBytes) - claimed;
     long own = claim.applyAsLong(copy);
-    long excess =
-        Math.max(
-            0,
-            claimed
-                - (scale < 1 ? (long) (MOST_FULLNESS * roomBytes) : budget.roomForDeletesBytes()));
+    long excess = Math.max(0, claimed - (scale < 1 ? (long) (MOST_FULLNESS * roomBytes) : limit));
     return new RebuildShare(
         own + (Math.max(0, most) - excess) / sharers,
         own - own / UNMEASURED_PART + (Math.max(0, aim) - excess) / sharers);

@@ -17,25 +17,31 @@ class RebuildShareTest {
   void aFullNodesCopiesMayTakeTheirFormerSizes() {
     long former = BUDGET.roomBytes() / SHARDS;
 
-    assertThat(firstShare(former).mostBytes()).isEqualTo(former);
+    assertThat(firstShare(former, true).mostBytes()).isEqualTo(former);
   }
 
   @Test
   void formerSizesThatNoLongerFitAreScaledDownForAll() {
-    RebuildShare share = firstShare(2 * BUDGET.roomBytes() / SHARDS);
-
+    RebuildShare share = firstShare(2 * BUDGET.roomBytes() / SHARDS, true);
     assertThat(SHARDS * share.mostBytes())
         .isBetween(BUDGET.roomBytes() / 2, BUDGET.roomBytes() * 85 / 100);
     assertThat(share.aimBytes()).isLessThan(share.mostBytes());
   }
 
-  private static RebuildShare firstShare(long formerBytes) {
+  @Test
+  void aRollbackIsNotPromisedSizesAtWhichItsBuildWouldBeStopped() {
+    RebuildShare share = firstShare(BUDGET.roomBytes() / SHARDS, false);
+
+    assertThat(SHARDS * share.mostBytes()).isLessThan(BUDGET.roomBytes() * 85 / 100);
+  }
+
+  private static RebuildShare firstShare(long formerBytes, boolean serves) {
     SimWorld world = new SimWorld(1);
     List<Copy> copies =
         IntStream.range(0, SHARDS)
             .mapToObj(shard -> new Copy(shard, ViewsRig.listStore(world.host(shard)), new long[2]))
             .toList();
     copies.forEach(copy -> copy.formerBytes = formerBytes);
-    return RebuildShare.of(copies.getFirst(), copies, BUDGET, Sharding.unsplit(SHARDS));
+    return RebuildShare.of(copies.getFirst(), serves, copies, BUDGET, Sharding.unsplit(SHARDS));
   }
 }

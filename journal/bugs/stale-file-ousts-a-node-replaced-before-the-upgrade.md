@@ -14,7 +14,7 @@ No roster knew the old machine, so its return looked like a move by hand, and on
 
 ## Fix
 
-A move by hand is recorded only once two control nodes admit the new machine. Until then it does not count as having met its Raft peers.
+A move by hand is recorded only once two control nodes admit the new machine. Until then it does not count as having met its Raft peers. A node no longer ends its own former machine either: in the simulation, a new machine that was restarted with the old file shut itself out that way.
 
 What remains: a process of 0.4.0 that was replaced before the upgrade and still runs greets nobody, so only the file keeps it out.
 

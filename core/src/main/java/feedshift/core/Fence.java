@@ -222,9 +222,8 @@ public final class Fence {
       change(held -> held.with(held.revocations().withMachine(self, ownMachine, false)));
       isMovingBack = false;
     }
-    if (!isReplaced()) {
-      noteMeeting(self, ownMachine);
-    }
+    // Only its peers end its former machine, since its own file may be an older copy.
+    change(held -> held.seating(self, ownMachine));
   }
 
   private void greet(int node, Consumer<NodeApi.Greeted> onAnswer, Consumer<Refused> onRefusal) {

@@ -114,7 +114,7 @@ public record Roster(
     return seats.get(node).machine();
   }
 
-  private Roster seating(int node, long machine) {
+  Roster seating(int node, long machine) {
     List<Seat> next = new ArrayList<>(seats);
     if (node == next.size()) {
       next.add(new Seat(machine));

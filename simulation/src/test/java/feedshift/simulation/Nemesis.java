@@ -275,8 +275,12 @@ final class Nemesis {
         random.nextInt(2000),
         () -> {
           if (cluster.isReady(node)) {
+            // A simulated machine could start at any address, which a real one cannot.
+            List<ClusterConfig.Node> newest = cluster.files.newest().nodes();
             int[] others =
-                Arrays.stream(some(cluster.all())).filter(other -> other != node).toArray();
+                Arrays.stream(some(cluster.all()))
+                    .filter(other -> stale.nodes().get(other).equals(newest.get(other)))
+                    .toArray();
             cluster.diary.note("an older file for " + names(others));
             cluster.files.copy(stale, others);
             undoLater(() -> cluster.files.copy(cluster.files.newest(), others));

@@ -158,6 +158,30 @@ class ReplacedMachineTest {
         });
   }
 
+  /** On one host a node can start at its former port, and must not take that for a move. */
+  @Test
+  void aNewMachineThatIsStartedWithTheOldFileStaysIn() {
+    Scenario.play(
+        5,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int row = s.east(Role.ROW)[0];
+          ClusterConfig right = cluster.files.newest();
+          List<ClusterConfig.Node> nodes = new ArrayList<>(right.nodes());
+          nodes.set(row, nodes.get(row).withAddress("former", 1, 0, null));
+          s.clients.excusing(() -> {
+            for (ClusterConfig file : List.of(right.withNodes(nodes), right)) {
+              cluster.kill(row);
+              cluster.files.copy(file, row);
+              cluster.start(row);
+              s.runMillis(2000);
+              assertThat(cluster.files.layoutOf(row).revocations().machines()).isEmpty();
+            }
+          });
+        });
+  }
+
   @Test
   void aGatewayOnAnEmptyDiskTakesNoTokenUntilControlHasAnswered() {
     Scenario.play(

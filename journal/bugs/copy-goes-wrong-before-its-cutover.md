@@ -37,7 +37,7 @@ Five tests asserted the single, early digest, and were changed to today's rule w
 | test | change |
 | --- | --- |
 | `ParticipantsTest.aLongMoveIsDigestedOnceThoughACopyIsLate` | its bound of 50 to 51 s now holds for a held move, in a test of its own. A straight one adds the list node's 12 s, and still digests once |
-| `ParticipantsTest.aNewLeaderVerifiesALateCopyAfresh` | it counts the digests from the change of leader on |
+| `ParticipantsTest.aNewLeaderVerifiesALateCopyAfresh` | it expects three rounds of digests, since a short move now has two |
 | `RetreatTest.anOverloadSendsTheShardsBack...` | the verified cut stays through the retreat, and is later at the next cutover |
-| `ForecastTest.nothingIsLeftOfAMoveThatIsOverOrHeld` | the plan of a held shard has a verification besides its trial |
-| `ShadowReadsTest.aCopyThatFallsBehind...` | it holds the move, which is where digests are still early |
+| `ForecastTest.nothingIsLeftOfAMoveThatIsOverOrHeld` | the plan of a held shard has one digest's time besides its trial |
+| `ShadowReadsTest.aCopyThatFallsBehind...` | it holds the move, which is where digests are still early. A case beside it has a plain `start` end without the copy that is cut off |

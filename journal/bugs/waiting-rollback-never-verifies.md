@@ -15,6 +15,7 @@ Control looked after row copies only in the phases `moved` and `finished`.
 ## Fix
 
 A rollback that waits also replaces freed row copies, and verifies barred ones. Its own `detail` stays.
+A reader of this fix saw that `verify` did nothing for a held shard whose rollback waits, so `--wait` could take the earlier verdict for its own. It now begins a verification there too.
 
 ## Test
 

@@ -65,6 +65,8 @@ final class Commands {
     return switch (shard.phase()) {
       case READY, FAILED -> shard.in(Phase.VERIFYING).with(shard.check().at(0));
       case MOVED, FINISHED, RETREATING -> shard.with(shard.check().at(0));
+      case ROLLING_BACK ->
+          shard.wish().goal() == Goal.LIST ? shard : shard.with(shard.check().at(0));
       default -> shard;
     };
   }

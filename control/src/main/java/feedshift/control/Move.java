@@ -376,7 +376,7 @@ final class Move {
               ? back.in(Phase.IDLE).heldBy(Shard.LIST).with(Check.NONE)
               : back.in(Phase.BACKFILLING)
                   .heldBy(fleet.all(number))
-                  .with(shard.check().wanted() ? shard.check().calledOff() : shard.check()));
+                  .with(shard.check().calledOff()));
     }
     if (shard.wish().wantsRow()) {
       return NextStep.to(shard.in(Phase.MOVED));

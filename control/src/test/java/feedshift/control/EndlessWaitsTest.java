@@ -104,6 +104,23 @@ class EndlessWaitsTest {
     bench.runUntil(ShardState.IDLE);
   }
 
+  @Test
+  void verifyComparesAfreshWhileAHeldRollbackWaits() {
+    move();
+    bench.frozen.add(LIST);
+    bench.run(4000);
+    bench.command(Action.ROLLBACK);
+    bench.command(Action.START, false);
+    bench.restart(ROW_C);
+    bench.run(5000);
+    assertThat(bench.shard(0).verifiedCut()).isPositive();
+
+    long asked = bench.ledger.newest().number();
+    bench.command(Action.VERIFY);
+    assertThat(bench.shard(0).verifiedCut()).isZero();
+    bench.runUntil(() -> bench.shard(0).verifiedCut() > asked);
+  }
+
   private void move() {
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);

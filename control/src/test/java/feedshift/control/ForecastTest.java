@@ -56,6 +56,7 @@ class ForecastTest {
     assertThat(bench.status().secondsLeft()).isZero();
     PlanApi.Stages left = plan(0).stages();
     assertThat(left.cutOver()).isEqualTo(7.75);
+    assertThat(left.verify()).as("one list digest of 512 MiB").isBetween(5.36, 5.37);
     assertThat(left.total()).isEqualTo(left.verify() + 7.75);
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);

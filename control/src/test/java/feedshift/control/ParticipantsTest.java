@@ -72,10 +72,11 @@ class ParticipantsTest {
     bench.store(ROW_C).replayMillis = SLOW_MILLIS;
     bench.command(Action.START);
     bench.runUntil(ShardState.MOVED);
-    int before = bench.store(ROW_A).digests;
+    // One verification made the shards ready, and another followed their trial.
+    assertThat(bench.store(ROW_A).digests).isEqualTo(2 * Layouts.SHARDS);
     bench.controller = bench.newLeader();
     bench.runUntil(() -> bench.shard(0).live().length == 4);
-    assertThat(bench.store(ROW_A).digests).isEqualTo(before + Layouts.SHARDS);
+    assertThat(bench.store(ROW_A).digests).isEqualTo(3 * Layouts.SHARDS);
   }
 
   @Test

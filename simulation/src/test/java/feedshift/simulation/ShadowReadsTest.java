@@ -89,6 +89,28 @@ class ShadowReadsTest {
         });
   }
 
+  @Test
+  void aPlainStartEndsWithoutACopyThatIsCutOffFromTheLog() {
+    Scenario.play(
+        1,
+        256 << 10,
+        s -> {
+          s.app.save(
+              EAST, App.each(0, 5000, id -> s.app.review(Scenario.CROWD + id % 50, id, "old")));
+          s.runMillis(1000);
+          s.operator.command(EAST, "start");
+          awaitShard(s, shard -> shard.get("progress").asDouble() > 0);
+          assertThat(s.operator.shard(EAST, 0).get("state").asString()).isEqualTo("backfilling");
+          Arrays.stream(s.east(Role.LOG)).forEach(log -> s.world.cut(log, s.east(Role.ROW)[2]));
+          s.operator.awaitAll(EAST, "moved");
+          assertThat(s.operator.shard(EAST, 0).get("live").values()).hasSize(3);
+          s.world.heal();
+          s.operator.await(
+              EAST,
+              shards -> shards.valueStream().allMatch(shard -> shard.get("live").size() == 4));
+        });
+  }
+
   private static void awaitShard(Scenario s, Predicate<JsonNode> test) {
     s.operator.await(EAST, shards -> test.test(shards.get(0)));
   }

@@ -31,7 +31,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,7 @@ class AdvancerTest {
   private boolean isHarmless;
   private long chunkEvents = Integer.MAX_VALUE;
   private int heapMb = 256;
+  private Supplier<ShardPlan> plan = () -> HELD;
   private Copies copies;
   private CutHistory cuts;
 
@@ -140,6 +143,20 @@ class AdvancerTest {
     replayStarts.clear();
     run(Role.ROW, SHARDS, 6000);
     assertThat(replayStarts.getFirst()).isEqualTo(4000);
+  }
+
+  /** A list copy is held back by its pages, which other threads change at any moment. */
+  @Test
+  void aCopyThatIsHeldBackJustAfterItWasChosenStillGetsItsStep() {
+    ShardPlan paused = new ShardPlan(new int[] {STORE}, new int[0], true, true, 0, 0);
+    SplittableRandom random = new SplittableRandom(1);
+    plan = () -> random.nextInt(4) == 0 ? paused : HELD;
+
+    for (int start = 0; start < 20; start++) {
+      boot(Role.ROW, 0, 100, 1);
+      world.runUntil(
+          () -> copies != null && copies.get(0).appliedCut() == 1, Duration.ofMinutes(1));
+    }
   }
 
   @Test
@@ -264,7 +281,12 @@ class AdvancerTest {
     cuts.add(List.of(cut), cut.number(), host.nanoTime());
     Advancer advancer =
         new Advancer(
-            new StoreNode(host, loop, layout, role), copies, cuts, throttle, _ -> HELD, () -> {});
+            new StoreNode(host, loop, layout, role),
+            copies,
+            cuts,
+            throttle,
+            _ -> plan.get(),
+            () -> {});
     loop.execute(() -> loop.every(Duration.ofMillis(10), advancer::advance));
   }
 

@@ -2,7 +2,6 @@ package feedshift.simulation;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The checks can fail: each of these bugs is found by runs that pass without it. */
@@ -11,7 +10,17 @@ class PlantedBugsTest {
   static final class RandomRuns implements Runnable {
     @Override
     public void run() {
-      LongStream.range(0, 100).forEach(Trial::random);
+      for (long seed = 0; seed < 100; seed++) {
+        try {
+          Trial.random(seed);
+        } catch (Trial.Failure failure) {
+          // A list copy lets its pin go once it has garbage. Such a mismatch names no table, so
+          // another run must.
+          if (!String.valueOf(failure.getMessage()).contains("whose rows could not be read")) {
+            throw failure;
+          }
+        }
+      }
     }
   }
 

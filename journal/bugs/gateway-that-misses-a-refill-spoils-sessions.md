@@ -15,7 +15,7 @@ The gateway learned of refills only from control's leader, and of positions from
 ## Fix
 
 Control's replicas and the log send their count of refills with each position. An empty session takes that count. Any other takes no position until the gateway knows what the refill kept:
-its read waits, and its write's answer waits for up to 3 s and is then 503. So does a cursor whose session is of another history. The checker no longer excuses the 409.
+its read waits, and its write's answer waits for up to 3 s and is then 503. A page whose cursor has a session of another history waits too. At first it got 503 at once, and seed 70072 showed that on a sound survivor. The checker no longer excuses the 409.
 
 It costs a last field in `Visible` and in `Appended`, and once after a refill up to one poll of control, half a second in a small cluster.
 

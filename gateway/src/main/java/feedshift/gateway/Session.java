@@ -56,6 +56,9 @@ final class Session {
   private Loss loss = Loss.NONE;
   private @Nullable GatewayNode node;
 
+  /** A cursor's session, until it has been added to this one. */
+  private @Nullable Session ofCursor;
+
   Session(Layout layout) {
     this.layout = layout;
     required = new long[layout.streams()];
@@ -247,14 +250,25 @@ final class Session {
     }
   }
 
-  /** Adds what a cursor's session has written or seen, and its loss if it has one. */
+  /**
+   * Adds what a cursor's session has written or seen, and its loss if it has one. It may come from
+   * a gateway that has heard of a refill sooner, so it is added only when a cut is judged.
+   */
   void include(String token) {
-    Session other = decode(layout, "cursor", token);
-    other.follow(node);
-    boolean isOtherChecked = other.isChecked();
-    if (!isChecked() || !isOtherChecked || (other.refills != refills && !other.isEmpty())) {
-      throw new Problem(503, "this gateway has yet to hear of the history that the cursor is of");
+    ofCursor = decode(layout, "cursor", token);
+    ofCursor.follow(node);
+  }
+
+  /** Returns false while the two are not known to be of one history. */
+  private boolean takeCursorsSession() {
+    Session other = ofCursor;
+    if (other == null) {
+      return true;
     }
+    if (!other.isChecked() || (other.refills != refills && !other.isEmpty())) {
+      return false;
+    }
+    ofCursor = null;
     if (loss == Loss.NONE || other.hasLoss()) {
       loss = other.loss;
     }
@@ -266,6 +280,7 @@ final class Session {
         wrote(other.writer, home, other.writtenByHome[home.ordinal()]);
       }
     }
+    return true;
   }
 
   /** Records writes that may be by any actors. */
@@ -289,7 +304,7 @@ final class Session {
    * enough.
    */
   boolean isMetBy(Cut cut, Dc here, long viewer) {
-    if (!isChecked() || loss != Loss.NONE) {
+    if (!isChecked() || !takeCursorsSession() || loss != Loss.NONE) {
       return false;
     }
     for (int stream = 0; stream < required.length; stream++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Dc;
 import feedshift.core.DcState;
+import feedshift.core.FeedKey;
 import feedshift.gateway.SimulatedGateway.Reply;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,24 @@ class SessionHistoryTest {
                 new DcState(1, 5L << 32, DcState.Phase.SERVING, "", 0, true, List.of(refill)));
     api.keepSessionOf(api.write(checkin(1, 2)));
     assertThat(api.getBeforeCut("/v1/users/1/posts").ids()).containsExactly("2", "1");
+  }
+
+  @Test
+  void soDoesACursorFromAGatewayThatHeardOfItSooner() {
+    api.write(checkin(1, 1));
+    api.cluster.show();
+    SimulatedGateway sooner = new SimulatedGateway(2, cluster -> cluster.refills = 1);
+    String session = sooner.write(checkin(1, 1)).headers().get(Session.HEADER);
+    FeedKey place = new FeedKey(Fixtures.TIME + 9, 0, 0);
+    String cursor = new Cursor(place, new Coverage(place), session).encode();
+
+    var refill = new DcState.Refill(Dc.WEST, new long[] {0, 0});
+    api.world.after(
+        Duration.ofMillis(100),
+        () ->
+            api.cluster.state =
+                new DcState(1, 5L << 32, DcState.Phase.SERVING, "", 0, true, List.of(refill)));
+    assertThat(api.get("/v1/users/1/posts?cursor=" + cursor).ids()).containsExactly("1");
   }
 
   @Test

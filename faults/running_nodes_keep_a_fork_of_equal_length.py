@@ -12,6 +12,7 @@ control: the west takes two writes on the old disks, so that control's last reco
 import os
 import re
 import shutil
+import struct
 import time
 
 from fs import Cluster, checkin, launcher, until
@@ -19,7 +20,7 @@ from loss_lib import CONTROL, EAST, SMALL, WEST, delete, detail, folder, need, p
 
 
 def start_west(c):
-    """Gives control's log. Restarts race for their terms, and the two histories must draw the same."""
+    """Gives the terms of control's records. Restarts race for their terms, and the two histories must draw the same."""
     first = c.names("west", "control")
     joins = lambda: [re.findall(r"group -1 on node \d+ is current at entry \d+ in term (\d+)", c.log(name)) for name in first]
     before = joins()
@@ -30,7 +31,12 @@ def start_west(c):
     need(until(lambda: c.get("/v1/users/1/posts", WEST)[0] == 200, 60), "the west does not serve")
     time.sleep(6)  # the preferred leaders take over
     with open(os.path.join(folder(c, first[0]), "control", "raft", "%020d.log" % 1), "rb") as segment:
-        return segment.read()
+        records, at, terms = segment.read(), 12, []
+    while at + 32 <= len(records):
+        length, _, term = struct.unpack_from("<iqi", records, at + 4)
+        terms.append(term)
+        at += 32 + max(0, length)
+    return terms
 
 
 def main():
@@ -69,7 +75,8 @@ def main():
             shutil.rmtree(folder(c, name))
             os.rename(folder(c, name) + ".newest", folder(c, name))
         start(c, disks)
-        need(until(lambda: posts(c, WEST) is not None, 90, 1), "the west does not go on: " + detail(c.get("/v1/users/1/posts", WEST)))
+        shown = need(until(lambda: (lambda got: got is not None and [got])(posts(c, WEST)), 90, 0.02), "the west does not go on")[0]
+        say("its first answer has the posts", shown)
         c.save([checkin(2, 1)], EAST)
         time.sleep(10)
         need(until(lambda: posts(c, WEST) is not None, 30), "the west does not serve")
@@ -78,7 +85,11 @@ def main():
         restarts = {name: c.log(name).count("control lacks records") for name in c.names("west") if name not in disks}
         say("restarts for another history:", restarts)
     need(east == [], "the east shows %s" % east)
-    return west == east, "user 1 has the posts %s in the west (/readyz %d) and %s in the east; the deleted post 1 gets %d and %d" % (west, ready, east, *first)
+    return (
+        shown == west == east,
+        "user 1 has the posts %s at first and then %s in the west (/readyz %d) and %s in the east; the deleted post 1 gets %d and %d"
+        % (shown, west, ready, east, *first),
+    )
 
 
 run(main)

@@ -14,7 +14,7 @@ Disks that are put back keep their lineage, and nothing else told a node that it
 
 ## Fix
 
-Control's state names a point of its log, with a fingerprint. A node that meets a new leader asks whether it has the last point at which the node served. If not, the node answers nothing, and restarts two seconds later.
+Control's state names a point of its log, with a fingerprint. A node that meets a new leader asks whether it has the last point at which the node served. If not, the node answers nothing, and restarts six seconds later.
 Copies are also [checked against the log's checksums](row-copies-keep-a-lost-history.md), which covers a log that changes under an unchanged control.
 
 The report's rule, to restart after any stop, misses a fork that never stopped, and restarts a list node for nothing when the right disks return.

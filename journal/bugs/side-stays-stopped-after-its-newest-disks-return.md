@@ -14,7 +14,7 @@ The halt was recorded on the old disks with a higher version than the newest dis
 
 ## Fix
 
-A lower version is taken once it has been heard 25 times in a row, about two seconds, which no deposed leader lasts. Whether the node's memory is still good is [checked apart](list-store-keeps-a-forked-history-when-the-newest-disks-return.md). While a node does not serve it names no lineage, so its cuts reach nobody.
+A lower version is taken once it has been heard 75 times in a row, about six seconds, which no deposed leader lasts. Whether the node's memory is still good is [checked apart](list-store-keeps-a-forked-history-when-the-newest-disks-return.md). While a node does not serve it names no lineage, so its cuts reach nobody.
 
 ## Test
 

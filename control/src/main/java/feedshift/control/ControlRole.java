@@ -141,7 +141,9 @@ public final class ControlRole {
         forwarding.around(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state())));
     onLoop(
         DcApi.HAS_POINT,
-        (_, point, answer) -> answer.complete(new DcApi.Verdict(leadingWarden().has(point))));
+        forwarding.around(
+            DcApi.HAS_POINT,
+            (_, point, answer) -> answer.complete(new DcApi.Verdict(leadingWarden().has(point)))));
     onLoop(
         DcApi.VOUCH,
         (_, _, answer) -> {

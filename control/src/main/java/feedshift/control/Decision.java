@@ -25,7 +25,7 @@ public record Decision(
     @Nullable Probation probation,
     int limitPercent) {
   private static final int FORMAT = 1;
-  private static final Codec<Stored> CODEC = Codec.of(Stored.class).paddedWithZeros(3);
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class).paddedWithZeros(4);
 
   Decision(long version, List<Long> advance, List<Change> changes, List<AuditEntry> commands) {
     this(version, advance, changes, commands, null, 0);
@@ -37,7 +37,12 @@ public record Decision(
   /** A change in the log. */
   public record StoredChange(int number, StoredShard shard) {}
 
-  /** A record in the log. Releases before 0.5.0 end before the addenda, one for each change. */
+  /**
+   * A record in the log. Releases before 0.5.0 end before the addenda, one for each change.
+   *
+   * @param madeAt a Unix time, which nothing reads. Disks that go back use terms and versions
+   *     again, so without it two histories could have equal records
+   */
   public record Stored(
       long version,
       List<Long> advance,
@@ -45,7 +50,8 @@ public record Decision(
       List<AuditEntry> commands,
       @Nullable Probation probation,
       int limitPercent,
-      List<StoredShard.Addendum> addenda) {}
+      List<StoredShard.Addendum> addenda,
+      long madeAt) {}
 
   static Decision decode(byte[] entry) {
     ByteReader in = new ByteReader(entry);
@@ -65,7 +71,12 @@ public record Decision(
         stored.limitPercent());
   }
 
+  /** For a record that an origin follows at once, so that it never ends a history. */
   byte[] encode() {
+    return encode(0);
+  }
+
+  byte[] encode(long wallMillis) {
     ByteWriter out = new ByteWriter().putByte(FORMAT);
     CODEC.write(
         new Stored(
@@ -77,7 +88,8 @@ public record Decision(
             commands,
             probation,
             limitPercent,
-            changes.stream().map(Change::shard).map(StoredShard.Addendum::of).toList()),
+            changes.stream().map(Change::shard).map(StoredShard.Addendum::of).toList(),
+            wallMillis),
         out);
     return out.toArray();
   }

@@ -260,7 +260,7 @@ final class Leader {
       forThisRecord.addAll(forNextRecord);
       forNextRecord.clear();
       inFlight = true;
-      log.append(decision.encode());
+      log.append(decision.encode(host.wallMillis()));
     }
   }
 

@@ -43,6 +43,12 @@ final class Rewind {
         : new Refill(dc, PeerApi.HomeCut.of(reached, layout, dc).positions());
   }
 
+  /** Whether every partition has said that it has the home events of the newest cut. */
+  boolean holdsHomeOf(Ledger ledger) {
+    return PeerApi.HomeCut.of(reached, layout, dc)
+        .holds(PeerApi.HomeCut.of(ledger.newest().positions(), layout, dc));
+  }
+
   /** The record that ends the streams where the log does, or null if the cuts hold no more. */
   @Nullable Decision toLog(Ledger ledger) {
     return to(reached, ledger);

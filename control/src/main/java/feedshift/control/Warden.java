@@ -271,6 +271,7 @@ final class Warden {
     } else if (loss == null
         && halt != null
         && halt.partition() == state.partition()
+        && rewind.holdsHomeOf(ledger)
         && (isForked(origin)
             ? state.holdsMirror()
             : state.committed().position(dc) >= halt.position())) {

@@ -26,7 +26,7 @@ class LedgerTest {
     ledger.apply(
         Decision.decode(new Decision(1, List.of(), List.of(), List.of(), probation, 0).encode()));
     byte[] entry = new Decision(2, List.of(), List.of(), List.of()).encode();
-    ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 3)));
+    ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 4)));
     assertThat(ledger.version()).isEqualTo(2);
     assertThat(ledger.probation()).isEqualTo(probation);
   }
@@ -42,8 +42,8 @@ class LedgerTest {
         new Decision(1, List.of(), List.of(new Decision.Change(0, failed)), List.of()).encode();
     assertThat(Decision.decode(entry).changes().getFirst().shard()).isEqualTo(failed);
 
-    // The count of addenda, and the three fields of the only one.
-    ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 4)));
+    // The count of addenda, the three fields of the only one, and the time.
+    ledger.apply(Decision.decode(Arrays.copyOf(entry, entry.length - 5)));
     assertThat(ledger.shard(0).wish()).isEqualTo(failed.wish());
     assertThat(ledger.shard(0).disputed()).isEqualTo(failed.holders());
   }

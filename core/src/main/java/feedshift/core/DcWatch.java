@@ -20,8 +20,8 @@ public final class DcWatch {
   private static final Duration TIMEOUT = Duration.ofMillis(400);
   private static final Duration RETRY = Duration.ofMillis(40);
 
-  /** A deposed leader steps down long before it has been asked so often. */
-  private static final int MOST_DOUBTFUL_ANSWERS = 25;
+  /** That takes six seconds, by which time a deposed leader has stepped down even on slow disks. */
+  private static final int MOST_DOUBTFUL_ANSWERS = 75;
 
   private final Host host;
   private final Loop loop;

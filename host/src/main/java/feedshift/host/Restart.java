@@ -1,5 +1,7 @@
 package feedshift.host;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import feedshift.core.DcApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
@@ -47,7 +49,11 @@ public final class Restart {
 
   private static void replaceProcess() throws IOException {
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
-    byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
+    // That flag is an operator's word for one start, and must not be given again in their name.
+    byte[] commandLine =
+        Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1)
+            .replaceAll("\0--new-cluster(=true)?\0", "\0")
+            .getBytes(ISO_8859_1);
     // The ports and the data folder's lock must be free for the next run.
     try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
       open.mapToInt(descriptor -> Integer.parseInt(descriptor.getFileName().toString()))

@@ -101,7 +101,8 @@ final class OldLog {
     if (conflicts > 0) {
       passOver(
           new Obstacle(
-              conflicts + " of its events reuse an identity that has two other contents", false));
+              conflicts + " of its events reuse an identity that has too many other contents",
+              false));
     }
     next = batch.next();
     state = new LogApi.OldLog(name, "", false);

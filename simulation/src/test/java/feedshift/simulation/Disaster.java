@@ -2,10 +2,12 @@ package feedshift.simulation;
 
 import feedshift.core.Dc;
 import feedshift.core.Role;
+import feedshift.runtime.Host;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -111,14 +113,25 @@ final class Disaster {
         () -> "the refill's log nodes are not ready");
   }
 
+  /** The running processes of a data center's control. */
+  private static List<Host> controlOf(Cluster cluster, Dc dc) {
+    return Arrays.stream(cluster.nodes(dc, Role.CONTROL))
+        .filter(cluster.world::isUp)
+        .mapToObj(cluster.world::host)
+        .toList();
+  }
+
   private static void sufferStorm(Trial trial, Dc dc, RandomGenerator random) {
     Nemesis nemesis = new Nemesis(trial.cluster, _ -> "refilling");
     trial.clients.excusing(() -> {
+      List<Host> before = controlOf(trial.cluster, dc.other());
       nemesis.start();
       trial.world.runFor(Duration.ofMillis(random.nextInt(1000, 6000)));
       nemesis.stop();
       // A source that has restarted as a whole has no witness but the operator.
-      trial.cluster.vouch(dc.other());
+      if (Collections.disjoint(before, controlOf(trial.cluster, dc.other()))) {
+        trial.cluster.vouch(dc.other());
+      }
     });
   }
 }

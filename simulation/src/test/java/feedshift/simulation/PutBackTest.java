@@ -15,6 +15,7 @@ import feedshift.runtime.Codec;
 import feedshift.runtime.SmallFile;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -111,6 +112,30 @@ class PutBackTest {
     world.heal();
 
     assertPhotosInBoth(0, 1, 2);
+  }
+
+  /**
+   * Both histories begin with a restart and have one write, so they use the same terms and cuts.
+   */
+  @Test
+  void noReadShowsAnAbandonedHistoryThatLooksLikeTheRightOne() {
+    Disks old = Disks.of(cluster);
+    List<Disks> histories = new ArrayList<>();
+    cluster.cutLink();
+    for (int id : List.of(0, 100)) {
+      old.putBack(cluster.nodes(WEST));
+      cluster.vouch(WEST);
+      runSeconds(7);
+      savePhotos(WEST, id, 1);
+      histories.add(Disks.of(cluster));
+    }
+
+    world.setLoss((_, _, method) -> method.equals("checksums"));
+    histories.getFirst().putBack(rafts);
+    world.heal();
+    runSeconds(2);
+
+    assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(404);
   }
 
   /** Control's newest disks come first, and hear of the fork from the log that is still there. */

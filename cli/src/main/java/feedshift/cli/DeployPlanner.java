@@ -175,7 +175,7 @@ final class DeployPlanner {
           machine.roles().contains(Role.GATEWAY)
               ? url(Boolean.TRUE.equals(https) ? "https" : "http", machine.host(), httpPort + place)
               : null;
-      nodes.add(
+      Node node =
           new Node(
                   machine.name(),
                   machine.dc(),
@@ -188,7 +188,8 @@ final class DeployPlanner {
                   machine.cores(),
                   Heaps.of(machine, machine.roles(), heapPercents),
                   0)
-              .holding(machine.holds()));
+              .holding(machine.holds());
+      nodes.add(machine.bound(node));
     }
     return nodes;
   }

@@ -39,7 +39,7 @@ final class NodeChanges {
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
             .holding(holds(config, machine, roles))
             .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
-    return append(config, placed(config, unplaced, machine.host()));
+    return append(config, placed(config, machine.bound(unplaced), machine.host()));
   }
 
   /**

@@ -2,10 +2,13 @@ package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SmallNodesTest {
@@ -14,5 +17,23 @@ class SmallNodesTest {
     Node node = Node.unplaced("list", Dc.EAST, List.of(Role.LIST), 1, 64);
 
     assertThat(JavaOptions.of(node)).contains("-Xmx64m");
+  }
+
+  @Test
+  void theMemoryThatAHostsLineGivesBoundsItsNodesCache() {
+    List<String> hosts =
+        Stream.of("east", "west")
+            .flatMap(dc -> IntStream.range(0, 4).mapToObj(i -> dc + i + " " + dc + " 1 memory=1"))
+            .toList();
+    ClusterConfig planned = new DeployPlanner().plan(Machine.parse("hosts", hosts));
+    ClusterConfig grown = NodeChanges.add(planned, Machine.parse("new east 1 row memory=1"));
+
+    assertThat(grown.nodes())
+        .filteredOn(Node::hasCache)
+        .isNotEmpty()
+        .allSatisfy(node -> assertThat(node.cacheMb()).isBetween(8, 1024 - node.heapMb()));
+    assertThat(
+            NodeChanges.add(planned, Machine.parse("new east 1 row")).nodes().getLast().cacheMb())
+        .isNull();
   }
 }

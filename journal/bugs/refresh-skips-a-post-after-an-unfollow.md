@@ -17,6 +17,8 @@ The first page's `top` marks the entries of the later pages as seen, and the app
 No later page can change that `top`, so the answer has to be an error. A home feed's `next` carries the reader's count of unfollows, from the same snapshot. A page gets 410 if that count has risen
 and it passes over a marked, recent entry. A delete alone, or an unfollow that hides nothing, gives none. The history checker no longer excuses the missing post.
 
+The checker at first allowed the 410 only if it had seen the refresh's first page. Seed 8530384 lost that page's data center, which voids the answer, so it now goes by the last first page that it knows.
+
 Such a page gathers one more key. The count is in a field of cursor version 3 that release 0.4.0 ignores in a `next`.
 
 ## Test

@@ -58,14 +58,19 @@ final class RefreshCheck {
       return tag != null && call.path().contains("cursor="); // one of its answers was lost
     }
     Exchange first = chain.first.exchange;
+    // If a loss has voided the real first page, that was a later one, in either data center.
+    boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
     return chain.origin.isHome
-        && !chain.cursor.isEmpty()
+        && call.path().contains("cursor=")
         && World.USERS.stream()
             .flatMap(user -> ledger.follows(chain.origin.owner, user).stream())
             .anyMatch(fate ->
                 fate.event.type() == Event.Type.UNFOLLOW
                     && fate.firstOffered() <= refusal.end()
-                    && fate.visible(first.dc()) >= first.start());
+                    && (isFirstKnown
+                            ? fate.visible(first.dc())
+                            : Math.max(fate.visible(0), fate.visible(1)))
+                        >= first.start());
   }
 
   private final class Chain {

@@ -1,5 +1,5 @@
 """Every disk of both data centers is put back from a copy, so the cluster keeps its lineages and uses its later positions again.
-A session whose post was saved after the copy should get 409. Once the log is as long as it was, it gets 200 without the post.
+A session whose post was saved after the copy should get 409. Once the log is as long as it was, it is answered without the post.
 control: nothing is written after the disks are put back."""
 
 import os

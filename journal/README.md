@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options, what was measured and what went wrong. An
 entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
 
+[bugs](bugs) has a file for each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
+
 ## The log
 
 | entry | decision |

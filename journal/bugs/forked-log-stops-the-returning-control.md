@@ -15,7 +15,10 @@ The forked log reported its loss to the returning control, and nothing could end
 ## Fix
 
 While its side has stopped, a partition's leader compares its stream with a majority of the other side's mirrors, and the halt ends when they agree. Nodes that had served before then restart.
-No halt ends while control's own cuts are ahead of the log: in seed 770191 a forked control served for a moment, and a returning replica gave up its newer records.
+No halt ends while control's own cuts are ahead of the log.
+
+That last rule was meant for seed 770191, which still fails. The right log returns while control is on the fork, the halt ends, and one returning control replica joins the fork.
+The other two then return together and stay out for their newer records, so control has no leader. It is an outage, and no log is touched.
 A replica reports no length while its side does not serve, or once it has diverged, and after a start it first gives the other side 300 ms to object.
 
 Holding back every report of a log with a known loss was my first try. A short log's reports do no harm, and `LostDisksTest` finds the leader by them.

@@ -81,6 +81,9 @@ final class OldLog {
                 OldLogFolders.reachedIn(partition.host().disk().folder(name)));
       }
       if (!hasSearched) {
+        if (isBlankAndForeign(log, lineage)) {
+          return new Batch(new byte[0], ClosedLog.END);
+        }
         next = Math.max(next, firstUnsaved(log));
         hasSearched = true;
       }
@@ -142,6 +145,18 @@ final class OldLog {
     }
     hasLoss = true;
     LOG.warn("Events of {} are given up on an operator's word: {}", name, obstacle.getMessage());
+  }
+
+  /**
+   * A new start that was refused may leave a log with a term and no entry. It looks as if its files
+   * were gone, but it was never this data center's.
+   */
+  private boolean isBlankAndForeign(ClosedLog old, long lineage) {
+    if (OldLogFolders.reachedIn(partition.host().disk().folder(name)) > 0 || old.lastIndex() > 0) {
+      return false;
+    }
+    long own = RaftGroups.lineageIn(raftFolder());
+    return own != 0 && !DcState.areRelated(own, lineage);
   }
 
   private @Nullable String doubtAboutOrigin(long lineage) {

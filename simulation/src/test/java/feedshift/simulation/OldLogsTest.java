@@ -6,6 +6,7 @@ import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.consensus.RaftGroups;
 import feedshift.core.Dc;
 import feedshift.core.Role;
 import feedshift.simhost.SimDisk;
@@ -110,6 +111,25 @@ class OldLogsTest {
     disk().damage(log + segment, tailStart - 100, 1);
     startAndRefill();
     assertPhotosInBoth(200);
+  }
+
+  /** A log that was stopped in its first election has a term, and no file of entries. */
+  @Test
+  void theEmptyLogOfARefusedNewStartHoldsNothingUp() {
+    savePhotos(0, 100);
+    int[] west = cluster.nodes(WEST);
+    cluster.kill(west);
+    for (int node : west) {
+      world.disk(node).wipe();
+      RaftGroups.markNewCluster(world.disk(node));
+    }
+    cluster.start(west);
+    world.runUntil(() -> disk().files().contains(log + segment), Duration.ofSeconds(10));
+    cluster.kill(west);
+    disk().folder(log).folder("raft").delete(segment.substring(6));
+    cluster.start(west);
+    cluster.refill(WEST);
+    assertPhotosInBoth(100);
   }
 
   /** The two empty replicas are a majority, and have nothing of their own to carry over. */

@@ -1,4 +1,4 @@
-# A batcher's token lacks the user's write in the other data center
+# A batcher's token lacked the user's write in the other data center
 
 ## Found by
 
@@ -10,19 +10,22 @@ In a partition, a user's first post went through a `Batcher` to the fallback, an
 
 ## Cause
 
-[Each batch now has a new session](batcher-tokens-stay-spoiled.md). Before, that read got 503, and so did every other user's for as long as the partition lasted.
+Release 0.5.0 gave [each batch a new session](batcher-tokens-stay-spoiled.md). In 0.4.0 that read got 503, and so did every other user's for as long as the partition lasted.
 
 ## Fix
 
-None; it is open, and the old fault was worse. A batcher is never given a user's session, so its token can vouch only for the event. Two designs were worked out, and neither was built:
+A batcher keeps a chain of tokens for each data center, and each actor's last token in each. The gateway says which chain a write continues, so it does not matter how URLs map to sides.
+An actor's token joins the new one with their own last one of the other chain, and gateways read such joined tokens. A chain with a loss is ended, and only its own actors are told.
 
-| design | why not |
+Each token of a chain includes the ones before it. That bounds the memory: past 100,000 actors, the last token that was dropped stands for all the forgotten ones.
+
+| design not built | why not |
 | --- | --- |
-| remember each actor's last token, and send the event again under it after a change of side | one more request for each such actor and batch. The batcher never learns that a loss was reported, so that user would get 409 after every write |
-| remember a token for each actor and side, and have gateways merge a pair of tokens | a new token format, which 0.4.0 refuses, memory for every actor, and probes to learn when to forget |
+| send the event again under the actor's last token | one more request for each such actor and batch, which may reach either side |
+| report a loss in one token only | a user who wrote twice before reading would never be told |
 
-`Session.save` keeps the promise across a failover.
+It costs up to about 25 MB of the app's heap for each chain. Gateways of 0.5.0 refuse a joined token, so the cluster is upgraded before the client.
 
 ## Test
 
-`faults/batcher_token_forgets_the_users_earlier_write.py` shows it.
+The client's `BatcherTokensTest` and the gateway's `JoinedSessionsTest` fail on 7803ca8. `faults/batcher_token_forgets_the_users_earlier_write.py` and `faults/batcher_tokens_stay_spoiled.py` pass.

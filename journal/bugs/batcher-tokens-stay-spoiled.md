@@ -14,7 +14,7 @@ The batcher kept one session, and only a read clears a loss.
 
 ## Fix
 
-Each batch has a new session. An `Error` in a batch now also fails its futures, where it ended the batcher's thread.
+Each batch got a new session, which was [too little](batcher-token-forgets-the-users-earlier-write.md). An `Error` in a batch now also fails its futures, where it ended the batcher's thread.
 
 ## Test
 

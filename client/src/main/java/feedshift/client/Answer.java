@@ -31,6 +31,22 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
     return as(type);
   }
 
+  /** The outcome of a write, or its refusal thrown. Positions count from {@code first}. */
+  Receipt receipt(int first) {
+    if (status != 200 && status != 409) {
+      RefusedException refusal = refusal();
+      throw refusal.position() < 0 ? refusal : refusal.at(first + refusal.position());
+    }
+    JsonNode counts = as(JsonNode.class);
+    if (!counts.has("saved")) {
+      throw new FeedshiftException("the answer to a write is not Feedshift's", null);
+    }
+    return new Receipt(
+        counts.path("saved").asInt(),
+        counts.path("duplicates").asInt(),
+        counts.path("conflicts").valueStream().map(position -> first + position.asInt()).toList());
+  }
+
   RefusedException refusal() {
     JsonNode problem = problem();
     return new RefusedException(

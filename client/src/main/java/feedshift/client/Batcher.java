@@ -2,9 +2,9 @@ package feedshift.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Gathers events from many threads into few requests, in the order they were added. One request is
@@ -13,17 +13,19 @@ import java.util.function.Supplier;
 public final class Batcher implements AutoCloseable {
   private record Pending(Event event, CompletableFuture<String> outcome) {}
 
-  private final Supplier<Session> newSession;
+  private final Transport transport;
+  private final Chains chains;
   private final Thread sender = new Thread(this::run, "feedshift-batcher");
   private final List<Pending> queue = new ArrayList<>();
   private boolean closed;
 
-  private Batcher(Supplier<Session> newSession) {
-    this.newSession = newSession;
+  private Batcher(Transport transport) {
+    this.transport = transport;
+    chains = new Chains(transport::wasRefused);
   }
 
-  static Batcher start(Supplier<Session> newSession) {
-    Batcher batcher = new Batcher(newSession);
+  static Batcher start(Transport transport) {
+    Batcher batcher = new Batcher(transport);
     batcher.sender.setDaemon(true);
     batcher.sender.start();
     return batcher;
@@ -31,8 +33,9 @@ public final class Batcher implements AutoCloseable {
 
   /**
    * Queues an event, waiting while 10,000 are queued. Once it is durable, the future gives a
-   * session token that includes it. An invalid or conflicting event fails only its own future.
-   * Callbacks run on the batcher's thread, so they must not block. They may add events.
+   * session token that includes it, and its actor's earlier events from this batcher. An invalid or
+   * conflicting event fails only its own future. Callbacks run on the batcher's thread, so they
+   * must not block. They may add events.
    */
   public synchronized CompletableFuture<String> add(Event event) throws InterruptedException {
     // Only the sender makes room, so its own callbacks cannot wait for any.
@@ -97,13 +100,15 @@ public final class Batcher implements AutoCloseable {
 
   /** Removes from the batch whatever gets its outcome. */
   private void send(List<Pending> batch) {
-    // A session that went on from earlier batches would hand their fate to this one's users.
-    Session session = newSession.get();
     try {
-      for (int position : session.save(events(batch)).conflicts()) {
+      byte[] lines = Session.lines(events(batch));
+      Answer answer = transport.send(Session.EVENTS_PATH, lines, Chains.HEADER, chains.heads());
+      for (int position : answer.receipt(0).conflicts()) {
         batch.get(position).outcome().completeExceptionally(Session.conflict());
       }
-      batch.forEach(pending -> pending.outcome().complete(session.token()));
+      List<Long> actors = events(batch).stream().map(Event::actor).toList();
+      Map<Long, String> tokens = chains.saved(answer, actors, System.nanoTime());
+      batch.forEach(pending -> pending.outcome().complete(tokens.get(pending.event().actor())));
     } catch (RuntimeException | Error e) {
       // If this thread ended, every later future would wait for ever.
       if (e instanceof RefusedException refusal && refusal.position() >= 0) {

@@ -8,9 +8,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Something that a user did, as in {@code Event.of(actor, id, time).like(post)}. Immutable. */
 public final class Event {
+  private final long actor;
   private final byte[] json;
 
   private Event(ObjectNode fields) {
+    actor = fields.path("actor").asLong();
     json = Answer.JSON.writeValueAsBytes(fields);
   }
 
@@ -20,6 +22,10 @@ public final class Event {
    */
   public static Draft of(long actor, long id, Instant time) {
     return new Draft(actor, id, time);
+  }
+
+  long actor() {
+    return actor;
   }
 
   byte[] json() {

@@ -35,7 +35,7 @@ public final class Feedshift {
 
   /** Starts a batcher, which has a thread of its own until it is closed. */
   public Batcher batcher() {
-    return Batcher.start(this::session);
+    return Batcher.start(transport);
   }
 
   /** The settings of a client. */

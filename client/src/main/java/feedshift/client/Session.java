@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
@@ -16,6 +15,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Session {
   static final int MAX_EVENTS = 10_000;
+  static final String EVENTS_PATH = "/v1/events";
 
   private static final int MAX_BYTES = 8 << 20;
   private static final int PAGE_SIZE = 50;
@@ -68,20 +68,10 @@ public final class Session {
     List<Integer> conflicts = new ArrayList<>();
     for (int first = 0, end; first < events.size(); first = end) {
       end = first + fitting(events.subList(first, events.size()));
-      Answer answer = send("/v1/events", lines(events.subList(first, end)));
-      if (answer.status() != 200 && answer.status() != 409) {
-        RefusedException refusal = answer.refusal();
-        throw refusal.position() < 0 ? refusal : refusal.at(first + refusal.position());
-      }
-      JsonNode counts = answer.as(JsonNode.class);
-      if (!counts.has("saved")) {
-        throw new FeedshiftException("the answer to a write is not Feedshift's", null);
-      }
-      saved += counts.path("saved").asInt();
-      duplicates += counts.path("duplicates").asInt();
-      for (JsonNode position : counts.path("conflicts")) {
-        conflicts.add(first + position.asInt());
-      }
+      Receipt receipt = send(EVENTS_PATH, lines(events.subList(first, end))).receipt(first);
+      saved += receipt.saved();
+      duplicates += receipt.duplicates();
+      conflicts.addAll(receipt.conflicts());
     }
     return new Receipt(saved, duplicates, List.copyOf(conflicts));
   }
@@ -162,7 +152,7 @@ public final class Session {
     return answer;
   }
 
-  private static byte[] lines(List<Event> events) {
+  static byte[] lines(List<Event> events) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     for (Event event : events) {
       body.writeBytes(event.json());

@@ -31,6 +31,7 @@ final class Transport {
   private final String token;
   private final Duration attemptTimeout;
   private final Duration retryFor;
+  private final RefusedTokens refused = new RefusedTokens();
 
   Transport(
       HttpClient http,
@@ -45,14 +46,28 @@ final class Transport {
     this.retryFor = retryFor;
   }
 
+  /** Whether a read with this session token has lately been told of a loss. */
+  boolean wasRefused(String session) {
+    return refused.contains(session);
+  }
+
   /** A GET, or a POST if there are lines of events. */
   Answer send(String path, byte @Nullable [] lines, String session) {
+    Answer answer = send(path, lines, SESSION_HEADER, session);
+    if (lines == null && answer.status() == 409) {
+      refused.add(session);
+    }
+    return answer;
+  }
+
+  /** The same with another header in the session's place. An empty one is left out. */
+  Answer send(String path, byte @Nullable [] lines, String header, String value) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .header("Authorization", "Bearer " + token);
-    if (!session.isEmpty()) {
-      request.header(SESSION_HEADER, session);
+    if (!value.isEmpty()) {
+      request.header(header, value);
     }
     if (lines != null) {
       request

@@ -19,10 +19,11 @@ final class ScriptedGateway implements AutoCloseable {
   static final int HANG_UP = -1;
   static final int STALL = -2;
 
-  record Seen(String body, String session, String path) {}
+  record Seen(String body, String session, String path, String chains) {}
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
   volatile String behind = "";
+  volatile String chainFates = "continued";
 
   /** If it is set, refusals are those of a ready gateway, and name this field. */
   volatile @Nullable String refusedField;
@@ -49,7 +50,8 @@ final class ScriptedGateway implements AutoCloseable {
         new Seen(
             body,
             exchange.getRequestHeaders().getFirst("Feedshift-Session"),
-            exchange.getRequestURI().getPath()));
+            exchange.getRequestURI().getPath(),
+            exchange.getRequestHeaders().getFirst("Feedshift-Chains")));
     int status = statuses.isEmpty() ? 200 : statuses.remove();
     if (status == STALL) {
       exchange.sendResponseHeaders(200, 100);
@@ -64,6 +66,7 @@ final class ScriptedGateway implements AutoCloseable {
       if (!isProxy) {
         exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
       }
+      exchange.getResponseHeaders().add("Feedshift-Chains", chainFates);
       if (refusedField != null) {
         exchange.getResponseHeaders().add("Feedshift-Ready", "true");
       }

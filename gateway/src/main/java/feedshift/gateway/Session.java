@@ -6,6 +6,7 @@ import feedshift.core.DcState;
 import feedshift.core.DcState.Refill;
 import feedshift.core.Layout;
 import feedshift.runtime.DamagedData;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Positions mean something only in one history. So a session names its cluster, and since a
  * refill uses a lost data center's last positions again, it counts the refills that it has been
  * checked against.
+ *
+ * <p>A token may join several with dots. They become one once all are checked against one history.
  */
 final class Session {
   static final String HEADER = "Feedshift-Session";
@@ -29,6 +32,7 @@ final class Session {
   private static final int UNKNOWN = -1;
 
   private static final long NO_ISSUER = 0;
+  private static final int MOST_JOINED = 16;
 
   /** What the next read has to report. The token stores ordinals. */
   private enum Loss {
@@ -59,13 +63,21 @@ final class Session {
   /** A cursor's session, until it has been added to this one. */
   private @Nullable Session ofCursor;
 
+  /** The sessions that came joined to this one, until they have been added to it. */
+  private final List<Session> joined = new ArrayList<>(0);
+
   Session(Layout layout) {
     this.layout = layout;
     required = new long[layout.streams()];
   }
 
   static Session decode(Layout layout, String token) {
-    return decode(layout, HEADER, token);
+    String[] parts = token.split("\\.", MOST_JOINED);
+    Session session = decode(layout, HEADER, parts[0]);
+    for (int i = 1; i < parts.length; i++) {
+      session.joined.add(decode(layout, HEADER, parts[i]));
+    }
+    return session;
   }
 
   private static Session decode(Layout layout, String field, String token) {
@@ -107,6 +119,15 @@ final class Session {
   }
 
   String encode() {
+    takeJoined();
+    String token = encodeAlone();
+    for (Session other : joined) {
+      token += "." + other.encodeAlone();
+    }
+    return token;
+  }
+
+  private String encodeAlone() {
     dropWhatWasLost();
     return TokenFormat.SESSION.seal(out -> {
       out.putSignedVarLong((issuer << Integer.SIZE) | refills);
@@ -123,6 +144,27 @@ final class Session {
   /** Has the session checked against what the gateway hears of its history, from now on. */
   void follow(@Nullable GatewayNode node) {
     this.node = node;
+    joined.forEach(other -> other.follow(node));
+  }
+
+  /** Adds all that another session holds, as soon as both are known to be of one history. */
+  void join(Session other) {
+    joined.add(other);
+    joined.addAll(other.joined);
+    other.joined.clear();
+    takeJoined();
+  }
+
+  /** Call before {@link #follow}, which makes this side the issuer. */
+  boolean wasIssuedIn(Dc dc) {
+    return issuer == NO_ISSUER
+        ? joined.stream().anyMatch(other -> other.wasIssuedIn(dc))
+        : HOMES[(int) (issuer & 1)] == dc;
+  }
+
+  boolean hasLostAnything() {
+    dropWhatWasLost();
+    return loss != Loss.NONE || joined.stream().anyMatch(Session::hasLostAnything);
   }
 
   /**
@@ -259,16 +301,24 @@ final class Session {
     ofCursor.follow(node);
   }
 
-  /** Returns false while the two are not known to be of one history. */
+  /** Returns whether none is left. */
+  private boolean takeJoined() {
+    joined.removeIf(this::take);
+    return joined.isEmpty();
+  }
+
   private boolean takeCursorsSession() {
-    Session other = ofCursor;
-    if (other == null) {
-      return true;
+    if (ofCursor != null && take(ofCursor)) {
+      ofCursor = null;
     }
-    if (!other.isChecked() || (other.refills != refills && !other.isEmpty())) {
+    return ofCursor == null;
+  }
+
+  /** Returns false while the two are not known to be of one history. */
+  private boolean take(Session other) {
+    if (!isChecked() || !other.isChecked() || (other.refills != refills && !other.isEmpty())) {
       return false;
     }
-    ofCursor = null;
     if (loss == Loss.NONE || other.hasLoss()) {
       loss = other.loss;
     }
@@ -304,7 +354,7 @@ final class Session {
    * enough.
    */
   boolean isMetBy(Cut cut, Dc here, long viewer) {
-    if (!isChecked() || !takeCursorsSession() || loss != Loss.NONE) {
+    if (!isChecked() || !takeJoined() || !takeCursorsSession() || loss != Loss.NONE) {
       return false;
     }
     for (int stream = 0; stream < required.length; stream++) {

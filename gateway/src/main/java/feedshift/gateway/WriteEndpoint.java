@@ -103,8 +103,13 @@ final class WriteEndpoint {
 
   private void answer(Exchange exchange, Receipt receipt, int checksLeft) {
     if (!exchange.session().awaitsRefill()) {
+      Response response = receipt.toResponse();
+      String heads = exchange.request().header("feedshift-chains");
+      if (heads != null) {
+        response.with(Chains.HEADER, Chains.continueIn(exchange.session(), heads, node));
+      }
       receipt.recordIn(exchange.session(), node.layout(), node.dc());
-      exchange.send(receipt.toResponse());
+      exchange.send(response);
     } else if (checksLeft > 0) {
       loop.schedule(REFILL_CHECK, () -> answer(exchange, receipt, checksLeft - 1));
     } else {

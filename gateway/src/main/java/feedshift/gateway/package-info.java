@@ -21,7 +21,7 @@
  *       and {@link SampleBatcher}s. A gateway picks its {@link Hubs} in {@link CutSource}, {@link
  *       AppendLink} and {@link LogSampler}.
  *   <li>Clients' tokens: {@link Cursor} and {@link Session}, each in a {@link TokenFormat}. {@link
- *       Paging} makes the cursors, and says what a refresh shows.
+ *       Paging} makes the cursors, and says what a refresh shows. {@link Chains} serves batchers.
  *   <li>Operators: {@link MigrationEndpoint} over the {@link StatusBoard}, {@link NodesEndpoint},
  *       {@link Export}, {@link AdminRelay}, and the dashboard's {@link WebFile}s.
  * </ul>

@@ -1,0 +1,85 @@
+package feedshift.client;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Gives each of a batcher's actors a token that includes all their earlier writes. It depends on
+ * the other data center only if that actor has written there, so a partition or a loss leaves the
+ * other users alone.
+ */
+final class Chains {
+  static final String HEADER = "Feedshift-Chains";
+
+  private static final int MOST_LOST = 4;
+
+  private final List<Chain> chains = new ArrayList<>();
+  private final Predicate<String> wasRefused;
+
+  /** {@code wasRefused} tells whether a read with a token has reported its loss. */
+  Chains(Predicate<String> wasRefused) {
+    this.wasRefused = wasRefused;
+  }
+
+  /** The header for the next write. */
+  String heads() {
+    return open().stream().map(Chain::head).collect(Collectors.joining(","));
+  }
+
+  /**
+   * Takes the answer to a write that was sent with {@link #heads}, and gives the actors' tokens.
+   */
+  Map<Long, String> saved(Answer answer, Collection<Long> actors, long nanos) {
+    String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
+    Chain continued = follow(answer.headers().firstValue(HEADER).orElse("continued"));
+    Map<Long, String> tokens = new HashMap<>();
+    for (long actor : actors) {
+      tokens.computeIfAbsent(actor, key -> joined(token, key, continued, nanos));
+      continued.add(actor, token);
+    }
+    return tokens;
+  }
+
+  private Chain follow(String header) {
+    List<Chain> sent = open();
+    String[] fates = header.split(",", -1);
+    Chain continued = null;
+    for (int i = 0; i < Math.min(sent.size(), fates.length); i++) {
+      if (fates[i].equals("continued")) {
+        continued = sent.get(i);
+      } else if (fates[i].equals("lost")) {
+        sent.get(i).markLost();
+      }
+    }
+    List<Chain> lost = chains.stream().filter(Chain::isLost).toList();
+    chains.removeAll(lost.subList(0, Math.max(0, lost.size() - MOST_LOST)));
+    if (continued == null) {
+      continued = new Chain();
+      chains.add(continued);
+    }
+    return continued;
+  }
+
+  private String joined(String token, long actor, Chain continued, long nanos) {
+    Map<Chain, String> earlier = new LinkedHashMap<>();
+    for (Chain chain : chains) {
+      String last = chain.equals(continued) ? null : chain.tokenOf(actor, wasRefused, nanos);
+      if (last != null) {
+        earlier.put(chain, last);
+      }
+    }
+    String joined = earlier.isEmpty() ? token : token + "." + String.join(".", earlier.values());
+    earlier.keySet().forEach(chain -> chain.handedOut(actor, joined, nanos));
+    return joined;
+  }
+
+  private List<Chain> open() {
+    return chains.stream().filter(chain -> !chain.isLost()).toList();
+  }
+}

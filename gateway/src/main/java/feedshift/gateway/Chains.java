@@ -1,0 +1,45 @@
+package feedshift.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves a writer that saves for many users. One session would tie every user to both data centers,
+ * so it keeps a chain of tokens for each, and sends the heads of all. A write continues the chain
+ * of the side that takes it.
+ */
+final class Chains {
+  static final String HEADER = "Feedshift-Chains";
+
+  private static final int MOST = 8;
+
+  private Chains() {}
+
+  /** Adds this side's chain to the session, and returns what became of each. */
+  static String continueIn(Session session, String heads, GatewayNode node) {
+    List<String> fates = new ArrayList<>();
+    for (String head : heads.split(",", MOST)) {
+      fates.add(fate(session, head.strip(), !fates.contains("continued"), node));
+    }
+    return String.join(",", fates);
+  }
+
+  private static String fate(Session session, String head, boolean mayContinue, GatewayNode node) {
+    Session chain;
+    try {
+      chain = Session.decode(node.layout(), head);
+    } catch (Problem _) {
+      return "lost";
+    }
+    boolean isOwn = !chain.wasIssuedIn(node.dc().other());
+    chain.follow(node);
+    if (chain.hasLostAnything()) {
+      return "lost";
+    }
+    if (!isOwn || !mayContinue) {
+      return "open";
+    }
+    session.join(chain);
+    return "continued";
+  }
+}

@@ -20,10 +20,15 @@ public final class ClosedLog implements AutoCloseable {
   /**
    * What lies at an index. There is neither entry nor flaw if it only opens a term, or at the end.
    *
+   * @param term that of the entry, or 0
    * @param flaw why the entries up to {@code next} cannot be read
    * @param next the index at which to go on, or {@link #END}
    */
-  public record Found(byte @Nullable [] entry, @Nullable String flaw, long next) {}
+  public record Found(byte @Nullable [] entry, int term, @Nullable String flaw, long next) {
+    Found(@Nullable String flaw, long next) {
+      this(null, 0, flaw, next);
+    }
+  }
 
   private final Disk folder;
   private final long reached;
@@ -85,9 +90,7 @@ public final class ClosedLog implements AutoCloseable {
       throw wrongThread;
     } catch (UncheckedIOException | DamagedData e) {
       return new Found(
-          null,
-          "the file with entry %d cannot be read: %s".formatted(index, e.getMessage()),
-          following);
+          "the file with entry %d cannot be read: %s".formatted(index, e.getMessage()), following);
     }
   }
 
@@ -101,11 +104,11 @@ public final class ClosedLog implements AutoCloseable {
                 || ArchiveCatalog.hasRows(folder)
                 || Ballot.mayHaveTermIn(folder)
             : index == localSegments.last() || segmentAt(localSegments.last()).savedIndex() != null;
-    return hadMore || index <= reached ? gone(index, END) : new Found(null, null, END);
+    return hadMore || index <= reached ? gone(index, END) : new Found(null, END);
   }
 
   private static Found gone(long index, long next) {
-    return new Found(null, "the file with entry " + index + " is gone or emptied", next);
+    return new Found("the file with entry " + index + " is gone or emptied", next);
   }
 
   private @Nullable SalvagedSegment openAt(long index, long following) {

@@ -8,6 +8,7 @@ final class Delivery {
   private final ReplicatedLog.Listener listener;
   private volatile long delivered;
   private long announced;
+  private int committedTerm;
 
   Delivery(SegmentLog log, ReplicatedLog.Listener listener, long delivered) {
     this.log = log;
@@ -18,6 +19,10 @@ final class Delivery {
   /** It can be ahead of the log, if the listener's own files are newer. */
   long delivered() {
     return delivered;
+  }
+
+  int committedTerm() {
+    return committedTerm;
   }
 
   void appended(Entry entry) {
@@ -46,6 +51,7 @@ final class Delivery {
           "entry " + entry.index() + " cannot be delivered after " + delivered);
     }
     log.commitThrough(entry.index());
+    committedTerm = entry.term();
     if (!entry.internal()) {
       listener.committed(entry.index(), entry.bytes());
     }

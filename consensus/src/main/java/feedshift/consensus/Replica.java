@@ -140,6 +140,11 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   }
 
   @Override
+  public int committedTerm() {
+    return state.delivery().committedTerm();
+  }
+
+  @Override
   public void read(long fromIndex, Visitor visitor) {
     log.read(
         Math.max(1, fromIndex),

@@ -109,6 +109,9 @@ public interface ReplicatedLog {
   /** The highest index that is known to be committed and has been delivered. Safe on any thread. */
   long committedIndex();
 
+  /** The term of the last entry that was or is being delivered, or 0 if none since the start. */
+  int committedTerm();
+
   /**
    * Reads committed entries from disk, from an index on, until the visitor stops or they end. Safe
    * on any thread. On a damaged entry it throws {@link DamagedData} and starts a repair from a

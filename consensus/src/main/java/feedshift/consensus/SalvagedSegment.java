@@ -55,18 +55,17 @@ final class SalvagedSegment implements Records {
         Entry entry = cursor.toEntry();
         cursor.nextRecord();
         cursorIndex = wanted + 1;
-        return new Found(entry.internal() ? null : entry.bytes(), null, cursorIndex);
+        return new Found(entry.internal() ? null : entry.bytes(), entry.term(), null, cursorIndex);
       }
     }
     // A damaged last entry looks like one that a crash has cut short, which was never acknowledged.
     return hasPassedBadBytes || following != ClosedLog.END
         ? flaw("%s is damaged or cut short from entry %d on".formatted(name(), wanted), following)
-        : new Found(null, null, ClosedLog.END);
+        : new Found(null, ClosedLog.END);
   }
 
   private Found flaw(String what, long next) {
-    return new Found(
-        null, segment instanceof Segment local ? what + local.readError() : what, next);
+    return new Found(segment instanceof Segment local ? what + local.readError() : what, next);
   }
 
   @Override

@@ -13,19 +13,23 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * After a refill, saves again the events that only this replica's {@link OldLog}s hold. They go to
  * the leader as a restore does, which ignores repeats. So all three replicas can do it, and one
  * that crashes just starts over. The partition is <em>whole</em> once all three are done, since any
- * one of their disks may be the only one left.
+ * one of their disks may be the only one left. Entries that the old group went on without follow
+ * after that, as {@link CutOffEvents}.
  */
 final class CarryOver {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -37,6 +41,7 @@ final class CarryOver {
   private final RecentEntries recent;
   private final LogReader reader;
   private final Retention retention;
+  private final CutOffEvents cutOff;
   private final int[] replicas;
   private final LeaderFinder leader;
   private final List<OldLog> pending = new CopyOnWriteArrayList<>();
@@ -47,12 +52,18 @@ final class CarryOver {
   private long lineage;
 
   CarryOver(
-      Partition partition, Loop loop, RecentEntries recent, LogReader reader, Retention retention) {
+      Partition partition,
+      Loop loop,
+      RecentEntries recent,
+      LogReader reader,
+      Retention retention,
+      CutOffEvents cutOff) {
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
     this.reader = reader;
     this.retention = retention;
+    this.cutOff = cutOff;
     replicas = partition.layout().logReplicas(partition.home(), partition.number());
     leader = new LeaderFinder(replicas);
     for (String name : OldLogFolders.pending(partition.host().disk(), this::answersFor)) {
@@ -94,13 +105,43 @@ final class CarryOver {
     return pending.stream().map(OldLog::state).toList();
   }
 
+  /** Those of this replica's old logs. Safe on any thread. */
+  CompletableFuture<ServedMark.Marks> marks() {
+    return CompletableFuture.supplyAsync(this::readMarks, partition.host().workers());
+  }
+
+  private synchronized ServedMark.Marks readMarks() {
+    Disk disk = partition.host().disk();
+    return new ServedMark.Marks(
+        OldLogFolders.allOf(disk, partition.number()).stream()
+            .map(name -> ServedMark.readIn(disk.folder(name)))
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  /** It renames the folder, which a read of its mark would then create again. */
+  private synchronized void finish(OldLog old) {
+    old.finish();
+  }
+
   /** Call on the loop, whenever the data center serves. */
-  void startOnce(long current) {
+  void startOnce(long current, List<DcState.Refill> refills) {
     if (lineage != 0) {
       return;
     }
     lineage = current;
-    pending.forEach(this::carry);
+    gatherMarks(
+        pending.stream().anyMatch(OldLog::hasMark) ? replicas.length : 0,
+        List.of(),
+        marks -> {
+          var succession =
+              new Succession(
+                  partition,
+                  marks,
+                  refills,
+                  position -> reader.checksumAt(partition.home(), position));
+          pending.forEach(old -> carry(old, succession));
+        });
     arePeersDone = folder().list().contains(markerName());
     if (DcState.isOfRefill(lineage)) {
       Arrays.stream(replicas)
@@ -108,6 +149,24 @@ final class CarryOver {
           .forEach(awaitedPeers::add);
       awaitedPeers.forEach(this::awaitPeer);
     }
+  }
+
+  /** Asks so many of the replicas, one after the other. */
+  private void gatherMarks(
+      int left, List<ServedMark.Mark> known, Consumer<List<ServedMark.Mark>> then) {
+    if (left == 0) {
+      then.accept(known);
+      return;
+    }
+    loop.call(
+        replicas[left - 1],
+        ServedMark.OF_OLD_LOGS,
+        new ServedMark.Query(partition.number()),
+        TIMEOUT,
+        theirs ->
+            gatherMarks(
+                left - 1, Stream.concat(known.stream(), theirs.marks().stream()).toList(), then),
+        _ -> loop.schedule(RETRY, () -> gatherMarks(left, known, then)));
   }
 
   /** A peer that is whole speaks for the third too, which may be down. */
@@ -156,20 +215,24 @@ final class CarryOver {
             && point.checksum(stream) == reader.checksumAt(stream, position));
   }
 
-  private void carry(OldLog old) {
+  private void carry(OldLog old, Succession succession) {
+    Runnable again = () -> carry(old, succession);
     onDisk(
         old,
-        () -> old.read(lineage, retention),
-        batch -> send(batch.events(), conflicts -> noteSaved(old, batch, conflicts)));
+        again,
+        () -> old.read(lineage, retention, succession),
+        batch -> send(batch.events(), conflicts -> noteSaved(old, again, batch, conflicts)));
   }
 
-  private void noteSaved(OldLog old, OldLog.Batch batch, long conflicts) {
+  private void noteSaved(OldLog old, Runnable again, OldLog.Batch batch, long conflicts) {
     onDisk(
         old,
+        again,
         () -> {
+          cutOff.keep(batch.superseded(), lineage);
           old.saved(batch, conflicts);
           if (batch.next() == ClosedLog.END) {
-            old.finish();
+            finish(old);
           }
           return batch.next() == ClosedLog.END;
         },
@@ -177,7 +240,7 @@ final class CarryOver {
           if (isFinished) {
             pending.remove(old);
           } else {
-            carry(old);
+            again.run();
           }
         });
   }
@@ -208,7 +271,7 @@ final class CarryOver {
 
   /** Works on other threads, and goes on with the result on the loop, or tries the log again. */
   @SuppressWarnings("FutureReturnValueIgnored") // the callback takes every outcome
-  private <T> void onDisk(OldLog old, Supplier<T> work, Consumer<T> then) {
+  private <T> void onDisk(OldLog old, Runnable again, Supplier<T> work, Consumer<T> then) {
     partition
         .read(partition.host().workers(), work)
         .whenComplete((result, failure) ->
@@ -223,7 +286,7 @@ final class CarryOver {
               if (cause != null && !(cause instanceof Refused)) {
                 old.stuck(cause);
               }
-              loop.schedule(READ_RETRY, () -> carry(old));
+              loop.schedule(READ_RETRY, again);
             }));
   }
 }

@@ -96,6 +96,8 @@ public final class LogRole {
                         .flatMap(replica -> replica.carryOver().follow(orders).stream())
                         .toList())));
     host.serve(
+        ServedMark.OF_OLD_LOGS, (from, query) -> replica(query.partition()).carryOver().marks());
+    host.serve(
         DcApi.HOLDS_STRAY_LOG,
         (from, query) ->
             CompletableFuture.completedFuture(

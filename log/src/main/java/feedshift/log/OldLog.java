@@ -9,6 +9,7 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,8 +22,20 @@ import org.slf4j.LoggerFactory;
 final class OldLog {
   private static final Logger LOG = LoggerFactory.getLogger(OldLog.class);
 
-  /** Sized events, and the entry that follows them, or {@link ClosedLog#END}. */
-  record Batch(byte[] events, long next) {}
+  /**
+   * A stretch of the log.
+   *
+   * @param events sized events
+   * @param superseded home entries that follow those, and that the group went on without
+   * @param next the entry after all that, or {@link ClosedLog#END}
+   */
+  record Batch(byte[] events, List<byte[]> superseded, long next) {
+    static final Batch NONE = new Batch(new byte[0], List.of(), ClosedLog.END);
+
+    boolean isEmpty() {
+      return events.length == 0 && superseded.isEmpty();
+    }
+  }
 
   /** The log may hold events that cannot be taken. */
   static final class Obstacle extends RuntimeException {
@@ -40,6 +53,12 @@ final class OldLog {
   /** Whether today's log is proven to have all events up to a point. */
   private final Predicate<LogPoint> isHeld;
 
+  /** Without one, any entry may have been acknowledged. */
+  private final ServedMark.@Nullable Mark mark;
+
+  /** The first entry in whose place the other data center has other events. */
+  private long replacedFrom = ClosedLog.END;
+
   private @Nullable ClosedLog log;
   private boolean hasSearched;
   private long next = 1;
@@ -52,7 +71,12 @@ final class OldLog {
     this.partition = partition;
     this.name = name;
     this.isHeld = isHeld;
+    mark = ServedMark.readIn(partition.host().disk().folder(name));
     state = new LogApi.OldLog(name, "", false);
+  }
+
+  boolean hasMark() {
+    return mark != null;
   }
 
   /** Safe on any thread. */
@@ -71,7 +95,7 @@ final class OldLog {
   }
 
   /** The next events, or none at the end. Throws if it cannot go on. */
-  Batch read(long lineage, Retention retention) {
+  Batch read(long lineage, Retention retention, Succession succession) {
     try {
       if (log == null) {
         log =
@@ -82,13 +106,13 @@ final class OldLog {
       }
       if (!hasSearched) {
         if (isBlankAndForeign(log, lineage)) {
-          return new Batch(new byte[0], ClosedLog.END);
+          return Batch.NONE;
         }
         next = Math.max(next, firstUnsaved(log));
         hasSearched = true;
       }
-      Batch batch = batchFrom(log);
-      String doubt = batch.events().length == 0 || isTrusted ? null : doubtAboutOrigin(lineage);
+      Batch batch = batchFrom(log, succession);
+      String doubt = batch.isEmpty() || isTrusted ? null : doubtAboutOrigin(lineage);
       if (doubt == null) {
         return batch;
       }
@@ -96,7 +120,7 @@ final class OldLog {
     } catch (UncheckedIOException e) {
       passOver(new Obstacle("it cannot be read: " + e.getMessage(), false));
     }
-    return new Batch(new byte[0], ClosedLog.END);
+    return Batch.NONE;
   }
 
   /** Call when a batch is in today's log, but for some conflicts. */
@@ -206,25 +230,46 @@ final class OldLog {
   }
 
   /** It takes the mirrored stream too, since the other data center may have lost part of that. */
-  private Batch batchFrom(ClosedLog old) {
+  private Batch batchFrom(ClosedLog old, Succession succession) {
     ByteWriter events = new ByteWriter();
     long index = next;
     while (index != ClosedLog.END) {
       ClosedLog.Found found = old.read(index);
       int before = events.size();
       String flaw = found.flaw();
-      if (found.entry() != null && !addEvents(new LogEntry(index, found.entry()), events)) {
-        flaw = "it has events of another partition than " + partition.number();
+      if (found.entry() != null) {
+        LogEntry entry = new LogEntry(index, found.entry());
+        if (!addEvents(entry, events)) {
+          flaw = "it has events of another partition than " + partition.number();
+        } else if (isSuperseded(entry, found.term(), succession)) {
+          return new Batch(
+              Arrays.copyOf(events.array(), before), List.of(found.entry()), found.next());
+        }
       }
       if (before > 0 && (flaw != null || events.size() > MirrorApi.MIN_BYTES)) {
-        return new Batch(Arrays.copyOf(events.array(), before), index);
+        return new Batch(Arrays.copyOf(events.array(), before), List.of(), index);
       }
       if (flaw != null) {
         passOver(new Obstacle(flaw, false));
       }
       index = found.next();
     }
-    return new Batch(events.toArray(), index);
+    return new Batch(events.toArray(), List.of(), index);
+  }
+
+  /**
+   * Entries up to the mark never are. They were acknowledged, and if the group went on without
+   * them, it did so on old disks.
+   */
+  private boolean isSuperseded(LogEntry entry, int term, Succession succession) {
+    long index = entry.after().index();
+    if (mark == null || index <= mark.index() || entry.stream() != partition.home()) {
+      return false;
+    }
+    if (index < replacedFrom && succession.hasReplaced(mark, entry)) {
+      replacedFrom = index;
+    }
+    return index >= replacedFrom || succession.hasServedAfter(mark, term);
   }
 
   /** Whether all of the entry's events are of this partition. Others are left out. */

@@ -15,7 +15,9 @@ public final class OldLogFolders {
   private static final String NAME = "before-refill-\\w+-log-(\\d{1,9})";
   private static final String REACHED = "reached-";
   private static final Pattern PENDING = Pattern.compile(NAME);
-  private static final Pattern DONE = Pattern.compile("(" + NAME + ")\\.(carried-over|given-up)");
+  private static final String ENDING = "\\.(carried-over|given-up)";
+  private static final Pattern DONE = Pattern.compile("(" + NAME + ")" + ENDING);
+  private static final Pattern ANY = Pattern.compile(NAME + "(" + ENDING + ")?");
 
   private OldLogFolders() {}
 
@@ -62,6 +64,15 @@ public final class OldLogFolders {
     return disk.list().stream()
         .map(PENDING::matcher)
         .filter(name -> name.matches() && partitions.test(Integer.parseInt(name.group(1))))
+        .map(Matcher::group)
+        .toList();
+  }
+
+  /** The folders of a partition, whether their events are saved again or not. */
+  static List<String> allOf(Disk disk, int partition) {
+    return disk.list().stream()
+        .map(ANY::matcher)
+        .filter(name -> name.matches() && Integer.parseInt(name.group(1)) == partition)
         .map(Matcher::group)
         .toList();
   }

@@ -8,6 +8,7 @@ import feedshift.core.LogApi;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,8 +68,12 @@ final class Provenance {
 
   /** How many refills control has told of. */
   int refills() {
+    return refillList().size();
+  }
+
+  List<DcState.Refill> refillList() {
     DcState state = watch.state();
-    return state == null ? 0 : state.refills().size();
+    return state == null ? List.of() : state.refills();
   }
 
   /** The other data center's lineage, or 0 until control has said. */

@@ -45,6 +45,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final Retention retention;
   private final CarryOver carryOver;
   private final CutOffEvents cutOff;
+  private final ServedMark served;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -99,8 +100,9 @@ final class Replica implements ReplicatedLog.Listener {
     diskBudget = new DiskBudget(partition, loop, indexKeeper, directory);
     OldLogFolders.noteReached(folder, Math.max(recent.committed().index(), directory.savedIndex()));
     retention = diskBudget.start();
-    carryOver = new CarryOver(partition, loop, recent, reader, retention);
     cutOff = new CutOffEvents(partition, loop);
+    carryOver = new CarryOver(partition, loop, recent, reader, retention, cutOff);
+    served = new ServedMark(host, folder);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
@@ -306,6 +308,7 @@ final class Replica implements ReplicatedLog.Listener {
     ownWrites.committed(index);
     Leadership current = leadership;
     if (current != null && current.isNext(bytes)) {
+      markServed(index);
       current.committed(entry);
       if (isSeal) {
         current.mirror().sealed(entry.after());
@@ -315,7 +318,20 @@ final class Replica implements ReplicatedLog.Listener {
     } else if (current != null || copyBack != null) {
       leading(false);
     }
+    markIfServing(index);
     waiters.wake();
+  }
+
+  /** A group on old disks commits entries too, until control or the other side has objected. */
+  private void markIfServing(long index) {
+    if (provenance.mayReport() && witnesses.confirm(recent.committed())) {
+      markServed(index);
+    }
+  }
+
+  private void markServed(long index) {
+    served.raise(
+        new ServedMark.Mark(log().lineage(), provenance.refills(), log().committedTerm(), index));
   }
 
   @Override
@@ -367,8 +383,10 @@ final class Replica implements ReplicatedLog.Listener {
     }
     reportFitness();
     provenance.tick(isLeading(), isFilled, isWhole());
+    markIfServing(log().committedIndex());
+    served.syncIfDue();
     if (provenance.isServing()) {
-      carryOver.startOnce(provenance.lineage());
+      carryOver.startOnce(provenance.lineage(), provenance.refillList());
       cutOff.sendNext(provenance.lineage());
     }
     if (isLeading() && !isFilled && provenance.isRefilling()) {

@@ -12,7 +12,8 @@
  *   <li>Reading: the {@link RangeService} serves stores, exports and the other side's mirror, and
  *       the {@link OwnWritesService} serves gateways. The {@link LogReader} finds the entries.
  *   <li>Refills: {@link CopyBack} fetches the home stream from the other data center, and {@link
- *       CarryOver} then saves what only an {@link OldLog} holds.
+ *       CarryOver} then saves what only an {@link OldLog} holds. The {@link ServedMark} and the
+ *       {@link Succession} tell which of its entries were never acknowledged.
  * </ul>
  */
 package feedshift.log;

@@ -1,0 +1,112 @@
+package feedshift.log;
+
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
+import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that says how far a replica has seen its log committed while its data center served. A
+ * refill needs it to tell acknowledged entries from those of a leader that died. The log cannot say
+ * that of its last entries, and a group that has stopped commits them too. Use it on one thread.
+ */
+public final class ServedMark {
+  /** Asks a replica for the marks of its old logs. */
+  static final Method<Query, Marks> OF_OLD_LOGS =
+      Method.of(150, "old_log_marks", Query.class, Marks.class);
+
+  private static final String NAME = "served";
+  private static final int VERSION = 1;
+  private static final Codec<Mark> CODEC = Codec.of(Mark.class);
+  private static final long SYNC_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A committed entry.
+   *
+   * @param refills how many there had been
+   */
+  public record Mark(long lineage, int refills, int term, long index) {}
+
+  public record Query(int partition) {}
+
+  public record Marks(List<Mark> marks) {}
+
+  private final Host host;
+  private final Disk folder;
+  private @Nullable DiskFile file;
+  private @Nullable Mark written;
+  private @Nullable Mark synced;
+  private CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
+  private long syncedAt;
+
+  ServedMark(Host host, Disk folder) {
+    this.host = host;
+    this.folder = folder;
+    written = synced = readIn(folder);
+  }
+
+  /** The mark in a partition's folder, or null if there is none that can be read. */
+  static @Nullable Mark readIn(Disk folder) {
+    try {
+      return new SmallFile<>(folder, NAME, VERSION, CODEC).read();
+    } catch (DamagedData | UncheckedIOException _) {
+      return null;
+    }
+  }
+
+  /** It writes in place and does not sync, since an acknowledgement waits for it. */
+  void raise(Mark next) {
+    Mark last = written;
+    // A replica that has restarted learns again what is committed.
+    if (last != null
+        && last.lineage() == next.lineage()
+        && (next.equals(last) || next.index() < last.index() || next.term() == 0)) {
+      return;
+    }
+
+    byte[] bytes = SmallFile.encode(VERSION, CODEC, next);
+    try {
+      if (file == null) {
+        file = folder.open(NAME);
+      }
+      if (last == null) {
+        file.truncate(0);
+      }
+      file.write(0, bytes, 0, bytes.length);
+      written = next;
+    } catch (UncheckedIOException _) {
+      // The disk is full or failing, which the log reports. The next call tries again.
+    }
+  }
+
+  /** Syncs on another thread: at once in a new term, and otherwise once a second. */
+  void syncIfDue() {
+    DiskFile open = file;
+    Mark last = written;
+    if (open == null || last == null || last.equals(synced) || !sync.isDone()) {
+      return;
+    }
+    boolean isNewTerm = synced == null || synced.term() != last.term();
+    if (isNewTerm || host.nanoTime() - syncedAt >= SYNC_GAP_NANOS) {
+      synced = last;
+      syncedAt = host.nanoTime();
+      sync =
+          CompletableFuture.runAsync(
+              () -> {
+                open.sync();
+                if (isNewTerm) {
+                  folder.sync();
+                }
+              },
+              host.workers());
+    }
+  }
+}

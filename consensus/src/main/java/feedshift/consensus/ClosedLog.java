@@ -104,7 +104,8 @@ public final class ClosedLog implements AutoCloseable {
                 || ArchiveCatalog.hasRows(folder)
                 || Ballot.mayHaveTermIn(folder)
             : index == localSegments.last() || segmentAt(localSegments.last()).savedIndex() != null;
-    return hadMore || index <= reached ? gone(index, END) : new Found(null, END);
+    boolean isUnwritten = index == 1 && folder.list().contains(SegmentLog.UNWRITTEN);
+    return (hadMore && !isUnwritten) || index <= reached ? gone(index, END) : new Found(null, END);
   }
 
   private static Found gone(long index, long next) {

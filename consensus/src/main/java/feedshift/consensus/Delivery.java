@@ -81,6 +81,10 @@ final class Delivery {
     return listener.isInDoubt();
   }
 
+  boolean hasStopped() {
+    return listener.hasStopped();
+  }
+
   long newLineage() {
     return listener.newLineage();
   }

@@ -32,10 +32,16 @@ record Fingerprint(long index, long value) {
   }
 
   boolean contradicts(SegmentLog log) {
-    if (value == 0 || index > log.committed()) {
-      return false;
-    }
-    long own = of(log, index).value();
+    return index <= log.committed() && differsFrom(log);
+  }
+
+  /** Whether a log lacks the entry, or has another one there that it does not know as committed. */
+  boolean isMissingFrom(SegmentLog log) {
+    return index > log.committed() && (index > log.last().index() || differsFrom(log));
+  }
+
+  private boolean differsFrom(SegmentLog log) {
+    long own = value == 0 ? 0 : of(log, index).value();
     return own != 0 && own != value;
   }
 }

@@ -4,6 +4,10 @@ package feedshift.consensus;
 record Position(int term, long index) {
   static final Position START = new Position(0, 0);
 
+  static Position of(Entry entry) {
+    return new Position(entry.term(), entry.index());
+  }
+
   boolean isAfter(Position other) {
     return term != other.term ? term > other.term : index > other.index;
   }

@@ -2,6 +2,7 @@ package feedshift.consensus;
 
 import feedshift.runtime.Method;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the replicas of a group. */
 final class RaftApi {
@@ -75,8 +76,13 @@ final class RaftApi {
 
   record Survey(int group, long committed) {}
 
-  /** The fingerprint is of the last entry that both replicas know to be committed. */
-  record Surveyed(Status status, Fingerprint fingerprint) {}
+  /**
+   * A peer's answer.
+   *
+   * @param fingerprint of the last entry that both replicas know to be committed
+   * @param ofCommitted of the last that the peer knows to be; null from a release before 0.6.0
+   */
+  record Surveyed(Status status, Fingerprint fingerprint, @Nullable Fingerprint ofCommitted) {}
 
   /**
    * One replica's state.
@@ -86,6 +92,8 @@ final class RaftApi {
    * @param mayFound the node is marked as part of a new cluster
    * @param lineage see {@link ReplicatedLog#lineage}
    * @param isInDoubt see {@link ReplicatedLog.Listener#isInDoubt}
+   * @param hasStopped see {@link ReplicatedLog.Listener#hasStopped}
+   * @param givenUp see {@link FoundEntries#givenUp}
    */
   record Status(
       Standing standing,
@@ -96,9 +104,11 @@ final class RaftApi {
       boolean isBlank,
       boolean mayFound,
       long lineage,
-      boolean isInDoubt) {
+      boolean isInDoubt,
+      boolean hasStopped,
+      @Nullable Position givenUp) {
     static final Status OF_EMPTY_DISK =
-        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0, false);
+        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0, false, false, null);
 
     boolean isOfOtherLineageThan(long other) {
       return lineage != other && lineage != 0 && other != 0;

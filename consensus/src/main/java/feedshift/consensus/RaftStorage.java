@@ -19,6 +19,7 @@ final class RaftStorage implements RaftStore {
   private final SegmentLog log;
   private final Ballot ballot;
   private final Delivery delivery;
+  private final FoundEntries found;
   private final Fitness fitness;
   private final Consumer<Runnable> afterStep;
   private @Nullable RaftTermPersistentState unsavedTerm;
@@ -29,6 +30,7 @@ final class RaftStorage implements RaftStore {
     log = state.log();
     ballot = state.ballot();
     delivery = state.delivery();
+    found = state.found();
     fitness = state.fitness();
     this.afterStep = afterStep;
   }
@@ -67,7 +69,7 @@ final class RaftStorage implements RaftStore {
 
   @Override
   public void truncateLogEntriesFrom(long index) {
-    attempt(() -> log.truncateFrom(index));
+    attempt(() -> found.truncateFrom(index));
     afterStep.accept(() -> delivery.truncatedFrom(index));
   }
 

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ final class Rejoin {
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ROOM_PERIOD = Duration.ofMillis(20);
   private static final int SLICE_BYTES = 256 << 10;
+  private static final String STOPPED =
+      "its data center has stopped, and the other members may be on old disks: put back their newest ones, or else run feedshift refill";
 
   /** The replica, which hears of exactly one outcome unless it cancels the attempt. */
   interface Owner {
@@ -50,6 +54,10 @@ final class Rejoin {
   private final Owner owner;
   private final boolean patient;
   private final List<Answer> answers = new ArrayList<>();
+
+  /** What each related peer knows to be committed, until the log has been compared with it. */
+  private final Map<Answer, Fingerprint> commitments = new LinkedHashMap<>();
+
   private int unanswered;
   private boolean cancelled;
 
@@ -90,9 +98,14 @@ final class Rejoin {
               RaftApi.SURVEY,
               new RaftApi.Survey(group.id(), log.committed()),
               SURVEY_TIMEOUT,
-              answer ->
-                  surveyed(
-                      new Answer(peer, answer.status(), answer.fingerprint().contradicts(log))),
+              surveyed -> {
+                var answer =
+                    new Answer(peer, surveyed.status(), surveyed.fingerprint().contradicts(log));
+                if (surveyed.ofCommitted() != null && isRestarted()) {
+                  commitments.put(answer, surveyed.ofCommitted());
+                }
+                surveyed(answer);
+              },
               _ -> surveyed(null));
     }
   }
@@ -162,6 +175,10 @@ final class Rejoin {
       mustWait("it cannot read its own log, and no member that answers has a snapshot for it");
       return;
     }
+    if (isRestarted() && sources.stream().anyMatch(peer -> peer.status().hasStopped())) {
+      mustWait(STOPPED);
+      return;
+    }
     int source = sources.get(group.loop().random().nextInt(sources.size())).node();
     group
         .loop()
@@ -196,7 +213,7 @@ final class Rejoin {
     if (isHeld) {
       log.commitThrough(last.index());
     } else {
-      log.restartFrom(snapshot.entries());
+      state.found().restartFrom(snapshot.entries());
     }
   }
 
@@ -249,8 +266,7 @@ final class Rejoin {
               if (entries.isEmpty() || source.isOfOtherLineageThan(state.ballot().lineage())) {
                 mustWait(otherwise);
               } else if (store(entries, source, false)) {
-                Position reached =
-                    new Position(entries.getLast().term(), entries.getLast().index());
+                Position reached = Position.of(entries.getLast());
                 log.commitThrough(reached.index());
                 deliverBacklog(() -> copy(plan, reached), owner::storageFailed);
               }
@@ -269,10 +285,7 @@ final class Rejoin {
       return;
     }
     List<Entry> entries = copied.entries();
-    Position agreed =
-        entries.isEmpty()
-            ? before
-            : new Position(entries.getLast().term(), entries.getLast().index());
+    Position agreed = entries.isEmpty() ? before : Position.of(entries.getLast());
     if (store(entries, source, agreed.equals(source.last()))) {
       log.commitThrough(Math.min(source.committed(), agreed.index()));
       deliverBacklog(
@@ -289,6 +302,15 @@ final class Rejoin {
     }
     if (missing.isEmpty()) {
       return !areLast || cutOff(source.last().index() + 1, source);
+    }
+    // A newest disk that had fallen behind would take an abandoned history, and keep the others
+    // out.
+    if (source.hasStopped()
+        && isRestarted()
+        && missing.stream()
+            .anyMatch(entry -> !entry.internal() && entry.index() <= source.committed())) {
+      mustWait(STOPPED);
+      return false;
     }
     return cutOff(missing.getFirst().index(), source)
         && onDisk(() -> {
@@ -322,37 +344,57 @@ final class Rejoin {
       return true;
     }
 
-    List<byte[]> lost = new ArrayList<>();
-    boolean isRestarted = owner.status().standing() == RaftApi.Standing.RESTARTED;
-    if (isRestarted
-        && !onDisk(() ->
-            log.entries(from, log.last().index()).stream()
-                .filter(entry -> !entry.internal())
-                .forEach(entry -> lost.add(entry.bytes())))) {
+    List<Entry> lost = new ArrayList<>();
+    if (isRestarted() && !onDisk(() -> lost.addAll(state.found().from(from)))) {
       return false;
     }
     // The others have gone on without this replica only if they have committed something here.
     boolean hasGoneOn = source.committed() >= Math.min(from, source.last().index());
-    if (!lost.isEmpty() && source.isInDoubt() && hasGoneOn) {
+    // A source that has given up the same entries is on its newest disk, and no other will come.
+    if (!lost.isEmpty()
+        && source.isInDoubt()
+        && hasGoneOn
+        && !Position.of(lost.getFirst()).equals(source.givenUp())) {
       mustWait(
-          "it has entries that the other members lack, and they may be on old disks: put back their newest ones, if they exist");
+          "it has entries that the other members lack, and they may be on old disks: put back their newest ones, or else run feedshift refill");
       return false;
     }
 
-    boolean isCut =
-        onDisk(() -> {
-          if (!lost.isEmpty()) {
-            delivery.cuttingOff(lost);
-          }
-          log.truncateFrom(from);
-        });
+    boolean isCut = onDisk(() -> state.found().truncateFrom(from));
     if (isCut) {
       delivery.truncatedFrom(from);
     }
     return isCut;
   }
 
+  private boolean isRestarted() {
+    return owner.status().standing() == RaftApi.Standing.RESTARTED;
+  }
+
+  /**
+   * A group that has gone back may be in an earlier term than this log's end. The log then looks
+   * like the best, and as a leader's it would overwrite what the group has committed.
+   */
+  private @Nullable Answer peerWithOtherCommits() {
+    Status own = owner.status();
+    for (Answer peer : answers) {
+      Fingerprint committed = commitments.remove(peer);
+      if (committed != null
+          && !peer.conflictsWith(own)
+          && peer.status().lineage() == own.lineage()
+          && committed.isMissingFrom(log)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
   private void finish(Adopt plan) {
+    Answer peer = peerWithOtherCommits();
+    if (peer != null) {
+      adopt(new Adopt(peer, plan.term(), plan.vote(), plan.lineage()));
+      return;
+    }
     if (delivery.delivered() > log.last().index()) {
       owner.mustWait(
           "entry %d was committed, but no member that answers has it: bring back a newer disk, or remove an identity index or checkpoint that came from elsewhere"
@@ -370,6 +412,7 @@ final class Rejoin {
         onDisk(() -> {
           markerTerm[0] = log.termAt(markerIndex);
           tail.addAll(log.entries(markerIndex + 1, log.last().index()));
+          log.markIfUnwritten();
           state.ballot().replaceDurably(term, term == plan.term() ? plan.vote() : Ballot.NO_VOTE);
           JoinedGroups.note(group);
         });

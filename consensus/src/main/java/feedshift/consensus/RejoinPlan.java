@@ -57,7 +57,8 @@ sealed interface RejoinPlan {
     if (first.conflictsWith(own)
         || second.conflictsWith(own)
         || first.status().isOfOtherLineageThan(second.status().lineage())) {
-      return new Wait("the members' logs are of different histories: see the log of the odd one");
+      return new Wait(
+          "the members' logs are of different histories: put back the newest disk of the odd one. If it has that already, keep its data folder and give it an empty one");
     }
     return amongRelated(self, ownVote, List.of(first, second), patient);
   }

@@ -45,6 +45,10 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   private volatile boolean current;
   private volatile boolean isAstray;
   private boolean remembersPromises;
+
+  /** Until it has, it may itself be on one of the newest disks, which must find each other. */
+  private boolean hasFollowedOrLed;
+
   private int attempts;
   private long complainAt;
 
@@ -64,12 +68,14 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     if (takesSnapshots && deliveredIndex > log.firstIndex()) {
       log.commitFirstTwo();
     }
+    Delivery delivery = new Delivery(log, listener, deliveredIndex);
     state =
         new ReplicaState(
             group,
             log,
             ballot,
-            new Delivery(log, listener, deliveredIndex),
+            delivery,
+            new FoundEntries(folder, log, delivery),
             new Fitness(group),
             new RouteWatch(group));
     repair = new Repair(group, log, ballot, this::dropDamagedTail);
@@ -223,6 +229,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     RaftMembership inRaft = membership;
     if (inRaft != null) {
       inRaft.receive(from, message);
+      hasFollowedOrLed |= inRaft.leader() != Refused.NO_LEADER;
     }
   }
 
@@ -244,13 +251,17 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         state.ballot().term() == 0,
         mayFound,
         lineage(),
-        state.delivery().isInDoubt());
+        state.delivery().isInDoubt(),
+        hasFollowedOrLed && state.delivery().hasStopped(),
+        state.found().givenUp());
   }
 
   RaftApi.Surveyed serveSurvey(RaftApi.Survey survey) {
     state.delivery().peerRejoins();
     return new RaftApi.Surveyed(
-        status(), Fingerprint.of(log, Math.min(survey.committed(), log.committed())));
+        status(),
+        Fingerprint.of(log, Math.min(survey.committed(), log.committed())),
+        Fingerprint.of(log, log.committed()));
   }
 
   CompletableFuture<Entries> serveCopy(RaftApi.Copy request) {

@@ -6,6 +6,7 @@ record ReplicaState(
     SegmentLog log,
     Ballot ballot,
     Delivery delivery,
+    FoundEntries found,
     Fitness fitness,
     RouteWatch route) {
   /** Entries of a term can reach the disk before the ballot does. */

@@ -27,7 +27,7 @@ public interface ReplicatedLog {
     default void truncatedFrom(long index) {}
 
     /**
-     * A restarted replica is about to cut off these entries, which its group lacks. They may have
+     * The replica is about to cut off these entries, which it found at its start. They may have
      * been acknowledged, if the other two members have gone back to old disks. It may throw {@link
      * java.io.UncheckedIOException}, and they then stay.
      */
@@ -38,6 +38,14 @@ public interface ReplicatedLog {
      * may, a restarted member stays out rather than give up entries for this replica's.
      */
     default boolean isInDoubt() {
+      return false;
+    }
+
+    /**
+     * Whether the group's user knows of a loss, and waits for the newest disks. A restarted member
+     * may be on one of those, so it then takes none of this replica's committed entries.
+     */
+    default boolean hasStopped() {
       return false;
     }
 

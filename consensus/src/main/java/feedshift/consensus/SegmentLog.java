@@ -31,6 +31,9 @@ final class SegmentLog {
   /** The first record that a read could not trust. */
   record Damage(Segment segment, long index, long offset) {}
 
+  /** A file that shows that no entry has been synced here, so that none can be missing. */
+  static final String UNWRITTEN = "unwritten";
+
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
 
   private final Disk folder;
@@ -47,6 +50,7 @@ final class SegmentLog {
   private boolean syncFailed;
   private boolean settled;
   private boolean isAsFound = true;
+  private boolean isMarkedUnwritten;
   private volatile long committed;
   private volatile long bytes;
 
@@ -62,6 +66,7 @@ final class SegmentLog {
     this.segmentBytes = segmentBytes;
     this.onDamage = onDamage;
     Segment.firstIndexesIn(folder).forEach(first -> segments.put(first, segmentAt(first)));
+    isMarkedUnwritten = folder.list().contains(UNWRITTEN);
     dropsOld = retention instanceof Retention.Snapshots;
     old =
         retention instanceof Retention.Archiving settings
@@ -259,6 +264,19 @@ final class SegmentLog {
       newest().sync();
       syncFailed = false;
       synced = last.index();
+    }
+    if (isMarkedUnwritten && last.index() > 0) {
+      folder.delete(UNWRITTEN);
+      folder.sync();
+      isMarkedUnwritten = false;
+    }
+  }
+
+  /** Call before the ballot gets a term. The ballot's sync makes the mark durable. */
+  void markIfUnwritten() {
+    if (last.index() == 0) {
+      isMarkedUnwritten = true;
+      folder.open(UNWRITTEN).close();
     }
   }
 

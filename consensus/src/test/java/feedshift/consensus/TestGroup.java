@@ -14,6 +14,7 @@ import feedshift.simhost.SimWorld;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -155,6 +156,7 @@ final class TestGroup {
     final int node;
     final ReplicatedLog log;
     final ArrayDeque<byte[]> inFlight = new ArrayDeque<>();
+    final List<byte[]> cutOff = new ArrayList<>();
     private final TreeMap<Long, byte[]> tentative = new TreeMap<>();
     private final Loop loop;
     private final SmallFile<Saved> savedFile;
@@ -274,6 +276,11 @@ final class TestGroup {
     public void appended(long index, byte[] entry) {
       check(index > delivered && tentative.ceilingKey(index) == null, "appended out of order");
       tentative.put(index, entry);
+    }
+
+    @Override
+    public void cuttingOff(List<byte[]> entries) {
+      cutOff.addAll(entries);
     }
 
     @Override

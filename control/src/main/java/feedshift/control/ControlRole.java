@@ -22,6 +22,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SmallFile;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -332,6 +333,17 @@ public final class ControlRole {
     public void leading(boolean leading) {
       warden().leading(leading);
       leadIfAllowed();
+    }
+
+    @Override
+    public void cuttingOff(List<byte[]> entries) {
+      CutOffCommands.keep(host.disk(), entries);
+    }
+
+    @Override
+    public boolean hasStopped() {
+      Origin origin = ledger.origin();
+      return origin != null && origin.halt() != null;
     }
 
     @Override

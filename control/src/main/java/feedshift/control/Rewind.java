@@ -22,14 +22,19 @@ final class Rewind {
   /** How far each stream reaches, as the log reports while the data center has stopped. */
   private final long[] reached;
 
+  /** Each partition's last report. Its disks may be changed meanwhile, for shorter ones too. */
+  private final @Nullable LogState[] latest;
+
   Rewind(Layout layout, Dc dc) {
     this.layout = layout;
     this.dc = dc;
     reached = new long[layout.streams()];
     Arrays.fill(reached, UNKNOWN);
+    latest = new LogState[layout.partitions()];
   }
 
   void heard(LogState state) {
+    latest[state.partition()] = state;
     for (Dc home : Dc.values()) {
       int stream = layout.stream(home, state.partition());
       reached[stream] = Math.max(reached[stream], state.committed().position(home));
@@ -43,10 +48,17 @@ final class Rewind {
         : new Refill(dc, PeerApi.HomeCut.of(reached, layout, dc).positions());
   }
 
-  /** Whether every partition has said that it has the home events of the newest cut. */
+  /**
+   * Whether every partition has last said that it knows of no loss, and has the newest cut's home
+   * events.
+   */
   boolean holdsHomeOf(Ledger ledger) {
-    return PeerApi.HomeCut.of(reached, layout, dc)
-        .holds(PeerApi.HomeCut.of(ledger.newest().positions(), layout, dc));
+    long[] cut = ledger.newest().positions();
+    return Arrays.stream(latest)
+        .allMatch(state ->
+            state != null
+                && state.loss() == null
+                && state.committed().position(dc) >= cut[layout.stream(dc, state.partition())]);
   }
 
   /** The record that ends the streams where the log does, or null if the cuts hold no more. */

@@ -106,6 +106,12 @@ final class Provenance {
     return state != null && !state.isServing();
   }
 
+  /** Whether control has said that the data center's data is short or foreign. */
+  boolean hasStopped() {
+    DcState state = watch.state();
+    return state != null && state.phase() == DcState.Phase.STOPPED;
+  }
+
   /** Whether the other data center has agreed to refill this one, and the refill goes on. */
   boolean isRefilling() {
     DcState state = provenState();

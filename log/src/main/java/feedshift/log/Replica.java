@@ -287,6 +287,11 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   @Override
+  public boolean hasStopped() {
+    return provenance.hasStopped();
+  }
+
+  @Override
   public long newLineage() {
     return provenance.lineage();
   }

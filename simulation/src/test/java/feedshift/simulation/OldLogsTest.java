@@ -132,6 +132,22 @@ class OldLogsTest {
     assertPhotosInBoth(100);
   }
 
+  @Test
+  void aRefillCanStartOverInItsFirstElection() {
+    savePhotos(0, 100);
+    world.setLoss(
+        (_, to, method) -> cluster.layout.node(to).dc() == WEST && method.equals("raft.message"));
+    cluster.refill(WEST);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(disk().files()).contains(log + "/raft/ballot").doesNotContain(log + segment);
+
+    cluster.refill(WEST);
+    world.setLoss((_, _, _) -> false);
+
+    assertPhotosInBoth(100);
+    assertThat(disk().files()).doesNotContain(log + "/raft/unwritten");
+  }
+
   /** The two empty replicas are a majority, and have nothing of their own to carry over. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

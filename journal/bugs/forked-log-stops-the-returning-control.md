@@ -17,7 +17,7 @@ The forked log reported its loss to the returning control, and nothing could end
 While its side has stopped, a partition's leader compares its stream with a majority of the other side's mirrors, and the halt ends when they agree. Nodes that had served before then restart.
 No halt ends while control's own cuts are ahead of the log.
 
-That last rule was meant for seed 770191, which still fails. The right log returns while control is on the fork, the halt ends, and one returning control replica joins the fork.
+That last rule was meant for seed 770191, which [a later fix](newest-disks-leave-control-without-a-leader.md) mended. The right log returns while control is on the fork, the halt ends, and one returning control replica joins the fork.
 The other two then return together and stay out for their newer records, so control has no leader. It is an outage, and no log is touched.
 A replica reports no length while its side does not serve, or once it has diverged, and after a start it first gives the other side 300 ms to object.
 

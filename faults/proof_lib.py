@@ -17,7 +17,9 @@ from fs import T0, Cluster, launcher, ndjson, until, verdict
 
 CONTROL = "control" in sys.argv[2:]
 BEGAN = time.time()
-RIGHT, WRONG = "Q" * 200, "R" * 50
+RIGHT = "Q" * 200
+# It has the CRC-32C of fifty Q. So a replay's checksums pass it, as they do a fault in the store's own memory or code.
+WRONG = "RRRRQRQRRQRRQRQQQQRQQRQRQQRRRRRRQQQQQQQQQQQQQQQQQQ"
 
 
 def say(*what):
@@ -100,7 +102,8 @@ def any_wrong(seen):
 class Link:
     """One node's links to some others. It can change a text on its way (as DashboardIT's link does), or drop everything."""
 
-    def __init__(self):
+    def __init__(self, wrong=WRONG):
+        self.wrong = wrong.encode()
         self.garbles, self.is_cut, self.cut_after, self.received = False, False, None, 0
 
     def to(self, port):
@@ -132,7 +135,7 @@ class Link:
                 elif has_lost:
                     break
                 else:
-                    sink.sendall(data.replace(b"Q" * 50, WRONG.encode()) if self.garbles else data)
+                    sink.sendall(data.replace(b"Q" * 50, self.wrong) if self.garbles else data)
         except OSError:
             pass
         for s in source, sink:

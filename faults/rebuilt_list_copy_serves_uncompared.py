@@ -1,10 +1,11 @@
 """A rollback after `finish` rebuilds the list copy, hands it the reads and frees the right row copies, with no comparison.
 
-The fault is real: a link changes one text on its way to the list node, as in DashboardIT. Control: the link changes nothing.
+The fault is real: a link changes one text on its way to the list node, as in DashboardIT. Once it is sound, the rollback must end.
+Control: the link changes nothing.
 """
 
 from fs import until
-from proof_lib import CONTROL, Link, Linked, any_wrong, command, main, reach, review, shard_of, shards, texts
+from proof_lib import CONTROL, Link, Linked, any_wrong, command, main, reach, review, say, shard_of, shards, texts
 
 
 def body(bin):
@@ -19,9 +20,16 @@ def body(bin):
         link.garbles = not CONTROL
         c.behind(link, "east-list-1")
         command(c, "rollback")
-        until(lambda: shards(c)[shard]["state"] == "idle" or shards(c)[shard]["mismatch"], 45)
-        seen = texts(c, 42, 10)
-        return not any_wrong(seen), "state %s, pages %s" % (shards(c)[shard]["state"], seen)
+        until(lambda: (s := shards(c)[shard])["state"] == "idle" or s["mismatch"] and s["blocked"], 45)
+        say(shards(c)[shard]["detail"])
+        state, seen = shards(c)[shard]["state"], texts(c, 42, 4)
+        link.garbles = False
+        c.behind(link, "east-list-1")
+        until(lambda: shards(c)[shard]["state"] == "idle" and "east-list-1" in shards(c)[shard]["live"], 45)
+        until(lambda: 503 not in texts(c, 42, 2), 20)
+        later = texts(c, 42, 10)
+        right = not any_wrong(seen) and list(later) == ["right from list"]
+        return right, "state %s, pages %s; once the link is sound, pages %s" % (state, seen, later)
 
 
 main(body)

@@ -1,6 +1,7 @@
 """While the list node is down, row copies that are all wrong in the same way agree with each other, take over and serve.
 
-The fault is real: a link changes one text on its way to every row node, as in DashboardIT. Control: the list node stays up.
+The fault is real: a link changes one text on its way to every row node, as in DashboardIT. Once the link is sound, they must take over.
+Control: the list node stays up.
 """
 
 from fs import until
@@ -11,16 +12,20 @@ def body(bin):
     with Linked(bin, "--memory-gb", "4.5", "--shards", "4") as c:
         c.save([review(42)])
         shard = shard_of(c, 42)
-        link = Link()
+        link = Link("R" * 50)
         link.garbles = True
         c.behind(link, *ROWS)
         c.await_nodes()
         if not CONTROL:
             c.stop("east-list-1")
         command(c, "start")
-        until(lambda: shards(c)[shard]["state"] in ("moved", "failed"), 45)
-        seen = texts(c, 42, 10)
-        return not any_wrong(seen), "state %s, pages %s" % (shards(c)[shard]["state"], seen)
+        until(lambda: shards(c)[shard]["state"] in ("moved", "failed"), 15)
+        state, seen = shards(c)[shard]["state"], texts(c, 42, 4)
+        link.garbles = False
+        until(lambda: shards(c)[shard]["state"] == "moved", 45)
+        later = texts(c, 42, 10)
+        right = not any_wrong(seen) and list(later) == ["right from row"]
+        return right, "state %s, pages %s; once the link is sound, pages %s" % (state, seen, later)
 
 
 main(body)

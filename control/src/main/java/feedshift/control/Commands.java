@@ -12,7 +12,7 @@ final class Commands {
   private Commands() {}
 
   static Shard apply(Command command, Shard shard) {
-    if (command.ifVersion() > 0 && shard.version() > command.ifVersion()) {
+    if (!concerns(command, shard)) {
       return shard;
     }
     Wish wish = shard.wish();
@@ -26,6 +26,11 @@ final class Commands {
       case FINISH -> shard.isOnRowStore() && wish.wantsRow() ? shard.aimedAt(Goal.FINISHED) : shard;
       case REBALANCE -> shard; // it concerns all shards together, so Controller sees to it
     };
+  }
+
+  /** False if the shard has changed since the status that the command's sender went by. */
+  static boolean concerns(Command command, Shard shard) {
+    return command.ifVersion() <= 0 || shard.version() <= command.ifVersion();
   }
 
   /** It leaves a hold in place, so it may be repeated to change the throttle. */

@@ -30,15 +30,17 @@ record Comparison(Shard shard, long copies, long agreed, long placed, long unfit
   /** Whether the copies that agree may serve, although others differ or are absent. */
   boolean hasMajority() {
     // Row copies share their code and often their source, so their number proves nothing against
-    // a list copy that they have never matched.
-    boolean listObjects =
-        (agreed & Shard.LIST) == 0 && ((odd() | disputed()) & Shard.LIST & ~unfit) != 0;
-    if (listObjects && !shard.hasMatchedList()) {
+    // a list copy. One that no longer fits gives way only to a copy that was built since.
+    long objecting = (odd() | disputed()) & Shard.LIST;
+    if ((agreed & Shard.LIST) == 0
+        && objecting != 0
+        && ((objecting & ~unfit) != 0 || (agreed & ~disputed()) == 0)) {
       return false;
     }
     // An absent list copy might side with a row copy that was trusted until now.
     boolean splitsRows = (odd() & Shard.ROWS & (shard.check().verified() | disputed())) != 0;
-    return votes(agreed) > votes(odd()) + votes(absent() | (splitsRows ? absentList() : 0));
+    long unheard = (absent() & ~(unfit & Shard.LIST)) | (splitsRows ? absentList() : 0);
+    return votes(agreed) > votes(odd()) + votes(unheard);
   }
 
   /** The shard after this verdict. {@code found} describes the odd copies, if there are any. */
@@ -62,14 +64,16 @@ record Comparison(Shard shard, long copies, long agreed, long placed, long unfit
     String fault = odd() == 0 ? check.fault() : found;
     if (!hasMajority()) {
       // Any copy may be wrong, so none is read, and they are compared again.
-      int verified = check.verified() & ~Shard.recorded(copies);
+      // What set the row copies against the list copy may have spoiled the absent ones too.
+      int verified = (copies & Shard.LIST) != 0 ? 0 : check.verified() & ~Shard.recorded(copies);
       return shard.with(new Check(false, 0, verified, entries, fault, disputed() | copies));
     }
-    // An outvoted list copy stays, since a fault of the row store would be in all of its copies.
+    // A list copy that another one has outvoted is left to the arbiter.
     long outvoted = odd() | absent();
     long disputed = outvoted & Shard.LIST;
     // What spoiled one row copy may have spoiled those that were not compared.
-    int kept = fault.isEmpty() ? check.verified() : check.verified() & 1;
+    // A list copy that was left out may have been rebuilt meanwhile.
+    int kept = fault.isEmpty() ? check.verified() & ~1 : 0;
     return shard
         .heldBy(shard.holders() & ~(outvoted & Shard.ROWS))
         .with(

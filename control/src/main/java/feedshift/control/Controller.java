@@ -43,6 +43,7 @@ final class Controller {
   private final Trial trial;
   private final Forecast forecast;
   private final TimeLeft timeLeft = new TimeLeft();
+  private final RecentMismatches mismatches = new RecentMismatches();
   private final StageLog stageLog;
   private final Brake brake;
   private final FlowControl flow;
@@ -131,6 +132,7 @@ final class Controller {
   Decision decide(List<Command> waiting, long visibleCut, long now, long wallMillis) {
     List<Command> commands = ledger.audit().inOrder(waiting);
     refresh(now);
+    mismatches.watch(ledger.shards(), now);
     lagMillis = fleet.servingLag(ledger);
     long version = ledger.version() + 1;
     Shard[] next = ledger.shards().toArray(Shard[]::new);
@@ -145,6 +147,11 @@ final class Controller {
         rebalance(next, version);
       }
       for (int number : command.shards()) {
+        if (command.action() == ControlApi.Action.ROLLBACK
+            && isBlocked[number]
+            && Commands.concerns(command, next[number])) {
+          move.chooseListCopy(number);
+        }
         next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
       }
       int[] changed =
@@ -382,7 +389,8 @@ final class Controller {
 
   private ShardStatus shardStatus(int number, Cut visible) {
     Shard shard = ledger.shard(number);
-    String detail = waitsFor[number].isEmpty() ? shard.check().fault() : waitsFor[number];
+    String mismatch = mismatches.of(number, shard);
+    String detail = waitsFor[number].isEmpty() ? mismatch : waitsFor[number];
     if (detail.isEmpty() && target.isPassedOver(number)) {
       detail = "no serving copy keeps up, so its reads wait or fail";
     }
@@ -407,7 +415,7 @@ final class Controller {
         fleet.nodes(number, fleet.all(number) & Shard.ROWS),
         !shard.seats().isSettled(),
         shard.check().entries(),
-        shard.check().fault(),
+        mismatch,
         detail,
         isBlocked[number],
         shard.check().wanted(),

@@ -38,7 +38,8 @@ import java.util.stream.IntStream;
  * RETREATING    -> MOVED         the list copy is lost before that change of epoch
  * RETREATING    -> READY         the list's epoch is visible; VERIFYING, if that was under way
  * any on the row store -> ROLLING_BACK  rollback; the list node becomes a holder
- * ROLLING_BACK  -> ROLLING_BACK  the list copy is live, and no other lacks room. Epoch + 1
+ * ROLLING_BACK  -> ROLLING_BACK  the list copy is live, no other lacks room, and the {@link Handover}
+ *                                needs no comparison. Epoch + 1
  * ROLLING_BACK  -> MOVED         start or cutover, before that change of epoch
  * ROLLING_BACK  -> BACKFILLING   start, and the list's epoch is visible; the row copies stay
  * ROLLING_BACK  -> IDLE          the list's epoch is visible; the row copies are freed
@@ -46,8 +47,9 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * <p>{@link Relocation} moves row copies between nodes. Shards on the row store verify without
- * leaving their phase. An epoch changes only once the last change is visible, and only on reports
- * made since the shard's last change, so an old sign of life is never trusted.
+ * leaving their phase, and the {@link Arbiter} has their copies replayed if the stores differ. An
+ * epoch changes only once the last change is visible, and only on reports made since the shard's
+ * last change, so an old sign of life is never trusted.
  */
 final class Move {
   /** Lets reads that began in the old epoch end before its copies are freed. */
@@ -58,7 +60,9 @@ final class Move {
 
   private final Fleet fleet;
   private final CutTimes times;
+  private final Arbiter arbiter;
   private final Verifier verifier;
+  private final Handover handover;
   private final Preflight preflight;
   private final Brake brake;
   private final Trial trial;
@@ -85,7 +89,9 @@ final class Move {
     preflight = new Preflight(fleet);
     this.fleet = fleet;
     this.times = times;
-    verifier = new Verifier(fleet, inspector);
+    arbiter = new Arbiter(fleet);
+    verifier = new Verifier(fleet, inspector, arbiter);
+    handover = new Handover(fleet);
     this.finalChecks = finalChecks;
   }
 
@@ -143,13 +149,20 @@ final class Move {
   boolean canRetreat(int number, Shard shard) {
     return shard.phase() == Phase.MOVED
         && !retreatLacksRoom
-        && shard.hasMatchedList()
+        && !hasNewWitness(number, shard)
         && shard.check().fault().isEmpty()
         && (Shard.LIST & surelyLive(number, shard)) != 0;
   }
 
+  /** See {@link Handover#chooseListCopy}. */
+  void chooseListCopy(int number) {
+    handover.chooseListCopy(number);
+  }
+
   NextStep step(int number, Shard shard) {
     verifier.watch(number, shard);
+    arbiter.watch(number, shard);
+    handover.watch(number, shard);
     int verified = shard.check().verified();
     long rebuilt = Shard.ROWS & verified & fleet.unvouched(number, shard.version());
     if (rebuilt != 0) {
@@ -283,19 +296,10 @@ final class Move {
 
   /** Looks after a shard that the row store serves. */
   private NextStep tend(int number, Shard shard) {
-    NextStep upkeep = keepUp(number, shard);
     if ((shard.disputed() & Shard.ROWS) != 0) {
-      long absent = shard.disputed() & fleet.stuck(number);
-      boolean isRebuilding =
-          (shard.holders() & fleet.placed(number) & ~fleet.stuck(number) & ~fleet.built(number))
-              != 0;
-      return new NextStep(
-          upkeep.next(),
-          shard.check().fault()
-              + "; there is no majority, so the compared row copies answer no reads"
-              + (absent == 0 ? "" : "; waiting for " + fleet.names(number, absent)),
-          !isRebuilding);
+      return settle(number, shard);
     }
+    NextStep upkeep = keepUp(number, shard);
     boolean isFinishing =
         shard.phase() == Phase.MOVED
             && shard.wish().goal() == Goal.FINISHED
@@ -305,8 +309,33 @@ final class Move {
         : upkeep;
   }
 
+  /** Looks after a shard whose copies differ, so that nobody can tell which may serve. */
+  private NextStep settle(int number, Shard shard) {
+    long absent = shard.check().disputed() & fleet.stuck(number);
+    boolean isRebuilding =
+        (shard.holders() & fleet.placed(number) & ~fleet.stuck(number) & ~fleet.built(number)) != 0;
+    NextStep upkeep = keepUp(number, shard);
+    boolean isBlocked =
+        !isRebuilding && (absent != 0 || upkeep.isBlocked() || !arbiter.isAtWork(number));
+    boolean mayChoose = isBlocked && shard.isListDisputed() && !fleet.hasLostListCopies(number);
+    return new NextStep(
+        upkeep.next(),
+        shard.check().fault()
+            + ((shard.disputed() & Shard.ROWS) == 0
+                ? ""
+                : "; there is no majority, so the compared row copies answer no reads")
+            + (absent == 0 ? "" : "; waiting for " + fleet.names(number, absent))
+            + (isBlocked ? "" : "; a replay of the log will decide")
+            + (mayChoose ? "; a rollback that is asked for now lets the list copy serve" : ""),
+        isBlocked);
+  }
+
   /** Replaces the row copies that were freed, and verifies whenever a copy needs that. */
   private NextStep keepUp(int number, Shard shard) {
+    NextStep replay = arbiter.step(number, shard);
+    if (replay != null) {
+      return replay;
+    }
     long toRefill =
         Shard.ROWS & fleet.all(number) & ~shard.holders() & fleet.freed(number, shard.version());
     if (toRefill != 0) {
@@ -329,9 +358,13 @@ final class Move {
       // Outvoted row copies are rebuilt and compared without an operator.
       long awaited =
           verifier.unheard(number, shard)
+              | (Shard.LIST & fleet.all(number) & ~shard.holders())
               | (Shard.ROWS & fleet.all(number) & ~(shard.held() & shard.check().verified()));
       return new NextStep(
           shard, fault + "; finish waits until the copies agree", fleet.areStuck(number, awaited));
+    }
+    if (arbiter.hasJustMendedRows(number)) {
+      return new NextStep(shard, "finish waits a moment, since the row copies have just differed");
     }
     long witnesses = Shard.LIST & fleet.all(number) & ~fleet.stuck(number);
     if (!shard.hasMatchedList() && witnesses != 0) {
@@ -385,8 +418,17 @@ final class Move {
       return NextStep.to(
           shard
               .in(Phase.ROLLING_BACK)
-              .heldBy(shard.holders() | Shard.LIST)
+              .heldBy(shard.holders() | (shard.phase() == Phase.FINISHED ? Shard.LIST : 0))
               .with(shard.check().calledOff()));
+    }
+    if (!rollbackLacksRoom && !handover.isChosen(number)) {
+      if (shard.isListDisputed()) {
+        return settle(number, shard);
+      }
+      if (hasNewWitness(number, shard) && handover.hasWitness(number, shard)) {
+        return new NextStep(
+            keepUp(number, shard).next(), "comparing the list copy with the row copies");
+      }
     }
     NextStep step =
         rollbackLacksRoom
@@ -416,9 +458,10 @@ final class Move {
     return shard.holders() & fleet.live(number) & fleet.following(number, shard.version());
   }
 
-  /** Whether a list copy is back, which the last verification had to go without. */
+  /** Whether a list copy is live that missed the last verification, or was rebuilt since. */
   private boolean hasNewWitness(int number, Shard shard) {
-    return !shard.hasMatchedList() && (Shard.LIST & surelyLive(number, shard)) != 0;
+    long unproven = shard.hasMatchedList() ? fleet.unvouched(number, shard.version()) : Shard.LIST;
+    return (Shard.LIST & unproven & surelyLive(number, shard)) != 0;
   }
 
   /** Whether a live copy needs a verification, since it has missed the last one for good. */

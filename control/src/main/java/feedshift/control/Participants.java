@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  *   <li>Before a cutover, a copy that has differed is never left out.
  *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
  *       other.
+ *   <li>One row copy is enough to prove a list copy, for a rollback or after a mismatch.
  * </ul>
  */
 final class Participants {
@@ -66,18 +67,37 @@ final class Participants {
   void watch(int number, Shard shard) {
     boolean isVerifying = shard.check().wanted() && shard.phase() != Phase.BACKFILLING;
     // A copy that serves is worth its digest, however slow that is.
-    boolean hasCut = isVerifying && shard.check().cut() > 0 && !shard.isOnRowStore();
-    time(replays, number, isVerifying || shard.phase() == Phase.BACKFILLING, live(number, shard));
-    time(digests, number, hasCut, hasCut ? digested(number, shard) : 0);
+    boolean isProof = provesListCopy(number, shard);
+    boolean hasCut = isVerifying && shard.check().cut() > 0 && (isProof || !shard.isOnRowStore());
+    int enough = isProof ? 1 : fleet.enough(number, Shard.ROWS);
+    boolean isReplayOn = isVerifying || shard.phase() == Phase.BACKFILLING;
+    time(replays, number, isReplayOn, Long.bitCount(live(number, shard)) >= enough);
+    time(digests, number, hasCut, hasCut && Long.bitCount(digested(number, shard)) >= enough);
   }
 
-  private void time(Map<Integer, Race> races, int number, boolean isOn, long done) {
+  /** The fewest row copies that a verification needs. */
+  int leastRows(int number, Shard shard) {
+    boolean isListInDoubt =
+        shard.phase() == Phase.ROLLING_BACK || (shard.isOnRowStore() && shard.isListDisputed());
+    return isListInDoubt && hasListCopy(number) ? 1 : Verifier.LEAST_ROW_COPIES;
+  }
+
+  /** A rollback's comparison is in a hurry, unless it has a mismatch to settle. */
+  private boolean provesListCopy(int number, Shard shard) {
+    return shard.phase() == Phase.ROLLING_BACK && !shard.isListDisputed() && hasListCopy(number);
+  }
+
+  private boolean hasListCopy(int number) {
+    return (Shard.LIST & fleet.built(number) & ~fleet.stuck(number)) != 0;
+  }
+
+  private void time(Map<Integer, Race> races, int number, boolean isOn, boolean areEnoughDone) {
     if (isOn) {
       // Digests begin in the replay, so their race is as long as both.
       Race replay = replays.get(number);
       races
           .computeIfAbsent(number, _ -> new Race(replay == null ? fleet.now() : replay.began))
-          .note(Long.bitCount(done) >= fleet.enough(number, Shard.ROWS), fleet.now());
+          .note(areEnoughDone, fleet.now());
     } else {
       races.remove(number);
     }
@@ -127,7 +147,10 @@ final class Participants {
       rows = verified;
     }
     // A shard that is held at ready verifies again for each latecomer, and must then wait for it.
-    boolean isHurried = shard.wish().wantsRow() || (shard.check().verified() & Shard.ROWS) == 0;
+    boolean isHurried =
+        shard.wish().wantsRow()
+            || shard.phase() == Phase.ROLLING_BACK
+            || (shard.check().verified() & Shard.ROWS) == 0;
     if (isHurried && isOver(digests, number)) {
       return rows & digested(number, shard);
     }

@@ -184,6 +184,11 @@ public record Shard(
     return check.disputed() & holders();
   }
 
+  /** Whether a list copy has differed and has yet to agree, though it may be freed meanwhile. */
+  boolean isListDisputed() {
+    return (check.disputed() & LIST) != 0;
+  }
+
   /** Whether the row copies agreed with the list copy just before their cutover, or have since. */
   boolean hasMatchedList() {
     return (check.verified() & 1) != 0;
@@ -267,7 +272,7 @@ public record Shard(
     Seats next = new Seats(nodes, seats.target());
     long holders = (holders() & LIST) | next.copiesOn(seats.nodesOf(held));
     long verified = (check.verified() & 1) | next.copiesOn(seats.nodesOf(check.verified()));
-    long disputed = (disputed() & LIST) | next.copiesOn(seats.nodesOf(disputed()));
+    long disputed = (check.disputed() & LIST) | next.copiesOn(seats.nodesOf(disputed()));
     return with(next).heldBy(holders).with(check.withVerified(verified).withDisputed(disputed));
   }
 

@@ -27,6 +27,7 @@ final class Verifier {
 
   private final Fleet fleet;
   private final Inspector inspector;
+  private final Arbiter arbiter;
   private final Participants participants;
 
   /** By shard, a report with the digest that last passed. A new leader verifies again instead. */
@@ -35,7 +36,8 @@ final class Verifier {
   /** By shard, the copies that took part in the last verdict and have been there ever since. */
   private final Map<Integer, Long> heard = new HashMap<>();
 
-  Verifier(Fleet fleet, Inspector inspector) {
+  Verifier(Fleet fleet, Inspector inspector, Arbiter arbiter) {
+    this.arbiter = arbiter;
     this.fleet = fleet;
     this.inspector = inspector;
     participants = new Participants(fleet);
@@ -58,7 +60,7 @@ final class Verifier {
     long rows = shard.holders() & Shard.ROWS;
     long live = rows & fleet.live(number);
     long behind = participants.of(number, shard) & rows & ~live;
-    if (behind == 0 && Long.bitCount(live) >= LEAST_ROW_COPIES) {
+    if (behind == 0 && Long.bitCount(live) >= participants.leastRows(number, shard)) {
       return null;
     }
     long awaited = behind != 0 ? behind : fleet.all(number) & Shard.ROWS & ~live;
@@ -106,7 +108,7 @@ final class Verifier {
     }
     boolean spoiled =
         (rebuilding & fleet.reporting(number)) != 0
-            || Long.bitCount(copies & Shard.ROWS) < LEAST_ROW_COPIES;
+            || Long.bitCount(copies & Shard.ROWS) < participants.leastRows(number, shard);
     NavigableMap<Integer, CopyReport> digests = new TreeMap<>();
     long missing = 0;
     for (int copy : Shard.each(copies).toArray()) {
@@ -177,7 +179,12 @@ final class Verifier {
                   rows);
     }
     heard.put(number, copies);
-    return NextStep.to(comparison.outcome(common.entries(), found));
+    long likeList =
+        Shard.each(copies & Shard.LIST)
+            .mapToLong(copy -> agreeing(digests, Objects.requireNonNull(digests.get(copy))))
+            .reduce(0, (some, more) -> some | more);
+    Shard judged = comparison.outcome(common.entries(), found);
+    return NextStep.to(arbiter.after(number, comparison, judged, copies & ~likeList));
   }
 
   private Comparison compare(int number, Shard shard, long copies, long agreed) {

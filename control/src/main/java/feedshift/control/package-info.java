@@ -14,7 +14,8 @@
  *       transition. {@link Preflight}, {@link feedshift.control.flow.FlowControl}, {@link
  *       Verifier}, {@link Trial} and {@link Brake} guard it, and {@link Participants} says which
  *       copies it waits for. A {@link Comparison} is a verification's verdict, and {@link
- *       FinalChecks} puts one just before each cutover.
+ *       FinalChecks} puts one just before each cutover, as {@link Handover} does for a rollback.
+ *       The {@link Arbiter} lets the log decide between stores that differ.
  *   <li>Planning: the {@link Forecast} models the work that is left, and {@link TimeLeft} times it.
  *   <li>Placement: the {@link Balancer} chooses a shard's {@link Seats}, and {@link Relocation}
  *       brings its copies there.

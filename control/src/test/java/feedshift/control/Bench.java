@@ -90,7 +90,7 @@ final class Bench {
   }
 
   void restart(int node) {
-    stores.put(node, new FakeStore(node, layout.node(node).roles().contains(Role.LIST)));
+    stores.put(node, new FakeStore(node));
   }
 
   int addRowNode() {

@@ -54,21 +54,18 @@ final class FakeStore {
   /** The shard whose copy does not fit, or -1. */
   int lackingShard = -1;
 
+  /** The shard that every build gets wrong, or -1. */
+  int spoiledShard = -1;
+
   /** The log replicas that it replays from, as bits. */
   int sources;
 
-  private final boolean isList;
   private final TreeMap<Integer, Copy> copies = new TreeMap<>();
   private Plan plan = new Plan(-1, List.of());
   private long knownCut = -1;
   private long obeyedAt;
 
   FakeStore(int node) {
-    this(node, node == Layouts.LIST);
-  }
-
-  FakeStore(int node, boolean isList) {
-    this.isList = isList;
     sources = node % 2 == 0 ? 0b100 : 0b010;
     this.node = node;
   }
@@ -94,6 +91,10 @@ final class FakeStore {
     return copies.containsKey(shard);
   }
 
+  boolean isWrong(int shard) {
+    return holds(shard) && Objects.requireNonNull(copies.get(shard)).damaged;
+  }
+
   boolean serves(int shard) {
     return holds(shard) && Objects.requireNonNull(copies.get(shard)).applied >= 0;
   }
@@ -115,7 +116,7 @@ final class FakeStore {
                 copy.digest,
                 77,
                 copyBytes,
-                copy.vouched || isList,
+                copy.vouched,
                 new byte[] {(byte) sources, (byte) sources},
                 shard == lackingShard ? "memory is short" : "",
                 expectedBytes)));
@@ -148,6 +149,7 @@ final class FakeStore {
         continue;
       }
       Copy copy = copies.computeIfAbsent(shard, _ -> new Copy());
+      copy.damaged |= shard == spoiledShard;
       long digestCut = wanted.digestCutOf(node);
       copy.vouched |=
           copy.digest.length > 0

@@ -106,7 +106,7 @@ class FinalChecksTest {
     ROW_NODES.forEach(node -> bench.store(node).sources = 0b010);
     bench.frozen.add(LIST);
     bench.command(Action.START);
-    ROW_NODES.forEach(node -> bench.store(node).damage(SHARD));
+    ROW_NODES.forEach(node -> bench.store(node).spoiledShard = SHARD);
     bench.runUntil(() -> bench.allAre(ShardState.MOVED), 60_000);
     bench.restart(LIST);
     bench.store(LIST).replayMillis = 10_000;
@@ -114,7 +114,10 @@ class FinalChecksTest {
     bench.command(Action.FINISH);
 
     bench.runUntil(() -> !bench.shard(SHARD).mismatch().isEmpty());
-    bench.run(5000);
+    bench.runUntil(() -> {
+      assertThat(bench.shard(SHARD).live()).doesNotContain(ROW_A, ROW_B, ROW_C);
+      return bench.shard(SHARD).blocked();
+    });
     assertThat(bench.shard(SHARD).live()).containsExactly(LIST);
     assertThat(bench.shard(0).state()).isEqualTo(ShardState.FINISHED);
     bench.command(Action.ROLLBACK);

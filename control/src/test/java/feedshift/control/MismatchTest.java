@@ -24,7 +24,7 @@ class MismatchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rowCopiesThatAgreeWithEachOtherDoNotSettleItWithTheListCopy(boolean isRebuilt) {
-    differAfterTheMove(ROW_A, ROW_B, ROW_C);
+    differForGood(ROW_A, ROW_B, ROW_C);
     bench.command(Action.FINISH);
     freeze(LIST);
     bench.controller = bench.newLeader();
@@ -36,14 +36,14 @@ class MismatchTest {
       bench.command(Action.VERIFY);
     }
     bench.run(60_000);
-    assertThat(bench.shard(SHARD).live()).containsExactly(ROW_A, ROW_B, ROW_C);
+    assertThat(bench.shard(SHARD).live()).isEmpty();
     assertListCopyIsKept();
     assertThat(bench.shard(SHARD).blocked()).isTrue();
   }
 
   @Test
   void itEndsByItselfOnceTheListCopyIsRebuiltAndAgrees() {
-    differAfterTheMove(LIST);
+    differForGood(LIST);
     bench.command(Action.FINISH);
     bench.run(5000);
     assertListCopyIsKept();
@@ -54,7 +54,7 @@ class MismatchTest {
 
   @Test
   void aVerificationThatIsCalledOffLeavesIt() {
-    differAfterTheMove(ROW_A, ROW_B, ROW_C);
+    differForGood(ROW_A, ROW_B, ROW_C);
     bench.frozen.add(LIST);
     bench.run(700);
     for (Action action : List.of(Action.VERIFY, Action.ROLLBACK, Action.CUTOVER)) {
@@ -102,7 +102,8 @@ class MismatchTest {
       assertThat(bench.shard(SHARD).live()).contains(ROW_A, ROW_B);
       return bench.shard(SHARD).live().length == 3;
     });
-    assertThat(bench.shard(SHARD).mismatch()).isEmpty();
+    assertThat(bench.ledger.shard(SHARD).check().fault()).isEmpty();
+    assertThat(bench.runUntil(() -> bench.shard(SHARD).mismatch().isEmpty())).isLessThan(3000);
   }
 
   @Test
@@ -141,7 +142,7 @@ class MismatchTest {
 
   @Test
   void aShardThatFailsAgainStopsTheCutoversAgain() {
-    differAfterTheMove(LIST);
+    differForGood(LIST);
     bench.command(Action.ROLLBACK);
     bench.runUntil(() -> bench.shardsOnRowStore() == 0);
     bench.command(Action.START);
@@ -151,10 +152,10 @@ class MismatchTest {
 
   @Test
   void aCheckpointKeepsWhoDiffered() {
-    differAfterTheMove(ROW_A, ROW_B, ROW_C);
+    differForGood(ROW_A, ROW_B, ROW_C);
     Checkpoint read = Checkpoint.CODEC.decode(Checkpoint.CODEC.encode(bench.ledger.checkpoint(1)));
     assertThat(read.shards()).isEqualTo(bench.ledger.shards());
-    assertThat(read.shards().get(SHARD).disputed()).isEqualTo(1);
+    assertThat(read.shards().get(SHARD).disputed()).isEqualTo(0b1111);
   }
 
   private void move() {
@@ -165,6 +166,14 @@ class MismatchTest {
   private void differAfterTheMove(int... wrong) {
     move();
     damageAndVerify(wrong);
+  }
+
+  /** These nodes' replays go wrong too, so the log cannot decide. */
+  private void differForGood(int... wrong) {
+    move();
+    Arrays.stream(wrong).forEach(node -> bench.store(node).spoiledShard = SHARD);
+    damageAndVerify(wrong);
+    bench.runUntil(() -> bench.shard(SHARD).blocked());
   }
 
   private void damageAndVerify(int... wrong) {

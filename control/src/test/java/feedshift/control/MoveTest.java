@@ -193,7 +193,7 @@ class MoveTest {
   @Test
   void aMismatchKeepsTheListCopy() {
     Bench moved = benchIn(ShardState.MOVED);
-    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> moved.store(node).damage(2));
+    List.of(ROW_A, ROW_B, ROW_C).forEach(node -> moved.store(node).spoiledShard = 2);
     moved.command(Action.VERIFY);
     moved.command(Action.FINISH);
     moved.run(5000);

@@ -56,7 +56,26 @@ class SplitClusterTest {
     Arrays.stream(lists).forEach(node -> bench.store(node).damage(CONTENT));
     bench.command(Action.VERIFY);
     bench.runUntil(() -> !bench.shard(CONTENT).mismatch().isEmpty());
+    bench.runUntil(() -> {
+      assertThat(bench.shard(CONTENT).holders()).contains(rows);
+      return bench.shard(CONTENT).mismatch().isEmpty();
+    });
     assertThat(bench.shard(CONTENT).live()).contains(rows);
+  }
+
+  @Test
+  void oneWrongListCopyIsReplayedBeforeARollbackWhileTheRowCopiesServe() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.store(lists[1]).damage(CONTENT);
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.shard(CONTENT).mismatch().isEmpty());
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(() -> {
+      assertThat(bench.shard(CONTENT).live()).contains(rows);
+      return !bench.ledger.shard(CONTENT).isOnRowStore();
+    });
+    assertThat(bench.store(lists[1]).isWrong(CONTENT)).isFalse();
   }
 
   @Test

@@ -35,8 +35,13 @@ public final class ControlApi {
    *
    * @param cut left out unless it is above the caller's
    * @param refills how many the replica knows of. Any majority knows of all that precede the cut
+   * @param era the newest that the replica knows of, likewise
    */
-  public record Visible(long number, @Nullable Cut cut, int refills) {
+  public record Visible(long number, @Nullable Cut cut, int refills, long era) {
+    public Visible(long number, @Nullable Cut cut, int refills) {
+      this(number, cut, refills, 0);
+    }
+
     public Visible(long number, @Nullable Cut cut) {
       this(number, cut, 0);
     }
@@ -57,7 +62,16 @@ public final class ControlApi {
       int partition,
       LogApi.Place committed,
       List<FlowApi.MirroredRange> mirrored,
-      boolean isCarrying) {
+      boolean isCarrying,
+      Reporter reporter) {
+    public LogReport(
+        int partition,
+        LogApi.Place committed,
+        List<FlowApi.MirroredRange> mirrored,
+        boolean isCarrying) {
+      this(partition, committed, mirrored, isCarrying, Reporter.LEADER);
+    }
+
     public LogReport(int partition, LogApi.Place committed, List<FlowApi.MirroredRange> mirrored) {
       this(partition, committed, mirrored, false);
     }
@@ -67,12 +81,26 @@ public final class ControlApi {
     }
   }
 
+  /** Who sends a {@link LogReport}. */
+  public enum Reporter {
+    LEADER,
+    /** A leader that has restarted, and saves no home event until it has the answer. */
+    WAITING_LEADER,
+    /** A replica that has restarted, and may lack the newest entries. */
+    REPLICA
+  }
+
   /**
    * What a partition's leader needs to know.
    *
    * @param visible the partition's place in a cut that a majority holds as visible
+   * @param era the data center's newest
    */
-  public record LogOrders(LogApi.Place visible) {}
+  public record LogOrders(LogApi.Place visible, long era) {
+    public LogOrders(LogApi.Place visible) {
+      this(visible, 0);
+    }
+  }
 
   /**
    * A store node reports on its copies and waits for news. The leader answers at once if it has a
@@ -112,7 +140,8 @@ public final class ControlApi {
    * @param digest its content's digest at that cut; empty if it did not hold that cut
    * @param entries its home-feed entries, counted with the digest
    * @param bytes a row copy's memory and disk, or a list copy's live data
-   * @param isVouched false for a row copy that has passed no verification since it was built
+   * @param isVouched false for a copy that has passed no verification since it was built. List
+   *     nodes before 0.6.0 always say true
    * @param sources for each partition, a bit for each log replica that its replay may have read
    *     from; empty if that is not known
    * @param shortage what a lack of memory or disk keeps it from, or empty

@@ -1,9 +1,11 @@
 package feedshift.core;
 
 import feedshift.runtime.Bulk;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,15 +58,22 @@ public final class LogApi {
    * @param mirroredPosition how much of the other data center's stream is visible here. A duplicate
    *     may be there alone
    * @param refills how many precede these positions
+   * @param era the data center's newest, as far as the leader has heard
    */
-  public record Appended(byte[] outcomes, long homePosition, long mirroredPosition, int refills) {
+  public record Appended(
+      byte[] outcomes, long homePosition, long mirroredPosition, int refills, long era) {
+    public Appended(byte[] outcomes, long homePosition, long mirroredPosition, int refills) {
+      this(outcomes, homePosition, mirroredPosition, refills, 0);
+    }
+
     /** The answer to some of the append's events. */
     public Appended part(int first, int count) {
       return new Appended(
           Arrays.copyOfRange(outcomes, first, first + count),
           homePosition,
           mirroredPosition,
-          refills);
+          refills,
+          era);
     }
   }
 
@@ -227,6 +236,8 @@ public final class LogApi {
    * @param replica which of the partition's replicas derived them, from 0
    * @param pace for a paced replay, what that replica's machine allowed
    * @param ends null from a release before 0.5.0
+   * @param checksums for a replay, that of the headers and then of each shard's changes, as the log
+   *     node derived them. Empty from a release before 0.6.0
    */
   public record Changes(
       Place reached,
@@ -235,15 +246,42 @@ public final class LogApi {
       List<Place> nextStops,
       int replica,
       FlowApi.@Nullable Pace pace,
-      @Nullable Ends ends)
+      @Nullable Ends ends,
+      int[] checksums)
       implements Bulk {
+    public Changes(
+        Place reached,
+        byte[] headers,
+        List<byte[]> shards,
+        List<Place> nextStops,
+        int replica,
+        FlowApi.@Nullable Pace pace,
+        @Nullable Ends ends) {
+      this(reached, headers, shards, nextStops, replica, pace, ends, new int[0]);
+    }
+
     public Changes(
         Place reached, byte[] headers, List<byte[]> shards, List<Place> nextStops, int replica) {
       this(reached, headers, shards, nextStops, replica, null, null);
     }
 
     public Changes at(FlowApi.Pace allowed) {
-      return new Changes(reached, headers, shards, nextStops, replica, allowed, ends);
+      return new Changes(reached, headers, shards, nextStops, replica, allowed, ends, checksums);
+    }
+
+    public Changes withChecksums() {
+      return new Changes(reached, headers, shards, nextStops, replica, pace, ends, sumUp());
+    }
+
+    /** Whether they have been changed on their way from the log node. */
+    public boolean isDamaged() {
+      return checksums.length > 0 && !Arrays.equals(checksums, sumUp());
+    }
+
+    private int[] sumUp() {
+      return Stream.concat(Stream.of(headers), shards.stream())
+          .mapToInt(bytes -> Bytes.checksum(bytes, 0, bytes.length))
+          .toArray();
     }
 
     /** A relay passes the pace on, but has no writes to leave room for. */

@@ -95,14 +95,18 @@ final class RangeService {
     }
     Layout layout = partition.layout();
     boolean hasFeeds = Arrays.stream(query.shards()).anyMatch(layout.sharding()::holdsFeeds);
-    return new Changes(
-        derived.reached(),
-        hasFeeds ? derived.changes().headers() : new byte[0],
-        shards,
-        nextStops,
-        replica,
-        null,
-        derived.ends());
+    Changes changes =
+        new Changes(
+            derived.reached(),
+            hasFeeds ? derived.changes().headers() : new byte[0],
+            shards,
+            nextStops,
+            replica,
+            null,
+            derived.ends());
+    // All that a replay builds may come through one link or relay, where no comparison of the
+    // copies would show damage.
+    return query.replay() ? changes.withChecksums() : changes;
   }
 
   CompletableFuture<LogApi.NewestPosts> newestPosts(LogApi.NewestPostsQuery query) {

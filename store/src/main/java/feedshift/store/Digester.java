@@ -164,6 +164,7 @@ final class Digester {
   /** Holding the digest back holds the cutover back, so it waits for the copy's cache. */
   ControlApi.CopyReport report(Copy copy, double progress, long expectedBytes) {
     Check check = checks.get(copy.shard);
+    byte[] sources = isList ? new byte[0] : copy.sources();
     Digest digest = check == null ? null : check.digest;
     if (check == null || digest == null || !copy.store.isCached()) {
       return new ControlApi.CopyReport(
@@ -175,7 +176,7 @@ final class Digester {
           0,
           copy.bytes(),
           copy.isVouched,
-          copy.sources(),
+          sources,
           copy.shortage(),
           expectedBytes,
           copy.referredBytes());
@@ -189,7 +190,7 @@ final class Digester {
         digest.entries(),
         copy.bytes(),
         copy.isVouched,
-        copy.sources(),
+        sources,
         copy.shortage(),
         expectedBytes,
         copy.referredBytes());

@@ -52,10 +52,10 @@ final class ListStorage implements Storage {
     return new ListStore(pages);
   }
 
-  /** The list store has one copy, so it cannot wait for a comparison. */
+  /** Every list copy that is opened is a new build. */
   @Override
   public boolean isVouched(int shard) {
-    return true;
+    return false;
   }
 
   @Override

@@ -17,15 +17,19 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches changes and posts from a partition's replicas, trying one after another until one
  * answers.
  */
 final class LogClient implements ChangeSource {
+  private static final Logger LOG = LoggerFactory.getLogger(LogClient.class);
   private static final Duration LIVE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration DAMAGE_DELAY = Duration.ofSeconds(1);
   private static final Duration RETURN_EVERY = Duration.ofSeconds(20);
   private static final int MOST_TIMEOUT_DOUBLINGS = 3;
 
@@ -68,6 +72,7 @@ final class LogClient implements ChangeSource {
       Runnable onGivenUp) {}
 
   private final Loop loop;
+  private final Layout layout;
   private final int[][] replicas;
   private final Duration liveTimeout;
 
@@ -86,6 +91,7 @@ final class LogClient implements ChangeSource {
 
   LogClient(Loop loop, Layout layout, int node) {
     this.loop = loop;
+    this.layout = layout;
     Dc dc = layout.node(node).dc();
     replicas = new int[layout.partitions()][];
     Arrays.setAll(replicas, partition -> layout.logReplicas(dc, partition));
@@ -255,7 +261,18 @@ final class LogClient implements ChangeSource {
         call.method,
         call.query,
         timeout,
-        call.onAnswer,
+        answer -> {
+          if (answer instanceof LogApi.Changes changes && changes.isDamaged()) {
+            LOG.warn(
+                "the changes of partition {} were damaged on their way from {}",
+                partition,
+                layout.nameOf(replicas[partition][choice]));
+            choices[partition] = (choice + 1) % Layout.RAFT_REPLICAS;
+            loop.schedule(DAMAGE_DELAY, () -> ask(call, failures + 1, timeouts));
+          } else {
+            call.onAnswer.accept(answer);
+          }
+        },
         refusal -> {
           if (refusal.reason() == Refused.Reason.OVERLOADED
               && call.query instanceof LogApi.ChangesQuery query

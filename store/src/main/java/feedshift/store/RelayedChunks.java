@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,7 +183,10 @@ final class RelayedChunks {
     return true;
   }
 
+  /** The checksums stay the log node's, so that they cover this node's memory too. */
   private Changes partFor(ChangesQuery query, Changes whole) {
+    int[] sums = whole.checksums();
+    IntStream places = Arrays.stream(query.shards()).map(shard -> 1 + shard - shards[0]);
     return new Changes(
         whole.reached(),
         whole.headers(),
@@ -192,7 +196,10 @@ final class RelayedChunks {
         whole.nextStops().stream().takeWhile(query.to()::holds).toList(),
         whole.replica(),
         whole.pace(),
-        whole.ends());
+        whole.ends(),
+        sums.length == 0
+            ? sums
+            : IntStream.concat(IntStream.of(0), places).map(place -> sums[place]).toArray());
   }
 
   private boolean covers(ChangesQuery query) {

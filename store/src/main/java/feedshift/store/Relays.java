@@ -16,6 +16,8 @@ import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Spreads a backfill's traffic over the row nodes, which serve nobody yet, so that the log, which
@@ -25,6 +27,7 @@ import java.util.function.LongSupplier;
  * journal/relays.md.
  */
 final class Relays implements ChangeSource {
+  private static final Logger LOG = LoggerFactory.getLogger(Relays.class);
   private static final Duration TIMEOUT = RelayedChunks.PATIENCE.plusSeconds(2);
   private static final Duration RETRY = Duration.ofMillis(20);
 
@@ -35,6 +38,7 @@ final class Relays implements ChangeSource {
 
   private final Host host;
   private final Loop loop;
+  private final Layout layout;
   private final LogClient log;
   private final LongSupplier lineage;
   private final Peers peers;
@@ -49,6 +53,7 @@ final class Relays implements ChangeSource {
     this.lineage = lineage;
     this.host = host;
     this.loop = loop;
+    this.layout = layout;
     this.log = log;
     peers = new Peers(layout, host.node());
     circle = peers.circle(Long.MAX_VALUE);
@@ -104,7 +109,14 @@ final class Relays implements ChangeSource {
         StoreApi.RELAY,
         query,
         TIMEOUT,
-        onChanges,
+        changes -> {
+          if (changes.isDamaged()) {
+            LOG.warn("the relay {} has passed on damaged changes", layout.nameOf(relay));
+            fromLog.run();
+          } else {
+            onChanges.accept(changes);
+          }
+        },
         refusal -> {
           if (refusal.reason() == Refused.Reason.OVERLOADED) {
             // A log that is slow for everyone would only be slower if each node asked it.

@@ -1,6 +1,7 @@
 package feedshift.store;
 
 import feedshift.core.ControlApi.ShardPlan;
+import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -48,7 +49,8 @@ final class Vouching {
     return isAwaited;
   }
 
+  /** The list store has one copy, so one that serves cannot wait for a comparison. */
   private static boolean isWanting(Copy copy, ShardPlan plan) {
-    return plan.rowsAreRead() && !copy.isVouched;
+    return plan.rowsAreRead() && !copy.isVouched && !(copy.store instanceof ListStore);
   }
 }

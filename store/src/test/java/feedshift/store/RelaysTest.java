@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +53,7 @@ class RelaysTest {
   private final Replay[] replays = new Replay[ROW_NODES];
   private final long[] sentBy = new long[LOG_NODES];
   private Duration logDelay = Duration.ofMillis(100);
+  private BiPredicate<Integer, Long> isDamaged = (_, _) -> false;
   private int deriving;
   private int mostAtOnce;
 
@@ -92,6 +94,22 @@ class RelaysTest {
     startAll();
     await(all());
     assertSent(ONE_COPY * 101 / 100);
+  }
+
+  @Test
+  void aChunkThatIsDamagedOnItsWayIsFetchedAgain() {
+    isDamaged = (replica, chunk) -> replica != 0 && chunk % 100 == 7;
+    startAll();
+    await(all());
+  }
+
+  @Test
+  void aChunkThatIsDamagedAtItsRelayIsFetchedFromTheLog() {
+    replays[ODD].spoilsHeaders = true;
+    replays[ODD].start(CHUNKS);
+    world.runFor(Duration.ofSeconds(1));
+    allButOdd().forEach(replay -> replay.start(CHUNKS));
+    await(all());
   }
 
   @Test
@@ -227,18 +245,23 @@ class RelaysTest {
         logDelay,
         () -> {
           deriving--;
-          answer.complete(
+          var changes =
               new LogApi.Changes(
-                  place(from + 1),
-                  new byte[0],
-                  Arrays.stream(query.shards())
-                      .mapToObj(shard ->
-                          Arrays.copyOf(new byte[] {(byte) shard, (byte) from}, SLICE_BYTES))
-                      .toList(),
-                  LongStream.rangeClosed(from + 2, Math.min(query.to().east(), from + 13))
-                      .mapToObj(RelaysTest::place)
-                      .toList(),
-                  replica));
+                      place(from + 1),
+                      new byte[1],
+                      Arrays.stream(query.shards())
+                          .mapToObj(shard ->
+                              Arrays.copyOf(new byte[] {(byte) shard, (byte) from}, SLICE_BYTES))
+                          .toList(),
+                      LongStream.rangeClosed(from + 2, Math.min(query.to().east(), from + 13))
+                          .mapToObj(RelaysTest::place)
+                          .toList(),
+                      replica)
+                  .withChecksums();
+          if (isDamaged.test(replica, from)) {
+            changes.shards().forEach(slice -> slice[1]++);
+          }
+          answer.complete(changes);
         });
     return answer;
   }
@@ -253,6 +276,10 @@ class RelaysTest {
     Duration keepTime = Duration.ZERO;
     long end;
     boolean isPaused;
+
+    /** Its memory is bad, and so are the chunks that it keeps for others. */
+    boolean spoilsHeaders;
+
     boolean isDone;
 
     Replay(Host host, int shard) {
@@ -285,6 +312,11 @@ class RelaysTest {
     public void keep(int partition, LogApi.Changes changes, Runnable then) {
       long chunk = changes.reached().east() - 1;
       assertThat(changes.shards().getFirst()).startsWith((byte) shard, (byte) chunk);
+      if (spoilsHeaders) {
+        changes.headers()[0] = 1;
+      } else {
+        assertThat(changes.headers()).containsOnly(0);
+      }
       received.add(chunk);
       sources.add(changes.replica());
       loop.schedule(keepTime, then);

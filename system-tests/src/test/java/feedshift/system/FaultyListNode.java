@@ -21,6 +21,9 @@ final class FaultyListNode implements AutoCloseable {
   /** Long, so that a packet's end cannot hide it from the link. */
   static final String TEXT = "Q".repeat(200);
 
+  /** It has the CRC-32C of fifty Q, so a replay's checksums pass it, as they do bad memory. */
+  private static final String WRONG = "RRRRQRQRRQRRQRQQQQRQQRQRQQRRRRRRQQQQQQQQQQQQQQQQQQ";
+
   private static final String NAME = "east-list-1";
 
   private final List<ServerSocket> links = new ArrayList<>();
@@ -69,8 +72,7 @@ final class FaultyListNode implements AutoCloseable {
       byte[] buffer = new byte[1 << 16];
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         String bytes = new String(buffer, 0, length, ISO_8859_1);
-        to.getOutputStream()
-            .write(bytes.replace("Q".repeat(50), "R".repeat(50)).getBytes(ISO_8859_1));
+        to.getOutputStream().write(bytes.replace("Q".repeat(50), WRONG).getBytes(ISO_8859_1));
       }
     } catch (IOException _) {
       // One end has gone, and the other is closed with it.

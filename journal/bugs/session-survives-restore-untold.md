@@ -20,7 +20,7 @@ A read whose overlay is empty waits for a cut that holds the session's last writ
 A new token version would have made gateways of 0.4.0 refuse reads, and drop sessions on writes, during an upgrade. So the name is in the upper half of a number that they cut to 32 bits.
 A token grows by about ten characters. A read right after a write of only duplicates may wait for one cut.
 
-Both data centers put back from copies of their disks keep their lineages. A session notices that only while the log is shorter than its positions.
+Both data centers put back from copies of their disks keep their lineages. That [was fixed later](session-survives-old-disks-on-both-sides.md).
 
 ## Test
 

@@ -2,6 +2,7 @@ package feedshift.control;
 
 import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.Cut;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
@@ -22,12 +23,14 @@ public record Checkpoint(
     @Nullable Origin origin,
     @Nullable Probation probation,
     int limitPercent,
-    List<StoredShard.Addendum> addenda) {
+    List<StoredShard.Addendum> addenda,
+    @Nullable Eras eras) {
 
   /**
-   * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda.
+   * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
+   * and 0.5.0 before the eras.
    */
-  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(4);
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(5);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -40,7 +43,8 @@ public record Checkpoint(
         null,
         null,
         0,
-        List.of());
+        List.of(),
+        null);
   }
 
   List<Shard> shards() {

@@ -7,9 +7,12 @@ import feedshift.control.PeerApi.HomeCuts;
 import feedshift.control.PeerApi.HomeCutsQuery;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.core.ControlApi;
+import feedshift.core.ControlApi.LogOrders;
+import feedshift.core.ControlApi.LogReport;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
 import feedshift.core.DcState;
+import feedshift.core.Eras;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
 import feedshift.core.PlanApi;
@@ -53,6 +56,7 @@ public final class ControlRole {
   private final LongPolls<HomeCutsQuery, HomeCuts> remoteLeaders;
   private final ReplicatedLog log;
   private final Warden warden;
+  private final EraKeeper eraKeeper;
 
   /** Raft may call back on the loop a moment before the constructor has returned. */
   private final CompletableFuture<Warden> built = new CompletableFuture<>();
@@ -97,6 +101,7 @@ public final class ControlRole {
             new Follower());
     warden = new Warden(host, layout, loop, log, ledger, this::leadIfAllowed);
     register = new VisibleRegister(warden::lineage);
+    eraKeeper = new EraKeeper(host, layout, log, ledger);
     built.complete(warden);
   }
 
@@ -135,7 +140,7 @@ public final class ControlRole {
         (_, query) -> {
           warden.requireServing();
           int refills = Objects.requireNonNull(ledger.origin()).refills().size();
-          return CompletableFuture.completedFuture(register.answer(query, refills));
+          return CompletableFuture.completedFuture(register.answer(query, refills, ledger::era));
         });
     onLoop(
         DcApi.STATE,
@@ -160,10 +165,19 @@ public final class ControlRole {
               leadingWarden().heard(state);
               answer.complete(Method.NONE);
             }));
-    onLoop(DcApi.COMPLETE_AT, (_, told, answer) -> answer.complete(lastComplete.merge(told)));
-    onLoop(PeerApi.INTRODUCE, (_, _, answer) -> answer.complete(warden.introduction()));
     onLoop(
-        ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(leader().logReport(report)));
+        DcApi.COMPLETE_AT,
+        (from, told, answer) -> {
+          eraKeeper.heardGateway(from, told.readsEras());
+          answer.complete(lastComplete.merge(told));
+        });
+    onLoop(
+        PeerApi.INTRODUCE,
+        (_, _, answer) ->
+            answer.complete(
+                warden.introduction(
+                    eraKeeper.expected(register.get() == null), eraKeeper.allGatewaysReadEras())));
+    onLoop(ControlApi.LOG_REPORT, (_, report, answer) -> answer.complete(logReport(report)));
     onLoop(
         ControlApi.FOLLOW,
         forwarding.around(
@@ -197,6 +211,12 @@ public final class ControlRole {
         });
   }
 
+  private LogOrders logReport(LogReport report) {
+    Leader current = leader();
+    long era = eraKeeper.admit(report);
+    return new LogOrders(current.logReport(report).visible(), era);
+  }
+
   private <Q, R> void onLoop(Method<Q, R> method, LoopHandler<Q, R> handler) {
     host.serve(
         method,
@@ -220,6 +240,7 @@ public final class ControlRole {
           warden.tick();
           remoteLeaders.answerDue(millis(host));
           if (leader != null) {
+            eraKeeper.tick(warden.otherSideReadsEras());
             leader.tick();
           }
         });
@@ -270,6 +291,7 @@ public final class ControlRole {
       leader = null;
     } else if (leader == null && warden.mayMakeCuts()) {
       LOG.info("Leading control from cut {}", ledger.newest().number());
+      eraKeeper.lead(register.get() == null);
       leader = new Leader(host, layout, loop, log, ledger, register);
       leader.begin();
     }
@@ -298,8 +320,13 @@ public final class ControlRole {
     @Override
     public void committed(long index, byte[] entry) {
       if (Origin.isEncodedIn(entry)) {
-        ledger.apply(Origin.decode(entry));
-        warden().committed();
+        Eras eras = Origin.erasIn(entry);
+        if (eras == null) {
+          ledger.apply(Origin.decode(entry));
+          warden().committed();
+        } else {
+          ledger.apply(eras);
+        }
         return;
       }
       Decision decision = Decision.decode(entry);

@@ -3,6 +3,7 @@ package feedshift.control;
 import feedshift.control.PeerApi.HomeCut;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Ledger {
   private long version;
   private long planVersion;
   private volatile @Nullable Origin origin;
+  private volatile @Nullable Eras eras;
 
   Ledger(Layout layout, Dc dc, Checkpoint from) {
     this.layout = layout;
@@ -45,6 +47,7 @@ final class Ledger {
     recent[(int) (firstKnown % WINDOW)] = newest;
     version = from.version();
     origin = from.origin();
+    eras = from.eras();
     probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
     limitPercent = from.limitPercent() > 0 ? from.limitPercent() : 100;
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
@@ -82,6 +85,20 @@ final class Ledger {
     return origin;
   }
 
+  void apply(Eras next) {
+    eras = next;
+  }
+
+  @Nullable Eras eras() {
+    return eras;
+  }
+
+  /** The newest era, or 0. Safe on any thread. */
+  long era() {
+    Eras held = eras;
+    return held == null ? 0 : held.newest();
+  }
+
   Checkpoint checkpoint(long index) {
     return new Checkpoint(
         index,
@@ -93,7 +110,8 @@ final class Ledger {
         origin,
         probation,
         limitPercent,
-        Arrays.stream(shards).map(StoredShard.Addendum::of).toList());
+        Arrays.stream(shards).map(StoredShard.Addendum::of).toList(),
+        eras);
   }
 
   long version() {

@@ -2,6 +2,7 @@ package feedshift.control;
 
 import feedshift.core.DcState.Phase;
 import feedshift.core.DcState.Refill;
+import feedshift.core.Eras;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Codec;
@@ -21,6 +22,7 @@ public record Origin(
   private static final int KIND = 64;
 
   private static final Codec<Origin> CODEC = Codec.of(Origin.class);
+  private static final Codec<Eras> ERAS = Codec.of(Eras.class);
 
   /** The log stores ordinals, so add only at the end. */
   public enum Cause {
@@ -56,6 +58,21 @@ public record Origin(
   byte[] encode() {
     ByteWriter out = new ByteWriter().putByte(KIND);
     CODEC.write(this, out);
+    return out.toArray();
+  }
+
+  /** The eras after an origin, if the entry has any. It then repeats the origin before it. */
+  static @Nullable Eras erasIn(byte[] entry) {
+    ByteReader in = new ByteReader(entry, 1, entry.length - 1);
+    CODEC.read(in);
+    return in.hasRemaining() ? ERAS.read(in) : null;
+  }
+
+  /** Releases before 0.6.0 skip the eras, so for them the entry changes nothing. */
+  byte[] encodeWith(Eras eras) {
+    ByteWriter out = new ByteWriter().putByte(KIND);
+    CODEC.write(this, out);
+    ERAS.write(eras, out);
     return out.toArray();
   }
 

@@ -2,11 +2,13 @@ package feedshift.control;
 
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Calls between control nodes. */
 public final class PeerApi {
@@ -37,8 +39,15 @@ public final class PeerApi {
    * @param isConfirmed whether it has been paired with the caller's side since it started
    * @param positions those of its newest cut
    * @param epochs those of its newest cut
+   * @param readsEras whether all its gateways do
    */
-  public record Introduction(Origin origin, boolean isConfirmed, long[] positions, int[] epochs) {}
+  public record Introduction(
+      Origin origin,
+      boolean isConfirmed,
+      long[] positions,
+      int[] epochs,
+      @Nullable Eras eras,
+      boolean readsEras) {}
 
   /** About how long a cut of the callee's takes to become readable at the caller's. */
   public record Trailing(long millis) {}

@@ -41,12 +41,14 @@ final class VisibleRegister {
     return visible.updateAndGet(held -> held != null && held.number() < cut.number() ? cut : held);
   }
 
-  Visible answer(VisibleQuery query, int refills) {
+  /** The era is read after the cut, so it is at least the cut's. */
+  Visible answer(VisibleQuery query, int refills, LongSupplier era) {
     DcState.requireLineage(query.lineage(), lineage());
     Cut cut = query.raiseTo() == null ? get() : raise(query.raiseTo());
     if (cut == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
-    return new Visible(cut.number(), cut.number() > query.known() ? cut : null, refills);
+    return new Visible(
+        cut.number(), cut.number() > query.known() ? cut : null, refills, era.getAsLong());
   }
 }

@@ -13,6 +13,7 @@ import feedshift.core.DcApi.Loss;
 import feedshift.core.DcState;
 import feedshift.core.DcState.Phase;
 import feedshift.core.DcState.Refill;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
@@ -66,6 +67,9 @@ final class Warden {
   private boolean wasForked;
   private Refilling refilling;
   private Rewind rewind;
+
+  /** What the other data center said last. */
+  private @Nullable Introduction peer;
 
   /** The last point of the log that this leader has given. */
   private DcState.Point point = new DcState.Point(0, 0, 0);
@@ -215,7 +219,13 @@ final class Warden {
         origin.peer(),
         isLinked(),
         origin.refills(),
-        point());
+        point(),
+        ledger.eras(),
+        peer == null || peer.origin().lineage() != origin.peer() ? null : peer.eras());
+  }
+
+  boolean otherSideReadsEras() {
+    return others.length == 0 || (peer != null && peer.readsEras());
   }
 
   private DcState.Point point() {
@@ -246,13 +256,14 @@ final class Warden {
     return leads && !isChecked && now() - leadsSince >= QUIET_MILLIS;
   }
 
-  Introduction introduction() {
+  Introduction introduction(@Nullable Eras eras, boolean readsEras) {
     Origin origin = ledger.origin();
     if (origin == null || !log.isCurrent()) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     Cut newest = ledger.newest();
-    return new Introduction(origin, isConfirmed, newest.positions(), newest.epochs());
+    return new Introduction(
+        origin, isConfirmed, newest.positions(), newest.epochs(), eras, readsEras);
   }
 
   void heard(LogState state) {
@@ -296,7 +307,7 @@ final class Warden {
         TIMEOUT,
         other -> {
           heard(other);
-          loop.schedule(isSettled(other.origin()) ? PERIOD : RETRY, this::poll);
+          loop.schedule(isSettled(other) ? PERIOD : RETRY, this::poll);
         },
         _ -> loop.schedule(RETRY.multipliedBy(isChecked ? 4 : 1), this::poll));
     turn %= others.length;
@@ -310,11 +321,16 @@ final class Warden {
     }
   }
 
-  private boolean isSettled(Origin theirs) {
-    return isChecked && isConfirmed && isServing() && theirs.phase() != Phase.REFILLING;
+  private boolean isSettled(Introduction other) {
+    return isChecked
+        && isConfirmed
+        && isServing()
+        && other.origin().phase() != Phase.REFILLING
+        && (other.eras() == null || other.eras().isSettled());
   }
 
   private void heard(Introduction other) {
+    peer = other;
     Origin own = ledger.origin();
     if (own == null || !log.isCurrent()) {
       return;

@@ -77,8 +77,14 @@ public final class DcApi {
    * @param stamp a reading of the replica's monotonic clock. A gateway sends back the last that it
    *     got, so a call that was held up on its way makes nothing look more recent
    * @param ages as they were at the stamp, or null if none are known
+   * @param readsEras whether the sender is of release 0.6.0 or later
    */
-  public record CompleteAt(long millis, long stamp, @Nullable CompleteTimes ages) {
+  public record CompleteAt(
+      long millis, long stamp, @Nullable CompleteTimes ages, boolean readsEras) {
+    public CompleteAt(long millis, long stamp, @Nullable CompleteTimes ages) {
+      this(millis, stamp, ages, true);
+    }
+
     public CompleteAt(long millis) {
       this(millis, 0, null);
     }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param isLinked whether the other data center has recognized this one since it started
  * @param refills every refill of either data center, oldest first
  * @param point how far control's log reaches; null from a release before 0.5.0
+ * @param eras this data center's, or null while it has none
+ * @param peerEras the other one's as last heard, or null
  */
 public record DcState(
     long version,
@@ -26,7 +28,21 @@ public record DcState(
     long peerLineage,
     boolean isLinked,
     List<Refill> refills,
-    @Nullable Point point) {
+    @Nullable Point point,
+    @Nullable Eras eras,
+    @Nullable Eras peerEras) {
+
+  public DcState(
+      long version,
+      long lineage,
+      Phase phase,
+      String why,
+      long peerLineage,
+      boolean isLinked,
+      List<Refill> refills,
+      @Nullable Point point) {
+    this(version, lineage, phase, why, peerLineage, isLinked, refills, point, null, null);
+  }
 
   public DcState(
       long version,

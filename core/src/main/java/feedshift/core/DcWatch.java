@@ -32,6 +32,12 @@ public final class DcWatch {
   /** The last state in which the node served. Its memory is of the history that led there. */
   private @Nullable DcState served;
 
+  /**
+   * The newest era that control has named since the node first served. Even if it was doubted, the
+   * node may have followed it until then.
+   */
+  private long eraHeardOf;
+
   /** How many answers in a row did not follow from what the node had heard before. */
   private int doubtfulAnswers;
 
@@ -94,11 +100,18 @@ public final class DcWatch {
   /** Disks that were put back keep their lineage, so a new leader must show what it has. */
   private void check(int node, DcState heard) {
     DcState before = served;
+    Eras eras = heard.eras();
+    boolean lacksEra = eras != null && eras.lack(eraHeardOf);
+    if (eras != null && before != null && !lacksEra) {
+      eraHeardOf = eras.newest();
+    }
 
     if (before == null || !heard.isServing()) {
       take(heard);
     } else if (heard.lineage() != before.lineage()) {
       restart(heard, "its data center has been refilled");
+    } else if (lacksEra) {
+      doubt(heard);
     } else if (before.point() == null
         || heard.point() == null
         || before.point().leadership() == heard.point().leadership()) {

@@ -69,11 +69,13 @@ final class CutBatcher {
     highest = VisibleCuts.highest(highest, answers);
     long lowest = answers.stream().mapToLong(Visible::number).min().orElseThrow();
     int refills = VisibleCuts.refills(answers);
+    long era = VisibleCuts.era(answers);
     for (Caller caller : callers) {
       caller
           .answer()
           .complete(
-              new Visible(lowest, highest.number() > caller.known() ? highest : null, refills));
+              new Visible(
+                  lowest, highest.number() > caller.known() ? highest : null, refills, era));
     }
   }
 }

@@ -4,6 +4,7 @@ import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.DcState;
 import feedshift.core.DcWatch;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class GatewayNode {
   private final DcWatch watch;
   private final AtomicReference<Cut> safeCut;
   private final AtomicInteger refillsHeardOf = new AtomicInteger();
+  private final AtomicLong eraHeardOf = new AtomicLong();
   private volatile long cutReadNanos;
   private volatile int checksWithoutFreshCut;
 
@@ -143,6 +146,40 @@ public final class GatewayNode {
   int refillsHeardOf() {
     DcState state = dcState();
     return Math.max(refillsHeardOf.get(), state == null ? 0 : state.refills().size());
+  }
+
+  /** They name their era too. */
+  void heardOfEra(long era) {
+    if (era > eraHeardOf.get()) {
+      eraHeardOf.accumulateAndGet(era, Math::max);
+    }
+  }
+
+  /** This data center's newest era, or 0. It may be ahead of {@link #dcState}. */
+  long era() {
+    Eras eras = erasOf(dc);
+    return Math.max(eraHeardOf.get(), eras == null ? 0 : eras.newest());
+  }
+
+  /** Whether control has told what the newest era kept, as far as it has eras. */
+  boolean knowsWhatWasKept() {
+    DcState state = dcState();
+    if (state == null || !state.isServing()) {
+      return false;
+    }
+    Eras eras = state.eras();
+    return eras == null || (eras.isSettled() && eras.newest() >= eraHeardOf.get());
+  }
+
+  /** Whether the other side is coming back from a restart, and will soon say what it kept. */
+  boolean awaitsPeersEra() {
+    Eras eras = erasOf(dc.other());
+    return eras != null && !eras.isSettled() && !freshness.isCutOff();
+  }
+
+  @Nullable Eras erasOf(Dc side) {
+    DcState state = dcState();
+    return state == null ? null : side == dc ? state.eras() : state.peerEras();
   }
 
   /** What names this data center in a session, or 0 while it is not known to serve. */

@@ -15,6 +15,7 @@ final class Receipt {
   private final long[] mirroredPositions;
   private final IntArrayList conflicts = new IntArrayList();
   private int refills;
+  private long era;
   private int saved;
   private int duplicates;
   private @Nullable Problem failure;
@@ -35,6 +36,7 @@ final class Receipt {
     // A deposed leader may answer a later slice of duplicates from a shorter log.
     homePositions[partition] = Math.max(homePositions[partition], appended.homePosition());
     refills = Math.max(refills, appended.refills());
+    era = Math.max(era, appended.era());
     for (int i = 0; i < part.positions().size(); i++) {
       int outcome = appended.outcomes()[first + i];
       if (outcome == Outcome.SAVED.ordinal()) {
@@ -73,6 +75,11 @@ final class Receipt {
     return refills;
   }
 
+  /** The newest era that its positions may be of. */
+  long era() {
+    return era;
+  }
+
   void recordIn(Session session, Layout layout, Dc home) {
     recordIn(session, layout, home, homePositions);
     recordIn(session, layout, home.other(), mirroredPositions);
@@ -85,7 +92,7 @@ final class Receipt {
     }
     for (int partition = 0; partition < positions.length; partition++) {
       if (positions[partition] > 0) {
-        session.require(layout.stream(home, partition), positions[partition]);
+        session.wroteIn(partition, home, positions[partition]);
       }
     }
   }

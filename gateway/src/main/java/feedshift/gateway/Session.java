@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Positions mean something only in one history. So a session names its cluster, and since a
  * refill uses a lost data center's last positions again, it counts the refills that it has been
- * checked against.
+ * checked against. Disks that are put back use positions again too, which its {@link EraStamps}
+ * show.
  *
  * <p>A token may join several with dots. They become one once all are checked against one history.
  */
@@ -42,13 +43,17 @@ final class Session {
      * events again, so no cut is known to be recent enough.
      */
     REFILL,
-    /** It came from another cluster. Its positions from there are dropped. */
+    /**
+     * It came from another cluster, or from before all disks were put back. Its positions from
+     * there are dropped.
+     */
     FOREIGN
   }
 
   private final Layout layout;
   private final long[] required;
   private final long[] writtenByHome = new long[HOMES.length];
+  private final EraStamps stamps = new EraStamps();
   private long writer = NOBODY;
   private int refills = UNKNOWN;
 
@@ -89,6 +94,9 @@ final class Session {
           session.readHistory(version == 1 ? 0 : in.getSignedVarLong());
           session.loss =
               version == 1 ? Loss.NONE : Loss.values()[in.getIndex(Loss.values().length)];
+          if (version >= 3) {
+            session.stamps.read(in);
+          }
           long[] positions = new long[in.getSize()];
           Arrays.setAll(positions, _ -> TokenFormat.natural(in));
           if (in.hasRemaining()) {
@@ -129,16 +137,22 @@ final class Session {
 
   private String encodeAlone() {
     dropWhatWasLost();
-    return TokenFormat.SESSION.seal(out -> {
-      out.putSignedVarLong((issuer << Integer.SIZE) | refills);
-      out.putByte(loss.ordinal()).putVarLong(required.length);
-      for (long position : required) {
-        out.putVarLong(position);
-      }
-      if (writer != NOBODY) {
-        out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
-      }
-    });
+    return TokenFormat.SESSION.seal(
+        stamps.isEmpty() ? 2 : 3,
+        out -> {
+          out.putSignedVarLong((issuer << Integer.SIZE) | refills);
+          out.putByte(loss.ordinal());
+          if (!stamps.isEmpty()) {
+            stamps.write(out);
+          }
+          out.putVarLong(required.length);
+          for (long position : required) {
+            out.putVarLong(position);
+          }
+          if (writer != NOBODY) {
+            out.putVarLong(writer).putVarLong(writtenByHome[0]).putVarLong(writtenByHome[1]);
+          }
+        });
   }
 
   /** Has the session checked against what the gateway hears of its history, from now on. */
@@ -179,8 +193,10 @@ final class Session {
     if (state != null && state.isServing()) {
       dropIfForeign(node, state);
       dropWhatRefillsLost(state.refills());
+      dropIfErasLostAnything(node);
     }
     if (isEmpty()) {
+      stamps.clear();
       refills = node.refillsHeardOf();
       issuer = node.issuer();
     }
@@ -209,6 +225,7 @@ final class Session {
   private void dropWhatRefillsLost(List<Refill> all) {
     for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
       Refill refill = all.get(next);
+      stamps.forget(refill.dc());
       for (int partition = 0; partition < layout.partitions(); partition++) {
         long kept = refill.kept()[partition];
         lower(required, layout.stream(refill.dc(), partition), kept);
@@ -220,6 +237,30 @@ final class Session {
     refills = Math.max(refills, all.size());
   }
 
+  private void dropIfErasLostAnything(GatewayNode node) {
+    for (Dc home : HOMES) {
+      if (stamps.showLoss(home, layout, partition -> position(partition, home), node::erasOf)) {
+        clear();
+        loss = hasLoss() ? loss : Loss.FOREIGN;
+      }
+    }
+  }
+
+  private long position(int partition, Dc home) {
+    boolean isWriters = writer != NOBODY && layout.partitionOf(writer) == partition;
+    return Math.max(
+        required[layout.stream(home, partition)], isWriters ? writtenByHome[home.ordinal()] : 0);
+  }
+
+  private boolean hasPositionsIn(Dc home) {
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      if (position(partition, home) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void lower(long[] positions, int index, long kept) {
     if (positions[index] > kept) {
       positions[index] = kept;
@@ -228,18 +269,14 @@ final class Session {
   }
 
   private boolean isEmpty() {
-    for (long position : required) {
-      if (position > 0) {
-        return false;
-      }
-    }
-    return writtenByHome[0] == 0 && writtenByHome[1] == 0;
+    return !hasPositionsIn(Dc.EAST) && !hasPositionsIn(Dc.WEST);
   }
 
   private void clear() {
     Arrays.fill(required, 0);
     Arrays.fill(writtenByHome, 0);
     writer = NOBODY;
+    stamps.clear();
   }
 
   /**
@@ -252,7 +289,22 @@ final class Session {
   }
 
   private boolean isChecked() {
-    return !awaitsRefill() && (node == null || issuer == NO_ISSUER || issuer == node.issuer());
+    // Asked first, so that it vouches for no list that comes only after the check.
+    boolean awaitsEra = awaitsEra();
+    return !awaitsRefill()
+        && !awaitsEra
+        && (node == null || issuer == NO_ISSUER || issuer == node.issuer());
+  }
+
+  /** Whether a side has restarted since, and the gateway has yet to hear what it kept. */
+  private boolean awaitsEra() {
+    return node != null
+        && ((stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
+            || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra()));
+  }
+
+  private long stampOfNow() {
+    return node == null ? EraStamps.NONE : EraStamps.stamp(node.dc(), node.era());
   }
 
   boolean hasLoss() {
@@ -290,6 +342,9 @@ final class Session {
     if (writer != NOBODY && holdsWritten(cut, Dc.EAST) && holdsWritten(cut, Dc.WEST)) {
       foldWriter();
     }
+    for (Dc home : HOMES) {
+      stamps.set(home, stampOfNow());
+    }
   }
 
   /**
@@ -322,26 +377,79 @@ final class Session {
     if (loss == Loss.NONE || other.hasLoss()) {
       loss = other.loss;
     }
+    copyFrom(other);
+    return true;
+  }
+
+  private void copyFrom(Session other) {
+    for (Dc home : HOMES) {
+      if (other.hasPositionsIn(home)) {
+        addStamp(home, other.stamps.of(home));
+      }
+    }
     for (int stream = 0; stream < required.length; stream++) {
       require(stream, other.required[stream]);
     }
     if (other.writer != NOBODY) {
       for (Dc home : HOMES) {
-        wrote(other.writer, home, other.writtenByHome[home.ordinal()]);
+        raiseWriter(other.writer, home, other.writtenByHome[home.ordinal()]);
       }
     }
-    return true;
+  }
+
+  private void addStamp(Dc home, long stamp) {
+    if (hasPositionsIn(home)) {
+      stamps.add(home, stamp);
+    } else {
+      stamps.set(home, stamp);
+    }
   }
 
   /** Records writes that may be by any actors. */
-  void require(int stream, long position) {
-    dropWhatWasLost();
-    required[stream] = Math.max(required[stream], position);
+  void wroteIn(int partition, Dc home, long position) {
+    prepareFor(partition, home, position);
+    require(layout.stream(home, partition), position);
   }
 
   /** Records writes by one actor. */
   void wrote(long actor, Dc home, long position) {
+    prepareFor(layout.partitionOf(actor), home, position);
+    raiseWriter(actor, home, position);
+  }
+
+  /** Checks the earlier positions, and stamps them together with one that this side holds now. */
+  private void prepareFor(int partition, Dc home, long position) {
+    boolean awaitsEra = awaitsEra();
     dropWhatWasLost();
+    if (awaitsEra && joined.size() < MOST_JOINED - 1) {
+      setAside();
+    }
+    if (position <= position(partition, home)) {
+      return;
+    }
+    if (node != null && home == node.dc()) {
+      stamps.set(home, stampOfNow());
+    } else {
+      addStamp(home, stampOfNow());
+    }
+  }
+
+  /** A write does not wait for a check, so what is unchecked stays apart from it. */
+  private void setAside() {
+    Session earlier = new Session(layout);
+    earlier.copyFrom(this);
+    earlier.refills = refills;
+    earlier.issuer = issuer;
+    earlier.node = node;
+    joined.add(earlier);
+    clear();
+  }
+
+  private void require(int stream, long position) {
+    required[stream] = Math.max(required[stream], position);
+  }
+
+  private void raiseWriter(long actor, Dc home, long position) {
     if (writer != actor) {
       foldWriter();
     }

@@ -12,7 +12,7 @@ import java.util.function.Function;
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 enum TokenFormat {
   CURSOR("cursor", 3),
-  SESSION(Session.HEADER, 2),
+  SESSION(Session.HEADER, 3),
   POSITION("since", 1);
 
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();

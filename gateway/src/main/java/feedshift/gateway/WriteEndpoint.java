@@ -97,6 +97,7 @@ final class WriteEndpoint {
             receipts,
             receipt -> {
               node.heardOfRefills(receipt.refills());
+              node.heardOfEra(receipt.era());
               answer(exchange, receipt, REFILL_CHECKS);
             });
   }

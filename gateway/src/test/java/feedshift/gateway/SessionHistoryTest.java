@@ -62,7 +62,7 @@ class SessionHistoryTest {
   void aSessionFromAClusterWithOtherPartitionsIsToldSoOnce() {
     String token =
         TokenFormat.SESSION.seal(
-            out -> out.putSignedVarLong(0).putByte(0).putVarLong(2).putVarLong(7).putVarLong(0));
+            2, out -> out.putSignedVarLong(0).putByte(0).putVarLong(2).putVarLong(7).putVarLong(0));
     api.headers.put("feedshift-session", token);
     api.keepSessionOf(api.write(checkin(1, 1)));
     Reply told = api.get("/v1/users/1/feed");

@@ -3,6 +3,7 @@ package feedshift.log;
 import feedshift.core.ControlApi;
 import feedshift.core.ControlApi.LogOrders;
 import feedshift.core.ControlApi.LogReport;
+import feedshift.core.ControlApi.Reporter;
 import feedshift.core.EventView;
 import feedshift.core.FlowApi.Load;
 import feedshift.core.FlowApi.MirroredRange;
@@ -37,6 +38,7 @@ final class ControlLink {
   /** The control nodes that have answered that there is no leader, since the last contact. */
   private final BitSet leaderless = new BitSet();
 
+  private Reporter reporter;
   private LogOrders orders = new LogOrders(Places.START);
   private final List<MirroredRange> unreported = new ArrayList<>();
   private @Nullable Place reported;
@@ -55,6 +57,17 @@ final class ControlLink {
       RecentEntries recent,
       Witnesses witnesses,
       Provenance provenance) {
+    this(partition, loop, recent, witnesses, provenance, Reporter.REPLICA);
+  }
+
+  ControlLink(
+      Partition partition,
+      Loop loop,
+      RecentEntries recent,
+      Witnesses witnesses,
+      Provenance provenance,
+      Reporter reporter) {
+    this.reporter = reporter;
     this.partition = partition;
     this.loop = loop;
     this.recent = recent;
@@ -65,6 +78,11 @@ final class ControlLink {
     control = new LeaderFinder(controlNodes);
     gapNanos = Duration.ofMillis(partition.layout().config().cutIntervalMs()).toNanos() / 3;
     contactAt = now();
+  }
+
+  /** The data center's newest era, or 0 until control has answered. */
+  long era() {
+    return orders.era();
   }
 
   long visibleMirrored() {
@@ -116,10 +134,11 @@ final class ControlLink {
     loop.call(
         node,
         ControlApi.LOG_REPORT,
-        new LogReport(partition.number(), committed, mirrored, provenance.isCarrying()),
+        new LogReport(partition.number(), committed, mirrored, provenance.isCarrying(), reporter),
         TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
+          reporter = reporter == Reporter.WAITING_LEADER ? Reporter.LEADER : reporter;
           witnesses.controlSaw(partition.homePosition(answer.visible()));
           reported = committed;
           unreported.subList(0, mirrored.size()).clear();

@@ -1,6 +1,7 @@
 package feedshift.log;
 
 import feedshift.consensus.ReplicatedLog;
+import feedshift.core.ControlApi.Reporter;
 import feedshift.core.LogApi.Appended;
 import feedshift.core.Role;
 import feedshift.log.ColdLookups.Pending;
@@ -105,7 +106,14 @@ final class Leadership {
     mirrorLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
 
     this.provenance = provenance;
-    control = new ControlLink(partition, loop, recent, witnesses, provenance);
+    control =
+        new ControlLink(
+            partition,
+            loop,
+            recent,
+            witnesses,
+            provenance,
+            awaitsControl ? Reporter.WAITING_LEADER : Reporter.LEADER);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirrorLookups = new MirrorLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror =
@@ -247,7 +255,9 @@ final class Leadership {
       Inbox.Request request = each.request();
       byte[] outcomes = judge.home(request.events(), each.found(), request.isRestore(), mirrored);
       answers.add(
-          new Answer(request, new Appended(outcomes, entry.nextOffset(), mirrored, refills)));
+          new Answer(
+              request,
+              new Appended(outcomes, entry.nextOffset(), mirrored, refills, control.era())));
     }
     if (!entry.isEmpty()) {
       append(entry, judge.added(), answers);

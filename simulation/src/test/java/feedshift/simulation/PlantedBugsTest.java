@@ -42,7 +42,7 @@ class PlantedBugsTest {
   @Test
   void anAckBeforeTheSync() {
     assertThatThrownBy(() -> Plant.ACK_BEFORE_FSYNC.run(PowerLoss.class))
-        .hasMessageFindingMatch("surviving events|not ready: .east-log");
+        .hasMessageFindingMatch("surviving events|BROKEN +never lost|not ready: .east-log");
   }
 
   @Test

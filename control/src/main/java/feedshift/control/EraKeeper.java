@@ -1,0 +1,146 @@
+package feedshift.control;
+
+import feedshift.consensus.ReplicatedLog;
+import feedshift.core.ControlApi.LogReport;
+import feedshift.core.ControlApi.Reporter;
+import feedshift.core.Dc;
+import feedshift.core.Eras;
+import feedshift.core.Eras.Era;
+import feedshift.core.Layout;
+import feedshift.core.Role;
+import feedshift.runtime.Host;
+import feedshift.runtime.Refused;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the data center's {@link Eras}. A restarted partition's leader gets no answer, and so
+ * saves nothing, until the length of its log is on record.
+ *
+ * <p>Sessions name eras, which gateways before release 0.6.0 cannot read. So an upgraded cluster
+ * has no era until those are gone from both data centers.
+ */
+final class EraKeeper {
+  /** A gateway that has been silent for this long will restart before it serves again. */
+  private static final long GONE_MILLIS = 60_000;
+
+  private final Host host;
+  private final Layout layout;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Dc dc;
+
+  /** When each gateway that is not known to read eras was last heard. */
+  private final Map<Integer, Long> olderGateways = new HashMap<>();
+
+  /** On the leader, the newest list in its log, committed or not. */
+  private @Nullable Eras proposed;
+
+  EraKeeper(Host host, Layout layout, ReplicatedLog log, Ledger ledger) {
+    this.host = host;
+    this.layout = layout;
+    this.log = log;
+    this.ledger = ledger;
+    dc = layout.node(host.node()).dc();
+    for (int gateway : layout.nodes(dc, Role.GATEWAY)) {
+      heardGateway(gateway, false);
+    }
+  }
+
+  void heardGateway(int node, boolean readsEras) {
+    if (readsEras) {
+      olderGateways.remove(node);
+    } else {
+      olderGateways.put(node, ControlRole.millis(host));
+    }
+  }
+
+  boolean allGatewaysReadEras() {
+    long now = ControlRole.millis(host);
+    return ledger.eras() != null
+        || olderGateways.values().stream().allMatch(heard -> now - heard > GONE_MILLIS);
+  }
+
+  /** What to tell the other side. After a restart, that ends in an era which is yet to begin. */
+  @Nullable Eras expected(boolean hasRestarted) {
+    Eras eras = ledger.eras();
+    if (eras == null || !hasRestarted) {
+      return eras;
+    }
+    long[] kept = new long[layout.streams()];
+    Arrays.fill(kept, Era.UNKNOWN);
+    return eras.with(new Era(eras.newest() + 1, kept));
+  }
+
+  /**
+   * Call before the leader makes its first cut.
+   *
+   * @param hasRestarted whether this replica has seen no leader serve since it started
+   */
+  void lead(boolean hasRestarted) {
+    proposed = ledger.eras();
+    if (proposed == null && ledger.version() == 0) {
+      beginFirst();
+    } else if (proposed != null && hasRestarted) {
+      long[] kept = ledger.newest().positions().clone();
+      Arrays.fill(
+          kept, layout.stream(dc, 0), layout.stream(dc, 0) + layout.partitions(), Era.UNKNOWN);
+      record(proposed.with(new Era(Math.max(host.wallMillis(), proposed.newest() + 1), kept)));
+    }
+  }
+
+  /** Call on the leader, now and then. */
+  void tick(boolean otherSideReadsEras) {
+    if (proposed == null && otherSideReadsEras && allGatewaysReadEras()) {
+      beginFirst();
+    }
+  }
+
+  /**
+   * Call on the leader. Returns the era for the answer, or refuses until the report is on record.
+   */
+  long admit(LogReport report) {
+    int stream = layout.stream(dc, report.partition());
+    if (proposed != null && isUnknown(proposed, stream) && report.reporter() != Reporter.REPLICA) {
+      long kept =
+          report.reporter() == Reporter.LEADER
+              ? Era.ALL
+              : Math.max(report.committed().position(dc), ledger.newest().positions()[stream]);
+      record(new Eras(proposed.all().stream().map(era -> settle(era, stream, kept)).toList()));
+    }
+    Eras committed = ledger.eras();
+    if (report.reporter() != Reporter.LEADER
+        && proposed != null
+        && (committed == null
+            || committed.newest() != proposed.newest()
+            || isUnknown(committed, stream))) {
+      throw new Refused(Refused.Reason.NOT_READY, "control is recording how far the log reaches");
+    }
+    return ledger.era();
+  }
+
+  private void beginFirst() {
+    long[] kept = new long[layout.streams()];
+    Arrays.fill(kept, Era.ALL);
+    record(new Eras(List.of(new Era(Math.max(host.wallMillis(), 1), kept))));
+  }
+
+  private static boolean isUnknown(Eras eras, int stream) {
+    return eras.all().getLast().kept()[stream] == Era.UNKNOWN;
+  }
+
+  private static Era settle(Era era, int stream, long position) {
+    long[] kept = era.kept().clone();
+    kept[stream] = kept[stream] == Era.UNKNOWN ? position : kept[stream];
+    return new Era(era.id(), kept);
+  }
+
+  private void record(Eras next) {
+    proposed = next;
+    log.append(Objects.requireNonNull(ledger.origin()).encodeWith(next));
+  }
+}

@@ -1,0 +1,61 @@
+package feedshift.core;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A data center's latest eras, oldest first. One begins whenever control restarts as a whole, since
+ * its disks may then have been put back. Positions past what an era kept are used again, and an era
+ * that began after the copy was taken is in no later list.
+ */
+public record Eras(List<Era> all) {
+  private static final int MOST = 16;
+
+  /**
+   * The time from one restart to the next.
+   *
+   * @param id the Unix milliseconds of its start, or more if that would not have risen
+   * @param kept for each stream, how many events it took over
+   */
+  public record Era(long id, long[] kept) {
+    /** For a partition that has yet to report. It saves nothing meanwhile. */
+    public static final long UNKNOWN = -1;
+
+    /** For a stream that has gone on through the restart. */
+    public static final long ALL = Long.MAX_VALUE;
+  }
+
+  public long newest() {
+    return all.getLast().id();
+  }
+
+  /** Whether it is known of every stream what was kept. */
+  public boolean isSettled() {
+    return Arrays.stream(all.getLast().kept()).noneMatch(kept -> kept == Era.UNKNOWN);
+  }
+
+  public Eras with(Era next) {
+    return new Eras(
+        Stream.concat(all.stream(), Stream.of(next)).skip(all.size() < MOST ? 0 : 1).toList());
+  }
+
+  /** Whether an era is of another history, or later than this list. */
+  public boolean lack(long era) {
+    return era > all.getFirst().id() && all.stream().noneMatch(each -> each.id() == era);
+  }
+
+  /**
+   * Whether a position that was given out in an era is known to name events that are gone. Nothing
+   * is known of an era before the first or after the last.
+   */
+  public boolean haveLost(long era, int stream, long position) {
+    if (position == 0 || era < all.getFirst().id() || era >= newest()) {
+      return false;
+    }
+    return lack(era)
+        || all.stream()
+            .filter(later -> later.id() > era && later.kept()[stream] != Era.UNKNOWN)
+            .anyMatch(later -> position > later.kept()[stream]);
+  }
+}

@@ -1,0 +1,95 @@
+package feedshift.gateway;
+
+import feedshift.core.Dc;
+import feedshift.core.Eras;
+import feedshift.core.Layout;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.DamagedData;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each home, which data center held a session's positions in its streams, and in which of its
+ * {@link Eras}. A stamp is twice the era, plus 1 for the west. 0 says that it is not known.
+ */
+final class EraStamps {
+  static final long NONE = 0;
+
+  private static final Dc[] SIDES = Dc.values();
+
+  private final long[] byHome = new long[SIDES.length];
+
+  static long stamp(Dc holder, long era) {
+    return era == 0 ? NONE : 2 * era + holder.ordinal();
+  }
+
+  long of(Dc home) {
+    return byHome[home.ordinal()];
+  }
+
+  boolean isEmpty() {
+    return byHome[0] == NONE && byHome[1] == NONE;
+  }
+
+  void clear() {
+    Arrays.fill(byHome, NONE);
+  }
+
+  void set(Dc home, long stamp) {
+    byHome[home.ordinal()] = stamp;
+  }
+
+  /** Stamps a mix of the positions so far with further ones, which have that stamp. */
+  void add(Dc home, long stamp) {
+    long own = of(home);
+    boolean haveOneHolder = own != NONE && stamp != NONE && holder(own) == holder(stamp);
+    set(home, haveOneHolder ? Math.max(own, stamp) : NONE);
+  }
+
+  /** A refilled data center begins a new list. */
+  void forget(Dc holder) {
+    Arrays.setAll(byHome, home -> holder(byHome[home]) == holder ? NONE : byHome[home]);
+  }
+
+  /** Whether a stamp is of an earlier era of that data center. */
+  boolean predate(Dc holder, long era) {
+    for (long stamp : byHome) {
+      if (stamp != NONE && holder(stamp) == holder && stamp / 2 < era) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether any of a home's positions, which are given by partition, is known to be lost. */
+  boolean showLoss(
+      Dc home, Layout layout, IntToLongFunction positions, Function<Dc, @Nullable Eras> erasOf) {
+    long stamp = of(home);
+    Eras eras = stamp == NONE ? null : erasOf.apply(holder(stamp));
+    return eras != null
+        && stamp / 2 < eras.newest()
+        && IntStream.range(0, layout.partitions())
+            .anyMatch(
+                p -> eras.haveLost(stamp / 2, layout.stream(home, p), positions.applyAsLong(p)));
+  }
+
+  void write(ByteWriter out) {
+    out.putVarLong(byHome[0]).putSignedVarLong(byHome[1] - byHome[0]);
+  }
+
+  void read(ByteReader in) {
+    byHome[0] = TokenFormat.natural(in);
+    byHome[1] = byHome[0] + in.getSignedVarLong();
+    if (byHome[1] < 0) {
+      throw new DamagedData("a negative era");
+    }
+  }
+
+  private static Dc holder(long stamp) {
+    return SIDES[(int) (stamp & 1)];
+  }
+}

@@ -1,0 +1,135 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Dc;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that are put back use positions again. A session is told if that cost it events. */
+class SessionErasTest {
+  private static final String FEED = OF_AUTHOR + "/posts";
+
+  private final SimWorld world = new SimWorld(4);
+  private final Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+  private final App app = new App(cluster);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionIsToldOnceHoweverLongTheLogIsAgain(boolean restartsAfterTheCopy) {
+    String untouched = write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    untouched = read(WEST, untouched);
+    Disks old = Disks.of(cluster);
+    if (restartsAfterTheCopy) {
+      restart(cluster.all());
+    }
+    String wrote = write(EAST, 2, null);
+    String wroteOnBothSides = write(WEST, 3, wrote);
+    world.runFor(Duration.ofSeconds(1));
+    List<String> lost = List.of(wrote, wroteOnBothSides, read(EAST, null), read(WEST, null));
+
+    old.putBack(cluster.all());
+    writeFarOn();
+
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      for (String session : lost) {
+        assertToldOnce(dc, session);
+        assertToldOnce(dc, write(dc, 4, session));
+        assertToldOnce(dc.other(), write(dc, 4, session));
+      }
+    }
+  }
+
+  @Test
+  void aWriteInTheFirstMomentsKeepsTheLossInItsSession() {
+    write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String session = write(EAST, 2, null);
+    old.putBack(cluster.all());
+    session = write(EAST, 3, session);
+    writeFarOn();
+    assertToldOnce(EAST, session);
+  }
+
+  @Test
+  void soIsOneWhoseUnmirroredWriteWentWithOneSidesDisks() {
+    write(WEST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    cluster.cutLink();
+    String session = write(WEST, 2, null);
+    old.putBack(cluster.nodes(WEST));
+    world.heal();
+    writeFarOn();
+    for (Dc dc : Dc.values()) {
+      assertToldOnce(dc, session);
+    }
+  }
+
+  /** The write is in no cut and no mirror when its side goes down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartThatLosesNothingSpoilsNoSession(boolean gatewaysRunOn) {
+    write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    cluster.cutLink();
+    String before = write(WEST, 3, write(EAST, 2, read(EAST, null)));
+    restart(gatewaysRunOn ? Disks.ofLogAndControl(cluster, EAST) : cluster.nodes(EAST));
+    world.heal();
+    String after = write(EAST, 4, before);
+    String fresh = write(EAST, 5, null);
+    world.runFor(Duration.ofSeconds(2));
+    restart(cluster.all());
+    for (Dc dc : Dc.values()) {
+      for (String session : List.of(before, after, fresh)) {
+        read(dc.other(), read(dc, session));
+      }
+    }
+  }
+
+  private void restart(int... nodes) {
+    cluster.kill(nodes);
+    cluster.start(nodes);
+  }
+
+  private void writeFarOn() {
+    for (Dc dc : Dc.values()) {
+      app.save(dc, App.each(10 + 100 * dc.ordinal(), 50, id -> app.photo(AUTHOR, id)));
+    }
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void assertToldOnce(Dc dc, String session) {
+    Http.Reply told = app.answer(dc, new Http.Call("GET", FEED, "app", session, new byte[0]));
+    assertThat(told.status()).as(told::text).isEqualTo(409);
+    read(dc.other(), told.headerMap().get("Feedshift-Session"));
+  }
+
+  private String write(Dc dc, int id, @Nullable String session) {
+    Http.Call plain = App.write(List.of(app.photo(AUTHOR, id)));
+    return succeed(dc, new Http.Call("POST", plain.uri(), "app", session, plain.body()));
+  }
+
+  private String read(Dc dc, @Nullable String session) {
+    return succeed(dc, new Http.Call("GET", FEED, "app", session, new byte[0]));
+  }
+
+  private String succeed(Dc dc, Http.Call call) {
+    Http.Reply reply = app.answer(dc, call);
+    assertThat(reply.status()).as(reply::text).isEqualTo(200);
+    return reply.headerMap().get("Feedshift-Session");
+  }
+}

@@ -1,6 +1,7 @@
 # The pace of a move
 
-Current. Each node paces background work by the resource that is short on its own machine. Control only passes on the operator's limit, and says whether there are requests to leave room for.
+Current. Each node paces background work by the resource that is short on its own machine. Where a store node shares its machine with a log or a gateway, control also caps its pace by the requests' latencies.
+That cap was missing in 0.4.0 and 0.5.0, [which let a move slow writes](bugs/move-slows-acknowledgements.md).
 
 ## The problem
 
@@ -42,6 +43,8 @@ A threshold from the fastest sync would not do: on a busy machine the fastest to
 A busy disk stalls in bursts. Lowering the pace at each stall and recovering ever faster stalled 3.5% to 6.7% of periods in the tests' model, where under 3% is asked, because it overshot between stalls.
 Stalls are therefore a debt, which time must pay before the pace rises. Its constants come from that model. On a real machine [acks came out worse than with the old pace](runs-of-0.4.0.md#one-machine), and the move took half as long.
 
+Resting threads does not bound what they have queued in the disk, so a node's bulk transfers now [take turns](bugs/move-slows-acknowledgements.md#fix).
+
 ## What went
 
-The latency baselines and debts in control, the rests after each fetch, the stagger of partitions, and the rule that a backfill gives way to imports and the mirror by name. Their load shows as a busy machine.
+The feedback from latency for nodes on their own machines, the rests after each fetch, the stagger of partitions, and the rule that a backfill gives way to imports and the mirror by name. Their load shows as a busy machine.

@@ -59,7 +59,7 @@ final class Leader {
   private final RemoteCuts remoteCuts;
   private final int[] remoteReplicas;
   private final FlowControl flow;
-  private final LongPolls<StoreReport, StoreOrders> followers;
+  private final LongPolls<Follower, StoreOrders> followers;
   private final List<Waiter> forNextRecord = new ArrayList<>();
   private final List<Waiter> forThisRecord = new ArrayList<>();
   private boolean inFlight;
@@ -186,7 +186,7 @@ final class Leader {
     controller.heard(node, report, now());
     flow.background().add(report.pace());
     requireHeld();
-    followers.add(node, report, answer, now());
+    followers.add(node, new Follower(node, report), answer, now());
     if (!raiseDue && held().number() < ledger.newest().number()) {
       raiseDue = true;
       loop.schedule(
@@ -276,12 +276,16 @@ final class Leader {
     publisher.publish();
   }
 
-  private boolean hasNews(StoreReport report) {
+  private record Follower(int node, StoreReport report) {}
+
+  private boolean hasNews(Follower follower) {
+    StoreReport report = follower.report();
     return report.knownCut() < ledger.newest().number()
         || report.knownPlan() < ledger.planVersion();
   }
 
-  private StoreOrders orders(StoreReport report) {
+  private StoreOrders orders(Follower follower) {
+    StoreReport report = follower.report();
     long newest = ledger.newest().number();
     // A peer can hold a newer cut only if a later leader has made it.
     long visible = Math.min(held().number(), newest);
@@ -293,7 +297,7 @@ final class Leader {
         LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
         visible,
         report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
-        flow.background().limit(),
+        flow.background().limitOf(follower.node()),
         flow.background().isInForce(),
         flow.isInTouch(),
         flow.background().leastPace());

@@ -40,7 +40,7 @@ class LimitTest {
               .contains("\"action\":\"limit\"", "\"percent\":1");
 
           s.operator.command(EAST, "limit", "{\"percent\":100}");
-          s.runMillis(2500); // requests that are queued keep their limit for up to 2 s
+          s.runMillis(1800); // the limit is promised to take effect within two seconds
           assertThat(s.operator.shard(EAST, 0).get("state").asString()).isNotEqualTo("backfilling");
         });
   }

@@ -2,16 +2,13 @@ package feedshift.store;
 
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import feedshift.runtime.AsyncReads;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Host;
 import feedshift.views.sort.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -75,110 +72,45 @@ final class LogReserve {
     return hasLog ? scratch.through(folder -> new Folder(folder, () -> kept)) : scratch;
   }
 
-  private record Folder(Disk inner, LongSupplier keptBytes) implements Disk {
+  private static final class Folder extends ForwardingDisk {
+    private final LongSupplier keptBytes;
+
+    Folder(Disk inner, LongSupplier keptBytes) {
+      super(inner);
+      this.keptBytes = keptBytes;
+    }
+
     @Override
     public Disk folder(String name) {
       return new Folder(inner.folder(name), keptBytes);
     }
 
     @Override
-    public List<String> list() {
-      return inner.list();
-    }
-
-    @Override
     public DiskFile open(String name) {
-      return new File(inner.open(name), this);
-    }
+      return new ForwardingDisk.File(inner.open(name)) {
+        @Override
+        public void write(long position, byte[] from, int offset, int length) {
+          requireRoom(length);
+          inner.write(position, from, offset, length);
+        }
 
-    @Override
-    public void delete(String name) {
-      inner.delete(name);
-    }
-
-    @Override
-    public void rename(String from, String to) {
-      inner.rename(from, to);
-    }
-
-    @Override
-    public void sync() {
-      inner.sync();
+        @Override
+        public void writeUncached(long position, byte[] from, int offset, int length) {
+          requireRoom(length);
+          inner.writeUncached(position, from, offset, length);
+        }
+      };
     }
 
     @Override
     public long freeBytes() {
       return Math.max(0, inner.freeBytes() - keptBytes.getAsLong());
     }
-  }
-
-  private record File(DiskFile inner, Folder folder) implements DiskFile {
-    @Override
-    public void write(long position, byte[] from, int offset, int length) {
-      requireRoom(length);
-      inner.write(position, from, offset, length);
-    }
-
-    @Override
-    public void writeUncached(long position, byte[] from, int offset, int length) {
-      requireRoom(length);
-      inner.writeUncached(position, from, offset, length);
-    }
 
     private void requireRoom(int length) {
-      if (folder.keptBytes().getAsLong() > 0 && folder.freeBytes() < length) {
+      if (keptBytes.getAsLong() > 0 && freeBytes() < length) {
         throw new UncheckedIOException(new IOException("the free space is kept for the log"));
       }
-    }
-
-    @Override
-    public void readUncached(long position, byte[] into, int offset, int length) {
-      inner.readUncached(position, into, offset, length);
-    }
-
-    @Override
-    public void discard(long position, long length) {
-      inner.discard(position, length);
-    }
-
-    @Override
-    public long size() {
-      return inner.size();
-    }
-
-    @Override
-    public void read(long position, byte[] into, int offset, int length) {
-      inner.read(position, into, offset, length);
-    }
-
-    @Override
-    public AsyncReads asyncReads() {
-      return inner.asyncReads();
-    }
-
-    @Override
-    public void truncate(long size) {
-      inner.truncate(size);
-    }
-
-    @Override
-    public void sync() {
-      inner.sync();
-    }
-
-    @Override
-    public void writeBack() {
-      inner.writeBack();
-    }
-
-    @Override
-    public MemorySegment map(long position, long length) {
-      return inner.map(position, length);
-    }
-
-    @Override
-    public void close() {
-      inner.close();
     }
   }
 }

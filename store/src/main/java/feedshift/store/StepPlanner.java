@@ -65,6 +65,10 @@ final class StepPlanner {
         group.stream().anyMatch(copy -> serves(copy, newest))
             ? copies.scratch()
             : reserve.guard(copies.scratch(), node.role());
+    if (node.role() == Role.LIST && reserve.hasLog() && !serves(first, newest)) {
+      // A row node's whole folder takes turns already.
+      scratch = scratch.through(throttle::takingTurns);
+    }
     if (first.isLive) {
       long behind = newest.events() - Arrays.stream(first.positions).sum();
       return manner(false, log, host.workers(), liveBuilders(behind, group), null, scratch);

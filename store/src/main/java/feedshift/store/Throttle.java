@@ -3,6 +3,7 @@ package feedshift.store;
 import feedshift.core.FlowApi.Pace;
 import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Headroom;
+import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import java.util.concurrent.CancellationException;
@@ -28,10 +29,17 @@ final class Throttle {
    */
   private static final double FLOOR_ON_OWN_MACHINE = 0.35;
 
+  /** The part of the time in which a node may use a disk that a log shares, at full pace. */
+  private static final double MOST_DISK_SHARE = 0.5;
+
+  /** The disk may be busy with the merges of copies that serve, which must not stop the work. */
+  private static final int MOST_DISK_REST_FACTOR = 30;
+
   /** What all the views of one throttle share. */
   private static final class Shared {
     final Headroom headroom;
     final DiskPace disk = new DiskPace();
+    final DiskTurns turns;
 
     /** The tasks of serving copies that wait for a background thread. */
     final AtomicInteger urgentTasks = new AtomicInteger();
@@ -47,7 +55,14 @@ final class Throttle {
 
     Shared(Host host) {
       headroom = new Headroom(host::nanoTime, host::cpuTimes);
+      turns = new DiskTurns(host::nanoTime, this::diskShare);
       workedAt = host.nanoTime() - REPORTED_NANOS;
+    }
+
+    private double diskShare() {
+      return mindsMachines
+          ? Math.max(leastPace, Math.max(DiskPace.FLOOR, MOST_DISK_SHARE * disk.pace()))
+          : 1;
     }
   }
 
@@ -70,6 +85,11 @@ final class Throttle {
   /** Has the work follow the disk's sync time too, because a log shares the machine. */
   void watchDisk() {
     SyncProbe.start(host, shared.disk, () -> host.nanoTime() - shared.workedAt < REPORTED_NANOS);
+  }
+
+  /** The folder, for a node whose disk a log shares. Paced work rests for all transfers in it. */
+  Disk takingTurns(Disk folder) {
+    return shared.turns.wrap(folder);
   }
 
   /** A view in which the pace has a floor. A busy machine that is shared still slows the work. */
@@ -147,6 +167,7 @@ final class Throttle {
         long worked = host.nanoTime() - resumed;
         if (worked >= LEAST_REST_NANOS) {
           long rest = (long) (Math.min(worked, MOST_COUNTED_NANOS) * (1 / share() - 1));
+          rest = Math.max(rest, Math.min(shared.turns.owedNanos(), MOST_DISK_REST_FACTOR * worked));
           if (rest > 0 && shared.urgentTasks.get() == 0) {
             host.rest(rest);
           }

@@ -14,7 +14,7 @@
  *   <li>Reading: {@link ReadService} answers from the {@link OpenShards}, each a {@link Version} at
  *       the cut. Cold and long reads wait in the {@link ReadQueues}.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
- *       it, and replays too.
+ *       it, and replays too. Beside a log, a node's bulk transfers take {@link DiskTurns}.
  * </ul>
  */
 package feedshift.store;

@@ -229,7 +229,7 @@ class AdvancerTest {
     for (int look = 0; look < 150; look++) {
       world.runFor(Duration.ofMillis(100));
       assertThat(copies.all().stream().mapToLong(Copy::bytes).sum())
-          .isLessThan(budget.budgetBytes());
+          .isLessThan(epoch == 1 ? budget.budgetBytes() : budget.roomBytes());
     }
     assertThat(copies.all())
         .anyMatch(

@@ -1,15 +1,24 @@
 package feedshift.control.flow;
 
+import feedshift.core.ClusterConfig.Node;
 import feedshift.core.ControlApi;
+import feedshift.core.Dc;
 import feedshift.core.FlowApi.Pace;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Control's part in the pace of backfill and repair. Each node paces itself by its own machine, so
- * control only passes on the operator's limit, says whether there are requests to leave room for,
- * and tells which node is slowest.
+ * Control's part in the pace of backfill and repair. Each node paces itself by its own machine.
+ * Control passes on the operator's limit, says whether there are requests to leave room for, and
+ * tells which node is slowest. A store node that shares its machine with a log or a gateway also
+ * gets the {@link LatencyPace}, since no measure of that machine shows all that slows a request.
  */
 public final class BackgroundPace {
   public static final Duration PERIOD = Duration.ofMillis(250);
@@ -28,8 +37,11 @@ public final class BackgroundPace {
   }
 
   private final Layout layout;
+  private final Dc dc;
   private final Latencies pages = new Latencies();
   private final Latencies acks = new Latencies();
+  private final LatencyPace latency = new LatencyPace(pages, acks);
+  private final BitSet besideRequests = new BitSet();
   private Work work = Work.NONE;
   private Pace slowest = Pace.FULL;
   private int slowestAge;
@@ -37,16 +49,36 @@ public final class BackgroundPace {
   private int unreadPeriods;
   private int limitPercent = 100;
   private boolean hasReports;
+  private boolean rowStoreServes;
   private boolean isHurried;
 
-  BackgroundPace(Layout layout) {
+  BackgroundPace(Layout layout, Dc dc) {
     this.layout = layout;
+    this.dc = dc;
+    findNodesBesideRequests();
+  }
+
+  /** The cluster file may change while control runs. */
+  private void findNodesBesideRequests() {
+    List<Node> nodes = layout.config().nodes();
+    Set<String> machines =
+        nodes.stream()
+            .filter(node -> node.roles().contains(Role.LOG) || node.roles().contains(Role.GATEWAY))
+            .map(Node::host)
+            .collect(Collectors.toSet());
+    besideRequests.clear();
+    for (Role role : List.of(Role.LIST, Role.ROW)) {
+      for (int node : layout.nodes(dc, role)) {
+        besideRequests.set(node, machines.contains(layout.node(node).host()));
+      }
+    }
   }
 
   public void add(ControlApi.GatewayReport report) {
     pages.add(report.pages());
     acks.add(report.acks());
     hasReports = true;
+    rowStoreServes |= Arrays.stream(report.rowCalls()).anyMatch(calls -> calls > 0);
   }
 
   /** Takes what holds a store node back. Nodes of earlier releases do not say. */
@@ -67,6 +99,7 @@ public final class BackgroundPace {
   }
 
   void endPeriod(Work work) {
+    boolean wasInForce = isInForce();
     this.work = work;
     unreadPeriods = pages.isQuiet() ? unreadPeriods + (hasReports ? 1 : 0) : 0;
     quietPeriods = pages.isQuiet() && acks.isQuiet() ? quietPeriods + 1 : 0;
@@ -74,12 +107,23 @@ public final class BackgroundPace {
     if (++slowestAge >= HEEDED_PERIODS) {
       slowest = Pace.FULL;
     }
-    pages.endPeriod();
-    acks.endPeriod();
+    boolean isBaseline = work == Work.NONE;
+    if (wasInForce && isInForce()) {
+      isBaseline = latency.endPeriod(rowStoreServes);
+    } else {
+      latency.restart();
+    }
+    pages.endPeriod(isBaseline);
+    acks.endPeriod(isBaseline);
+    rowStoreServes = false;
+    findNodesBesideRequests();
   }
 
   /** Takes effect at once. Until the period's end, new work would fill the machine. */
   public void notice(Work work) {
+    if (!isInForce()) {
+      latency.restart();
+    }
     this.work = work;
   }
 
@@ -98,6 +142,15 @@ public final class BackgroundPace {
     return work == Work.THROTTLED && !isHurried ? limitPercent / 100.0 : 1;
   }
 
+  /** The most that this store node's pace may be. */
+  public double limitOf(int node) {
+    return Math.min(limit(), besideRequests.get(node) ? latencyPace() : 1);
+  }
+
+  private double latencyPace() {
+    return isInForce() && !besideRequests.isEmpty() ? Math.max(latency.pace(), leastPace()) : 1;
+  }
+
   /** The least that a busy machine must allow. Flat out, a hurry would make reads fail. */
   public double leastPace() {
     return isHurried ? HURRIED_PACE : 0;
@@ -105,7 +158,7 @@ public final class BackgroundPace {
 
   /** The pace of the node that is held back the most. */
   public double pace() {
-    return Math.min(limit(), isInForce() ? slowest.share() : 1);
+    return Math.min(limit(), isInForce() ? Math.min(slowest.share(), latencyPace()) : 1);
   }
 
   /** Names that node and what it is short of, or is empty at full pace. */
@@ -115,6 +168,9 @@ public final class BackgroundPace {
     }
     if (pace() == limit()) {
       return "the operator's limit";
+    }
+    if (pace() == latencyPace()) {
+      return latency.heldBy();
     }
     return "the " + slowest.resource() + " of " + layout.nameOf(slowest.node());
   }

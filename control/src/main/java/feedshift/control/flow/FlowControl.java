@@ -126,7 +126,7 @@ public final class FlowControl {
   public FlowControl(Layout layout, Dc dc, long now) {
     this.now = now;
     slack = layout.slackMillis();
-    background = new BackgroundPace(layout);
+    background = new BackgroundPace(layout, dc);
     hasRemote = layout.nodes(dc.other(), Role.CONTROL).length > 0;
     mirrored = new MirroredWork(layout.partitions());
     listMemory = new ListMemory(dc);

@@ -14,21 +14,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackgroundPaceTest {
-  private final BackgroundPace throttle =
-      new BackgroundPace(
-          new Layout(
-              new ClusterConfig(
-                  1,
-                  "app",
-                  "admin",
-                  "secret",
-                  1,
-                  1,
-                  3,
-                  20,
-                  0,
-                  0,
-                  IntStream.range(0, 3).mapToObj(BackgroundPaceTest::node).toList())));
+  private final BackgroundPace throttle = pace(List.of(Role.ROW));
+
+  /** For three nodes on one machine. */
+  static BackgroundPace pace(List<Role> roles) {
+    List<ClusterConfig.Node> nodes = IntStream.range(0, 3).mapToObj(n -> node(n, roles)).toList();
+    return new BackgroundPace(
+        new Layout(new ClusterConfig(1, "app", "admin", "secret", 1, 1, 3, 20, 0, 0, nodes)),
+        Dc.EAST);
+  }
 
   private void run(int periods, Work work, int requests, Pace... reports) {
     for (int period = 0; period < periods; period++) {
@@ -83,18 +77,8 @@ class BackgroundPaceTest {
     assertThat(throttle.isInForce()).isFalse();
   }
 
-  private static ClusterConfig.Node node(int number) {
+  private static ClusterConfig.Node node(int number, List<Role> roles) {
     return new ClusterConfig.Node(
-        "n" + number,
-        Dc.EAST,
-        List.of(Role.LOG, Role.ROW),
-        "localhost",
-        number,
-        0,
-        null,
-        "n" + number,
-        2,
-        256,
-        0);
+        "n" + number, Dc.EAST, roles, "localhost", number, 0, null, "n" + number, 2, 256, 0);
   }
 }

@@ -52,14 +52,14 @@ final class CommandDelivery {
    */
   void start(long after, boolean isLocal) {
     // A proxy may keep a connection open after its own client has left.
-    OptionalLong beforeStall = node.status().lastCommandBeforeStall();
+    OptionalLong beforeWait = node.status().lastCommandBefore(exchange.request());
     if (after > 0) {
       destination.send(after, exchange::send);
-    } else if (beforeStall.isEmpty()) {
+    } else if (beforeWait.isEmpty()) {
       attempt();
-    } else if (isLocal && beforeStall.getAsLong() > 0) {
+    } else if (isLocal && beforeWait.getAsLong() > 0) {
       sendIfAwaited(
-          beforeStall.getAsLong(),
+          beforeWait.getAsLong(),
           answer -> exchange.send(answer.status() == OVERTAKEN ? heldUp() : answer));
     } else {
       exchange.send(heldUp());
@@ -95,7 +95,7 @@ final class CommandDelivery {
 
   private static Response heldUp() {
     return new Problem(
-            503, "this gateway has stood still, so the command may be out of date: send it again")
+            503, "the command was held up on its way, so it may be out of date: send it again")
         .toResponse();
   }
 }

@@ -105,6 +105,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long deadlineNanos;
   private int unreadRequests;
   private boolean overflowed;
+  private boolean hasHadRequest;
   private boolean hasShownToken;
   private boolean isEager;
   private boolean isDownloading;
@@ -112,6 +113,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** When the connection last began a request or an answer, or became idle. */
   private long sinceNanos;
+
+  /** From when on the present request is known to have been on its way. */
+  private long sentSinceNanos;
 
   /** A request that begins before this time comes from an eager client. */
   private long eagerUntilNanos;
@@ -150,6 +154,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     ownBytes = channel.pipeline().get(SslHandler.class) == null ? PLAIN_BYTES : TLS_BYTES;
     allow(STRANGER_IDLE_LIMIT);
     eagerUntilNanos = sinceNanos;
+    sentSinceNanos = sinceNanos;
     channel.config().setAllowHalfClosure(true);
     channel.pipeline().addLast(new Meter(), HttpRules.newCodec(), this);
   }
@@ -364,7 +369,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         receiving = null;
         busy = true;
         allow(IDLE_LIMIT);
-        gateway.handle(request.withBody(body.take()), isEager, this::send);
+        gateway.handle(
+            request.withBody(body.take(), host.nanoTime() - sentSinceNanos), isEager, this::send);
       }
     }
   }
@@ -377,7 +383,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             head.headers()::get,
             NO_BODY,
             client,
-            () -> inputEnded || !channel.isOpen());
+            () -> inputEnded || !channel.isOpen(),
+            0);
+    // A client opens a connection for its first request, and may keep one idle for a later one.
+    sentSinceNanos = hasHadRequest ? host.nanoTime() : sentSinceNanos;
+    hasHadRequest = true;
     receiving = request;
     requestBytes = sizeOf(head);
     lastHeaders = head.headers();

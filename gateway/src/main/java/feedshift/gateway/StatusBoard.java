@@ -47,6 +47,7 @@ final class StatusBoard {
   private final History history = new History();
   private final Stalls stalls;
   private volatile @Nullable Seen latest;
+  private volatile long lastCommandSeenAt;
   private volatile FlowApi.WriteGate lastWordOnRoom = FlowApi.WriteGate.OPEN;
   private volatile StoreRoutes routes;
   private volatile Route control;
@@ -79,9 +80,19 @@ final class StatusBoard {
     return seen == null ? 0 : CommandOrder.lastIn(seen.status().audit());
   }
 
-  /** Just after this process has stood still, what {@link #lastCommand} was before. */
-  OptionalLong lastCommandBeforeStall() {
-    return stalls.lastCommandBefore(host.nanoTime());
+  /**
+   * If a request may have waited for long, on its way or while this process stood still: what
+   * {@link #lastCommand} was before that, or 0 if that is not known any more.
+   */
+  OptionalLong lastCommandBefore(Request request) {
+    long now = host.nanoTime();
+    OptionalLong beforeStall = stalls.lastCommandBefore(now);
+    if (request.heldNanos() <= Stalls.STALL_NANOS) {
+      return beforeStall;
+    }
+    // It is read first, since its time is written first.
+    long last = lastCommand();
+    return OptionalLong.of(now - lastCommandSeenAt > request.heldNanos() ? last : 0);
   }
 
   @Nullable Seen latest() {
@@ -245,6 +256,9 @@ final class StatusBoard {
         || anyShard(shard ->
             isRoutedOtherwise(status.shards().get(shard), held.status().shards().get(shard)))) {
       routes = new StoreRoutes(layout, dc, status);
+    }
+    if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
+      lastCommandSeenAt = host.nanoTime();
     }
     latest = new Seen(status, host.nanoTime());
     if (!status.gate().isRoomUnknown()) {

@@ -44,6 +44,7 @@ final class FakeCluster {
   final int[] visibleAt = new int[Fixtures.NODES];
   final int[] epochs = Cut.first(LAYOUT).epochs();
   final List<ControlApi.Command> commands = new ArrayList<>();
+  volatile List<ControlApi.AuditEntry> audit = List.of();
 
   /** What the log does with a non-empty append before it answers. */
   Supplier<CompletableFuture<?>> beforeAppend = () -> CompletableFuture.completedFuture(true);
@@ -235,7 +236,7 @@ final class FakeCluster {
         0,
         gate,
         outcomes,
-        List.of(),
+        audit,
         0,
         null,
         100,

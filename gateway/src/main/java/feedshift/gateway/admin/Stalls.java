@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 public final class Stalls {
   public static final Duration TICK = Duration.ofMillis(250);
 
-  private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
+  public static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** How long it takes to read what has piled up. */
   private static final long DOUBT_NANOS = Duration.ofSeconds(1).toNanos();

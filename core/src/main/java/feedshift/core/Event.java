@@ -27,6 +27,10 @@ public record Event(
   public static final int MAX_TEXT_BYTES = 32 * 1024;
   public static final int MAX_URL_BYTES = 4 * 1024;
 
+  Event withText(byte @Nullable [] other) {
+    return new Event(actor, id, time, type, subject, post, rating, other, url);
+  }
+
   /** Writes the event with its length in front: the form it has in batches and in the log. */
   public void writeSized(ByteWriter out) {
     ByteWriter body =

@@ -88,6 +88,23 @@ public final class EventView {
         actor, id, time, type, subject, post, in.getByte(), readOptional(in), readOptional(in));
   }
 
+  /** What follows a post's last field. Only a {@link TrimmedPost} has anything there. */
+  ByteReader trailer() {
+    if (!type.isPost()) {
+      return new ByteReader();
+    }
+    ByteReader in = new ByteReader(array(), rest.position() + 1, rest.remaining() - 1);
+    skipOptional(in);
+    skipOptional(in);
+    return in;
+  }
+
+  private static void skipOptional(ByteReader in) {
+    if (in.getByte() != 0) {
+      in.skip(in.getSize());
+    }
+  }
+
   private static byte @Nullable [] readOptional(ByteReader in) {
     return in.getByte() == 0 ? null : in.getSized();
   }

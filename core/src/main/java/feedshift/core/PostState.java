@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the events about one post add up to, in any order of arrival. Its bytes are at most two
  * sized events: the winning post and the winning edit, or a delete and, if the post has arrived, a
- * blank post that says so. No bytes: no events.
+ * blank post that says so. No bytes: no events. A long post that has an edit is a {@link
+ * TrimmedPost}.
  */
 public final class PostState {
   private PostState() {}
@@ -46,12 +47,22 @@ public final class PostState {
       }
       return;
     }
-    if (post != null) {
+    if (post != null && (edit == null || !TrimmedPost.tryWrite(post, out))) {
       of(post, out);
     }
     if (edit != null) {
       of(edit, out);
     }
+  }
+
+  /** The hash of a state's bytes as they would be with its post whole. Digests are made of it. */
+  public static long hash(byte[] state, int offset, int length) {
+    ByteReader in = new ByteReader(state, offset, length);
+    int size = in.getSize();
+    int start = in.skip(size);
+    TrimmedPost post =
+        in.hasRemaining() ? TrimmedPost.of(new EventView().wrap(state, start, size)) : null;
+    return post == null ? Event.contentHash(state, offset, length) : post.hashFollowedBy(in);
   }
 
   /**
@@ -66,7 +77,12 @@ public final class PostState {
 
   private static boolean outranks(EventView post, EventView other) {
     int rank = rank(post.time(), post.subject(), other.time(), other.subject());
-    return rank > 0 || (rank == 0 && post.contentHash() > other.contentHash());
+    return rank > 0 || (rank == 0 && wholeHash(post) > wholeHash(other));
+  }
+
+  private static long wholeHash(EventView post) {
+    TrimmedPost trimmed = TrimmedPost.of(post);
+    return trimmed == null ? post.contentHash() : trimmed.contentHash();
   }
 
   public static boolean isDeleted(byte[] state) {
@@ -98,19 +114,7 @@ public final class PostState {
     if (post == null || !post.type().isPost()) {
       return null;
     }
-    if (!in.hasRemaining()) {
-      return post;
-    }
-    return new Event(
-        post.actor(),
-        post.id(),
-        post.time(),
-        post.type(),
-        post.subject(),
-        0,
-        post.rating(),
-        Event.readSized(in).text(),
-        post.url());
+    return in.hasRemaining() ? post.withText(Event.readSized(in).text()) : post;
   }
 
   private static EventView later(@Nullable EventView held, EventView event) {

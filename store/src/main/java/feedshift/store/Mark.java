@@ -21,7 +21,11 @@ record Mark(int format, long[] positions, long owner, long[] checksums) {
   /** The owner of an empty store. */
   static final long NOBODY = 0;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** Its cells are valid in today's format, which only adds trimmed posts. */
+  private static final int OLDEST_FORMAT = 2;
+
   private static final Codec<Mark> CODEC = Codec.of(Mark.class).paddedWithZeros(1);
 
   Mark(int format, long[] positions, long owner) {
@@ -67,7 +71,7 @@ record Mark(int format, long[] positions, long owner, long[] checksums) {
     }
     int format = (int) new ByteReader(bytes).getSignedVarLong();
     NewerFormat.check("a shard", format, FORMAT);
-    if (format < FORMAT) {
+    if (format < OLDEST_FORMAT) {
       throw new DamagedData("its tables are of an earlier release");
     }
     return CODEC.decode(bytes);

@@ -1,6 +1,7 @@
 package feedshift.views.digest;
 
 import feedshift.core.Event;
+import feedshift.core.PostState;
 import feedshift.engine.CellSink;
 import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
@@ -13,6 +14,7 @@ import feedshift.views.feeds.Markers;
 import feedshift.views.feeds.RatingCell;
 import feedshift.views.feeds.RowHash;
 import feedshift.views.feeds.RowSum;
+import feedshift.views.posts.PostBodies;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -78,6 +80,7 @@ final class TableScan {
     final boolean isFeed;
     private final boolean isHome;
     private final boolean isRatings;
+    private final boolean isPosts;
     private final LongToIntFunction sumOfRow;
     private long lastRow = -1;
     private int sum;
@@ -88,6 +91,7 @@ final class TableScan {
       isFeed = table.merger() instanceof Table.RowMerger;
       isHome = table.equals(FeedTables.HOME);
       isRatings = table.equals(FeedTables.RATINGS);
+      isPosts = table.equals(PostBodies.TABLE);
     }
 
     /** False if the row is left out. */
@@ -108,7 +112,11 @@ final class TableScan {
         return;
       }
       if (!isFeed) {
-        sums.add(sum, weight * Bytes.mix(column, Event.contentHash(value, offset, length)), 0);
+        long hash =
+            isPosts
+                ? PostState.hash(value, offset, length)
+                : Event.contentHash(value, offset, length);
+        sums.add(sum, weight * Bytes.mix(column, hash), 0);
       } else if (Chunk.count(cell) == 0) {
         markers.clear().overlay(cell, 0);
         addReferences(markers);

@@ -1,4 +1,4 @@
-# Deletes stall a full list store (open)
+# Deletes stall a full list store
 
 ## Found by
 
@@ -6,21 +6,39 @@ The known issues of 0.4.0.
 
 ## How it showed
 
-With the store 99% full, an import deletes a quarter of its posts, each with 150 followers. The list node stalls for about 3 s, and one to four of 1,500 reads get 503 after 2 s. It did so in every run. At 70% full, as `faults/deletes_kill_list_nodes.py` has it, no read fails.
+With the store 99% full, an import deletes a quarter of its posts, each with 150 followers. The list node stalled for about 3 s, and one to four of 1,500 reads got 503 after 2 s. It did so in every run. At 70% full, as `faults/deletes_kill_list_nodes.py` has it, no read fails.
 
 ## Cause
 
-Each delete makes garbage in every follower's feed, and a full store has only its reserve for that. The cost shows in no lag until the pages are gone, so flow control has let thousands more deletes through by then. Why the stall then lasts for seconds is not known.
+A trace of the pages, ten times a second, showed that the compactor was not slow. It and the steps starved each other.
+
+- A removal takes memory until its feed is rewritten, and it costs a step almost no time. So no lag slowed the import, and 7,000 deletes arrived in 1.5 s, for a reserve of 25 MiB.
+- The compactor of a stalled node took pages down to the last eighth of the reserve. A build demanded room for its index above that same mark, so every build failed, though 14 MiB lay in gaps that would have held it.
+- A join turns free pages into small gaps, and it went before the emptying of sparse pages, which needs a free page to begin.
+- Copies that had applied a cut kept its garbage until the stalled ones had applied it too, and their compactors added more. The last copy waited for pages that only its own build could free, beside 6 MiB that it might not take.
 
 ## Fix
 
-None. Two tries failed, one run each, and neither was kept:
+- The node pauses its steps, for half a second at a time, while removals would take a quarter of the reserve within 3 s. The compactor then frees its garbage at once, and the lag slows imports, the mirror and live writers alike.
+- A build's index has a sixteenth of the reserve that the compactor never takes.
+- Near the end, the sparsest pages are emptied before any feed is joined.
+- A stalled copy that others' garbage waits for may take more pages, and the copies ahead of it make no new garbage.
 
-- Control slowed bulk writes while a store that had been 98% full shrank by over 0.1% in a period. The import took 84 s in place of about 50, and two reads still failed.
-- The node gave up its old versions after 300 ms of a stall, in place of 3 s. Two reads still failed, on one side.
+The import takes as long as before, about 21 s. The cost is up to half a second of lag while deletes come in a nearly full store.
 
-The runs also led to [a crash in the same state](copy-held-back-after-it-was-chosen.md).
+| try | result, one run each |
+| --- | --- |
+| in 0.5.0: control slows bulk writes while a store that was 98% full shrinks | 2 reads failed |
+| in 0.5.0: old versions go after 300 ms of a stall, in place of 3 s | 2 reads failed |
+| pause once free pages are short, and stop the compactors of copies that are ahead | 49 reads failed, and 4 copies were rebuilt. The pause came three cuts too late, and gave the compactor the time to take the index's pages |
+| pause by the rate of growth, and keep pages for the index | passed, with a first stall of 1 s |
+| empty the sparsest pages first | passed, with a first stall of 1.5 s |
+| pause at a quarter as many removals, and retry a stalled copy sooner | no read failed, but one copy stood for 1.6 s, and the script fails for that |
+| let the awaited copy take more pages, and hold each pause to its end | passed twice. Copies were stalled in 3 to 5 samples of the trace on each side |
+
+The runs for 0.5.0 also led to [a crash in the same state](copy-held-back-after-it-was-chosen.md).
 
 ## Test
 
-`faults/deletes_stall_a_full_list_store.py` shows it.
+`LastPagesTest`, whose cases fail on 0.5.0, and `CompactionPauseTest`, for a class that 0.5.0 lacks. A burst of deletes in the simulation failed no read on 0.5.0 either, so it was not kept.
+`faults/deletes_stall_a_full_list_store.py` fails on 0.5.0 and passes now.

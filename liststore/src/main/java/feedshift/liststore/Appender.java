@@ -149,14 +149,15 @@ final class Appender {
   /**
    * Makes a row one link, which stands in for its newest in every version, if there is room.
    *
+   * @param mayShrink whether to try it even if the row is longer than the room
    * @return how many bytes it has read
    */
-  long joinAll(Index index, int top) {
+  long joinAll(Index index, int top, boolean mayShrink) {
     long bytes = 0;
     for (int block = top; block != 0; block = blocks.below(index.table, block)) {
       bytes += blocks.length(block);
     }
-    if (bytes > Math.min(MOST_LINK_BYTES, blocks.allocator.spareBytes())) {
+    if (bytes > MOST_LINK_BYTES || (!mayShrink && bytes > blocks.allocator.spareBytes())) {
       return 0;
     }
     long row = blocks.row(top);

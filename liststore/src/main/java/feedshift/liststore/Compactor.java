@@ -2,6 +2,7 @@ package feedshift.liststore;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,7 @@ final class Compactor {
 
   private static final int IDLE_VOID_PART = 512;
   private static final int BUSY_GAP_PART = 8;
+  private static final int SPARSEST_GAP_PART = 8;
 
   /** The newest pages are never full. */
   private static final int MOST_SPARSE_PAGES = 2;
@@ -106,10 +108,29 @@ final class Compactor {
             + Math.max(
                 isIdle ? LEAST_IDLE_WORK : LEAST_WORK,
                 allocator.heldBytes() / (blocks.pages.isShort() ? SHORT_WORK_PART : WORK_PART));
+    if (isIdle && blocks.pages.spareBytes(Pages.Use.LONG_JOIN) <= 0) {
+      winPages();
+    }
     joinMarked();
     // Neither job may starve the other.
     sweep(isIdle, hasGaps(isEager) ? credit / 2 : 0);
-    emptySparsePages(isEager);
+    emptySparsePages(
+        isEager,
+        isEager ? allocator::isSparse : page -> allocator.hasGapsOver(page, BUSY_GAP_PART / 2));
+  }
+
+  /**
+   * Joins turn free pages into gaps, and no page can be emptied without a free one. So near the end
+   * the sparsest pages go first, and may use pages that joins must leave.
+   */
+  private void winPages() {
+    Pages.Use before = allocator.use;
+    allocator.use = before == Pages.Use.RESCUE ? before : Pages.Use.BUILD;
+    for (int part = 2; part <= SPARSEST_GAP_PART; part *= 2) {
+      int least = part;
+      emptySparsePages(true, page -> allocator.hasGapsOver(page, least));
+    }
+    allocator.use = before;
   }
 
   private boolean hasVoids(boolean isIdle) {
@@ -126,9 +147,19 @@ final class Compactor {
       LongLinkedOpenHashSet rows = marked[feeds.table.id()];
       while (credit > 0 && !rows.isEmpty()) {
         long row = rows.removeFirstLong();
-        join(feeds, feeds.newest(feeds.hash(row, 0), row, 0));
+        join(feeds, newest(feeds, row), true);
+        int top = newest(feeds, row);
+        // No count of void entries would bring a sweep back to it, as a marker counts for one.
+        if (top != 0 && blocks.voids(top) > 0 && blocks.pages.hasGarbage()) {
+          rows.add(row);
+          return;
+        }
       }
     }
+  }
+
+  private static int newest(Index feeds, long row) {
+    return feeds.newest(feeds.hash(row, 0), row, 0);
   }
 
   private void sweep(boolean isIdle, long creditLeft) {
@@ -143,7 +174,7 @@ final class Compactor {
       Index index = tables[sweptTables];
       long bucket = index.isFeed ? index.bucket(sweptHashes) : 0;
       for (int at = 0; at < Index.slots(bucket); at++) {
-        join(index, (int) index.slot(bucket, at));
+        join(index, (int) index.slot(bucket, at), false);
       }
       sweptHashes = (sweptHashes + Index.span(bucket)) % Index.END;
       sweptTables += sweptHashes == 0 ? 1 : 0;
@@ -151,13 +182,13 @@ final class Compactor {
     isSweepDue &= sweptTables < tables.length;
   }
 
-  private void join(Index feeds, int top) {
+  private void join(Index feeds, int top, boolean isMarked) {
     if (top != 0) {
-      credit -= VISIT_WORK + (blocks.voids(top) > 0 ? appender.joinAll(feeds, top) : 0);
+      credit -= VISIT_WORK + (blocks.voids(top) > 0 ? appender.joinAll(feeds, top, isMarked) : 0);
     }
   }
 
-  private void emptySparsePages(boolean isEager) {
+  private void emptySparsePages(boolean isEager, IntPredicate isWorthIt) {
     if (hasGaps(isEager)) {
       allocator.freeRecycled();
     }
@@ -165,7 +196,7 @@ final class Compactor {
       nextPage = (nextPage + 1) % allocator.pageCount();
       int page = allocator.page(nextPage);
       credit -= VISIT_WORK / 8;
-      if (isEager ? allocator.isSparse(page) : allocator.hasGapsOver(page, BUSY_GAP_PART / 2)) {
+      if (isWorthIt.test(page)) {
         try {
           IntArrayList moved = allocator.setClosed(page, true);
           for (int i = 0; i < moved.size(); i++) {

@@ -22,14 +22,16 @@ public final class Pages {
   enum Use {
     /** An append cannot be undone, so it may take the last page. */
     APPEND(0),
-    /** Compaction in an idle store, if it could not go on otherwise. */
-    RESCUE(1),
-    BUILD(2),
+    /** What a build must find for its append's index. The compactor never takes it. */
+    INDEX(1),
+    /** Compaction in an idle store, if it could not go on otherwise, or an awaited build. */
+    RESCUE(2),
+    BUILD(4),
     /** Compaction, and short joins. */
-    COMPACTION(3),
-    LONG_JOIN(4);
+    COMPACTION(6),
+    LONG_JOIN(8);
 
-    /** How many eighths of the reserve it must leave free. */
+    /** How many sixteenths of the reserve it must leave free. */
     private final int leaves;
 
     Use(int leaves) {
@@ -149,7 +151,7 @@ public final class Pages {
   }
 
   long spareBytes(Use use) {
-    return (long) free * pageBytes() - use.leaves * reserveBytes / 8;
+    return (long) free * pageBytes() - use.leaves * reserveBytes / 16;
   }
 
   /** Returns the page's number, or throws {@link Full}. */

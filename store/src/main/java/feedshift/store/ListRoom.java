@@ -50,6 +50,7 @@ final class ListRoom implements Room {
   private final CutHistory cuts;
   private final String name;
   private final ListBudget budget;
+  private final CompactionPause pause;
   private long steppedAt;
   private long settledAt;
   private List<Copy> settling = List.of();
@@ -61,6 +62,7 @@ final class ListRoom implements Room {
     host = node.host();
     name = node.layout().nameOf(host.node());
     budget = ListStorage.budget(host, node.layout());
+    pause = new CompactionPause(budget, host.nanoTime());
     steppedAt = host.nanoTime();
     settledAt = steppedAt;
   }
@@ -74,6 +76,7 @@ final class ListRoom implements Room {
     if (lists(copy).pages().isPressed()) {
       letGo(copy);
     }
+    lists(copy).setAwaited(copy.isStalled && serves(copy) && lists(copy).pages().hasGarbage());
     FanOutLimits counted = limits.countingIn(copy.withheld);
     int halvings = Math.min(copy.failures, MOST_HALVINGS);
     List<Copy> serving = copies.all().stream().filter(this::serves).toList();
@@ -199,14 +202,20 @@ final class ListRoom implements Room {
     return settling.contains(copy)
         || copy.isHeldBack(host.nanoTime())
         || awaitsCompactor(copy)
-        || copies.all().stream()
-            .anyMatch(other ->
-                other.isStalled && serves(other) && other.appliedCut() < copy.appliedCut());
+        || (pause.isOn() && copy.isLive && !copy.isStalled)
+        || isAheadOfAStall(copy);
+  }
+
+  private boolean isAheadOfAStall(Copy copy) {
+    return copies.all().stream()
+        .anyMatch(
+            other -> other.isStalled && serves(other) && other.appliedCut() < copy.appliedCut());
   }
 
   /** With no new versions the compactor's garbage is freed at once, so it is many times faster. */
   private boolean awaitsCompactor(Copy copy) {
     return copy.isStalled
+        && !pause.isNeeded()
         && host.nanoTime() - copy.stalledAt < COMPACTION_NANOS
         && lists(copy).pages().isPressed();
   }
@@ -218,8 +227,11 @@ final class ListRoom implements Room {
     if (copies.all().stream().anyMatch(copy -> copy.isLive && copy.step != null)) {
       steppedAt = now;
     }
+    pause.update(copies.all(), cuts.newestNumber(), now);
     boolean isIdle =
-        now - steppedAt >= IDLE_NANOS || copies.all().stream().anyMatch(copy -> copy.isStalled);
+        now - steppedAt >= IDLE_NANOS
+            || pause.isOn()
+            || copies.all().stream().anyMatch(copy -> copy.isStalled);
     if (!settling.isEmpty() || !isIdle || now - settledAt < REST_NANOS) {
       return;
     }
@@ -232,17 +244,31 @@ final class ListRoom implements Room {
     }
     settling = unsettled;
     unsettled.forEach(this::letGo);
+    // Their compactors' garbage would wait for the stalled copy, and take the pages that it needs.
+    List<Copy> ahead =
+        unsettled.stream()
+            .filter(copy -> isAheadOfAStall(copy) && copy.window().size() > 1)
+            .toList();
     node.loop()
         .offload(
             host.workers(),
             () -> {
-              unsettled.forEach(copy -> lists(copy).settle(copy.oldestStoreVersion()));
+              for (Copy copy : unsettled) {
+                if (ahead.contains(copy)) {
+                  lists(copy).freeBefore(copy.oldestStoreVersion());
+                } else {
+                  lists(copy).settle(copy.oldestStoreVersion());
+                }
+              }
               return true;
             },
             _ -> {
               settling = List.of();
               settledAt = host.nanoTime();
               onDone.run();
+              if (pause.isOn()) {
+                node.loop().schedule(Duration.ofNanos(REST_NANOS), onDone);
+              }
             },
             host::crash);
   }

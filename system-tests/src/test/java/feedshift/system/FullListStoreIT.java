@@ -33,15 +33,14 @@ class FullListStoreIT {
       List<ObjectNode> east = fill(cluster.east(), FullListStoreIT::longPosts, "keeps room");
       List<ObjectNode> west = fill(cluster.west(), FullListStoreIT::longPosts, "keeps room");
       cluster.heal();
-      eventually(() -> cluster.east().get(pathOf(west.getLast())).is(200));
-      eventually(() -> cluster.west().get(pathOf(east.getLast())).is(200));
+      awaitWithNoFailedRead(cluster, west.getLast(), east.getLast());
 
       fill(cluster.east(), FullListStoreIT::likesOfManyPosts, FULL);
-      cluster.east().read(pathOf(east.getFirst())).is(200);
+      cluster.east().get(pathOf(east.getFirst())).is(200);
 
       cluster.east().save(east.stream().map(FullListStoreIT::deleteOf).toList());
       cluster.west().save(List.of(checkin(newId())));
-      cluster.west().read(pathOf(east.getFirst())).is(410);
+      cluster.west().get(pathOf(east.getFirst())).is(410);
 
       cluster.moveToRowStore();
       for (int posts = 0; posts < east.size() + west.size(); ) {
@@ -69,6 +68,19 @@ class FullListStoreIT {
               .formatted(cluster.logTail("east-list-1"), cluster.logTail("west-list-1")),
           failure);
     }
+  }
+
+  /** Reads on both sides until each shows the other's post. It may be missing, but never fail. */
+  private static void awaitWithNoFailedRead(Cluster cluster, ObjectNode ofWest, ObjectNode ofEast) {
+    List<Answer> answers = new ArrayList<>();
+    eventually(() -> {
+      List<Answer> both =
+          List.of(cluster.east().get(pathOf(ofWest)), cluster.west().get(pathOf(ofEast)));
+      answers.addAll(both);
+      both.forEach(answer -> answer.is(200));
+    });
+    assertThat(answers)
+        .allSatisfy(answer -> assertThat(answer.status()).as(answer.body()).isIn(200, 404));
   }
 
   /** Writes until that is refused for the reason, and returns what was saved. */

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 record FolderLabel(String cluster, String shape, int node, String name) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** Labels a new folder, or throws {@link ClusterFile.Invalid} if it is not this node's. */
   static void claim(Disk disk, Layout layout, int node) {

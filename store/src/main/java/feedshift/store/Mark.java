@@ -65,7 +65,10 @@ record Mark(int format, long[] positions, long owner, long[] checksums) {
   }
 
   static Mark of(Store store, Layout layout) {
-    byte[] bytes = store.position();
+    return decode(store.position(), layout);
+  }
+
+  static Mark decode(byte[] bytes, Layout layout) {
     if (bytes.length == 0) {
       return new Mark(FORMAT, new long[layout.streams()], NOBODY);
     }

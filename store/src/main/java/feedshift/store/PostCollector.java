@@ -66,20 +66,26 @@ final class PostCollector implements AutoCloseable {
 
   /** Takes a part of the range. Safe on any thread. */
   void add(LogApi.Changes part) {
-    changes.add(part.headers());
+    addHeaders(part.headers());
+    part.shards().forEach(slice -> addFollows(new Slice(slice)));
+  }
+
+  void addHeaders(byte[] headers) {
+    changes.add(headers);
+  }
+
+  void addFollows(Slice slice) {
     if (earlier == null) {
       return;
     }
     synchronized (followees) {
       long count = followeeCount;
-      for (byte[] slice : part.shards()) {
-        ByteReader follows = new Slice(slice).read(Slice.Section.FOLLOWS);
-        for (FollowChange change = new FollowChange(); change.next(follows); ) {
-          boolean isNew =
-              change.type() == EventType.FOLLOW
-                  && followees[node.layout().partitionOf(change.followee)].add(change.followee);
-          count += isNew ? 1 : 0;
-        }
+      ByteReader follows = slice.read(Slice.Section.FOLLOWS);
+      for (FollowChange change = new FollowChange(); change.next(follows); ) {
+        boolean isNew =
+            change.type() == EventType.FOLLOW
+                && followees[node.layout().partitionOf(change.followee)].add(change.followee);
+        count += isNew ? 1 : 0;
       }
       followeeCount = count;
     }

@@ -2,6 +2,7 @@ package feedshift.store;
 
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Pacer;
 import feedshift.views.ShardAdvance;
 import feedshift.views.changes.Slice;
 import feedshift.views.sort.ScratchFile;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spool implements AutoCloseable {
   private static final int BLOCK_BYTES = 1 << 20;
+  private static final int HEADERS = -1;
 
   private final Workspace space;
   private final long mostBytes;
   private final long blockBytes;
   private final Shard[] shards;
   private final AtomicLong bytes = new AtomicLong();
+  private final Shard headers = new Shard();
+  private @Nullable SavedFetch saved;
 
   /** Takes how much a step may fetch before it stops short of its target. */
   Spool(int shardCount, Workspace space, long mostBytes) {
@@ -34,6 +38,26 @@ final class Spool implements AutoCloseable {
     blockBytes = Math.min(BLOCK_BYTES, space.memoryBytes() / 4 / shardCount);
     shards = new Shard[shardCount];
     Arrays.setAll(shards, _ -> new Shard());
+  }
+
+  /** Has its files in the saved fetch, and not among the scratch files. Call it first. */
+  void keepIn(SavedFetch fetch, int[] shardNumbers) {
+    saved = fetch;
+    for (int index = 0; index < shards.length; index++) {
+      shards[index].shard = shardNumbers[index];
+    }
+  }
+
+  /** Keeps a chunk's headers for a saved fetch. Their order matters, so none stays in memory. */
+  void addHeaders(byte[] list) {
+    if (saved != null && list.length > 0) {
+      bytes.addAndGet(list.length);
+      headers.add(list, true);
+    }
+  }
+
+  Shard headers() {
+    return headers;
   }
 
   /** Counts bytes that the step keeps elsewhere toward its limit. */
@@ -60,31 +84,75 @@ final class Spool implements AutoCloseable {
     return shards[index];
   }
 
+  /** What a {@link SavedFetch} has saved stays on the disk. */
   @Override
   public void close() {
     for (Shard shard : shards) {
-      shard.close();
+      shard.leave();
     }
+    headers.leave();
   }
 
-  final class Shard implements ShardAdvance.Slices, AutoCloseable {
+  final class Shard implements ShardAdvance.Slices {
     private final List<byte[]> slices = new ArrayList<>();
+
+    /** Its number in the saved fetch, or {@link #HEADERS}. */
+    private int shard = HEADERS;
+
     private ByteWriter pending = new ByteWriter(0);
     private @Nullable ScratchFile file;
     private long added;
+    private boolean isClosed;
 
     synchronized void add(byte[] slice, boolean overflows) {
       added += slice.length;
-      if (!overflows) {
+      if (overflows) {
+        overflow(slice);
+      } else {
         slices.add(slice);
-      } else if (pending.putSized(slice).size() >= blockBytes) {
-        if (file == null) {
-          file = Objects.requireNonNull(space.scratch()).newFile();
-        }
-        file.append(pending.array(), pending.size());
+      }
+    }
+
+    private void overflow(byte[] slice) {
+      if (pending.putSized(slice).size() >= blockBytes) {
+        file().append(pending.array(), pending.size());
         // Or every shard would keep room for the largest slice that it has ever had.
         pending = slice.length > blockBytes / 2 ? new ByteWriter(0) : pending.clear();
       }
+    }
+
+    private ScratchFile file() {
+      if (file == null) {
+        file =
+            saved == null
+                ? Objects.requireNonNull(space.scratch()).newFile()
+                : shard == HEADERS ? saved.openHeaders() : saved.open(shard);
+      }
+      return file;
+    }
+
+    /** Moves all slices to the file, and makes that durable. A failure loses none of them. */
+    synchronized ScratchFile.Blocks sync(Pacer pacer) {
+      for (; !slices.isEmpty(); pacer.step()) {
+        overflow(slices.removeLast());
+      }
+      if (pending.size() > 0) {
+        file().append(pending.array(), pending.size());
+        pending.clear();
+      }
+      return file().sync();
+    }
+
+    /** Takes over the slices that were saved, and shows each one. */
+    synchronized void reopen(Consumer<Slice> out) {
+      file();
+      visit(
+          slice -> {
+            added += slice.length();
+            bytes.addAndGet(slice.length());
+            out.accept(slice);
+          },
+          false);
     }
 
     @Override
@@ -94,12 +162,42 @@ final class Spool implements AutoCloseable {
 
     @Override
     public synchronized void forEach(Consumer<Slice> out) {
+      forget();
+      visit(out, true);
+    }
+
+    /** The same slices for a build that leaves them as they are, in case it does not finish. */
+    ShardAdvance.Slices kept() {
+      return new ShardAdvance.Slices() {
+        @Override
+        public long bytes() {
+          return Shard.this.bytes();
+        }
+
+        @Override
+        public void forEach(Consumer<Slice> out) {
+          visit(out, false);
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    private synchronized void visit(Consumer<Slice> out, boolean frees) {
       slices.forEach(slice -> out.accept(new Slice(slice)));
       if (file != null) {
         byte[] buffer = {};
-        for (var blocks = file.new Reader(0, file.blocks()); blocks.blocksLeft() > 0; ) {
-          buffer = buffer.length < blocks.nextLength() ? new byte[2 * blocks.nextLength()] : buffer;
-          split(buffer, blocks.read(buffer), out);
+        ScratchFile.Reader freeing = file.new Reader(0, file.blocks());
+        for (int block = 0; block < file.blocks(); block++) {
+          int length = file.length(block);
+          buffer = buffer.length < length ? new byte[2 * length] : buffer;
+          if (frees) {
+            freeing.read(buffer);
+          } else {
+            file.read(block, buffer);
+          }
+          split(buffer, length, out);
         }
       }
       split(pending.array(), pending.size(), out);
@@ -112,14 +210,38 @@ final class Spool implements AutoCloseable {
       }
     }
 
+    synchronized boolean isClosed() {
+      return isClosed;
+    }
+
+    private void forget() {
+      if (saved != null) {
+        saved.forget(shard);
+      }
+    }
+
+    /** Closes it, but leaves what the saved fetch has of it. */
+    synchronized void leave() {
+      boolean isSaved = saved != null && (shard == HEADERS ? !saved.isEmpty() : saved.has(shard));
+      release(isSaved);
+    }
+
     @Override
     public synchronized void close() {
+      forget();
+      release(false);
+    }
+
+    private void release(boolean leavesFile) {
+      isClosed = true;
       slices.clear();
       pending = new ByteWriter(0);
-      if (file != null) {
+      if (file != null && leavesFile) {
+        file.leave();
+      } else if (file != null) {
         file.close();
-        file = null;
       }
+      file = null;
     }
   }
 }

@@ -10,6 +10,9 @@ import feedshift.runtime.DamagedData;
  * the very events that a copy holds, and not from others at the same offsets. Safe on any thread.
  */
 final class StepChecksums {
+  /** How far each stream's changes reach, and the checksums at both ends. */
+  record State(long[] reached, long[] atStart, long[] atEnd) {}
+
   private final Layout layout;
   private final long[] reached;
   private final long[] atStart;
@@ -42,6 +45,20 @@ final class StepChecksums {
       hasMoved[stream] = true;
       reached[stream] = position;
       atEnd[stream] = ends == null ? 0 : ends.reached().of(home);
+    }
+  }
+
+  synchronized State state() {
+    return new State(reached.clone(), atStart.clone(), atEnd.clone());
+  }
+
+  /** Goes on from where an earlier step with the same start had got to. */
+  synchronized void restore(State state) {
+    for (int stream = 0; stream < reached.length; stream++) {
+      hasMoved[stream] = state.reached[stream] != reached[stream];
+      reached[stream] = state.reached[stream];
+      atStart[stream] = state.atStart[stream];
+      atEnd[stream] = state.atEnd[stream];
     }
   }
 

@@ -41,12 +41,13 @@ public record ShardAdvance(
   public record Result(List<Run> runs, ChangedFeeds changedFeeds) {}
 
   /** The shard's slices of the range, in any order. A slice is good only during its call. */
-  public interface Slices {
+  public interface Slices extends AutoCloseable {
     long bytes();
 
     void forEach(Consumer<Slice> visitor);
 
     /** Frees the slices, so that their scratch space and the shard's files do not add up. */
+    @Override
     void close();
   }
 

@@ -2,6 +2,7 @@ package feedshift.views.changes;
 
 import feedshift.core.Counters;
 import feedshift.runtime.ByteReader;
+import java.util.Arrays;
 
 /** One shard's part of a {@link ChangeSet}: its sections in order, each after its length. */
 public record Slice(byte[] bytes, int offset, int length) {
@@ -29,6 +30,10 @@ public record Slice(byte[] bytes, int offset, int length) {
 
   public Slice(byte[] bytes) {
     this(bytes, 0, bytes.length);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
   public ByteReader read(Section section) {

@@ -4,7 +4,7 @@ import feedshift.runtime.Disk;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
-/** A folder of files that never outlive the node's process. Safe on any thread. */
+/** A folder of files for what does not fit in memory. Safe on any thread. */
 public final class Scratch {
   private final Disk folder;
   private final AtomicLong files;
@@ -35,6 +35,13 @@ public final class Scratch {
 
   private ScratchFile newFile(boolean isMapped) {
     return new ScratchFile(folder, Long.toString(files.getAndIncrement()), isMapped);
+  }
+
+  /** A file under a name of the caller's, which goes on after the blocks that were synced. */
+  public ScratchFile open(String name, ScratchFile.Blocks synced) {
+    ScratchFile file = new ScratchFile(folder, name, false);
+    file.goOnAfter(synced);
+    return file;
   }
 
   public long freeBytes() {

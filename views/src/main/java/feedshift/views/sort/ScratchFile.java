@@ -16,6 +16,11 @@ import org.slf4j.LoggerFactory;
  * thread appends, and then any thread reads. A large file goes past the page cache.
  */
 public final class ScratchFile implements AutoCloseable {
+  /** All that it takes to read a file's blocks after a restart. */
+  public record Blocks(long[] starts, int[] lengths, int[] checksums) {
+    public static final Blocks NONE = new Blocks(new long[0], new int[0], new int[0]);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ScratchFile.class);
 
   /** A file's start stays in the page cache, so a small one never reaches the disk. */
@@ -38,6 +43,19 @@ public final class ScratchFile implements AutoCloseable {
     this.folder = folder;
     this.name = name;
     file = folder.open(name);
+  }
+
+  void goOnAfter(Blocks synced) {
+    starts.addElements(0, synced.starts);
+    lengths.addElements(0, synced.lengths);
+    checksums.addElements(0, synced.checksums);
+    end = starts.isEmpty() ? 0 : starts.topLong() + lengths.topInt();
+  }
+
+  /** Makes the blocks durable. */
+  public Blocks sync() {
+    file.sync();
+    return new Blocks(starts.toLongArray(), lengths.toIntArray(), checksums.toIntArray());
   }
 
   public int blocks() {
@@ -124,6 +142,11 @@ public final class ScratchFile implements AutoCloseable {
       throw new DamagedData("scratch file " + name + " is cut short");
     }
     return file.map(0, end);
+  }
+
+  /** Closes the file, and leaves it on the disk. */
+  public void leave() {
+    file.close();
   }
 
   @Override

@@ -54,9 +54,11 @@ class FoundEntriesTest {
     world.kill(0);
     world.disk(0).restore(abandoned);
     group.start(0);
-    world.runFor(Duration.ofSeconds(5));
+    world.runUntil(() -> group.members[0].log.isCurrent(), TestGroup.PATIENCE);
+    world.kill(1); // the log that ends in the later term now wins
 
     group.write(3, 100);
+    group.start(1);
     group.assertAllAgree();
   }
 

@@ -9,7 +9,9 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,6 +52,10 @@ final class Mirror {
   private final StreamChecksum checksum;
   private final ArrayDeque<CompletableFuture<MirrorApi.Sealed>> seals = new ArrayDeque<>();
   private final PullWatch watch;
+
+  /** The replicas that have had no news, since the last success. */
+  private final Set<Integer> quiet = new HashSet<>();
+
   private long heldBytes;
   private long position;
   private int source;
@@ -170,12 +176,14 @@ final class Mirror {
     }
     lineage = current;
     int sealsBefore = sealCount;
+    int asked = sources[source];
     loop.call(
-        sources[source],
+        asked,
         MirrorApi.PULL,
         new MirrorApi.Pull(partition.number(), position, checksum.value(), askBytes, lineage),
         TIMEOUT,
-        answer -> answered(sealCount == sealsBefore ? answer : new MirrorApi.Pulled(List.of())),
+        answer ->
+            answered(asked, sealCount == sealsBefore ? answer : new MirrorApi.Pulled(List.of())),
         this::refused);
   }
 
@@ -193,10 +201,12 @@ final class Mirror {
     seal(proof);
   }
 
-  private void answered(MirrorApi.Pulled answer) {
-    watch.succeeded();
+  private void answered(int asked, MirrorApi.Pulled answer) {
     if (answer.slices().isEmpty()) {
-      scout();
+      noteQuiet(asked);
+      Arrays.stream(sources).filter(node -> node != asked).forEach(this::scout);
+    } else {
+      noteSuccess();
     }
     EventView event = new EventView();
     for (SizedEvents slice : answer.slices()) {
@@ -235,15 +245,33 @@ final class Mirror {
    * A quiet source may be cut off from its leader. Another takes over only once it shows news,
    * since a turn to a silent one would hold the mirror up for a whole timeout.
    */
-  private void scout() {
-    int other = (source + 1 + loop.random().nextInt(sources.length - 1)) % sources.length;
+  private void scout(int node) {
     loop.call(
-        sources[other],
+        node,
         MirrorApi.PULL,
         new MirrorApi.Pull(partition.number(), position, checksum.value(), 1, lineage),
         TIMEOUT,
-        answer -> source = answer.slices().isEmpty() ? source : other,
+        answer -> {
+          if (answer.slices().isEmpty()) {
+            noteQuiet(node);
+          } else {
+            source = Arrays.stream(sources).boxed().toList().indexOf(node);
+          }
+        },
         _ -> {});
+  }
+
+  /** Any one replica may lag, so only a majority's word shows that no event is kept away. */
+  private void noteQuiet(int node) {
+    quiet.add(node);
+    if (quiet.size() > sources.length / 2) {
+      noteSuccess();
+    }
+  }
+
+  private void noteSuccess() {
+    quiet.clear();
+    watch.succeeded();
   }
 
   private void refused(Refused refusal) {

@@ -46,6 +46,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final CarryOver carryOver;
   private final CutOffEvents cutOff;
   private final ServedMark served;
+  private final CopyCheck copyCheck;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -103,6 +104,7 @@ final class Replica implements ReplicatedLog.Listener {
     cutOff = new CutOffEvents(partition, loop);
     carryOver = new CarryOver(partition, loop, recent, reader, retention, cutOff);
     served = new ServedMark(host, folder);
+    copyCheck = new CopyCheck(partition, loop);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
@@ -127,6 +129,7 @@ final class Replica implements ReplicatedLog.Listener {
 
   OwnWritesService ownWrites() {
     requireWhole();
+    copyCheck.requireDone();
     return ownWrites;
   }
 
@@ -226,6 +229,7 @@ final class Replica implements ReplicatedLog.Listener {
     return provenance.isServing()
         && isWhole()
         && cutOff.isEmpty()
+        && copyCheck.isDone()
         && ownWrites.isReady()
         && indexKeeper.isComplete()
         && directory.isReady()
@@ -243,6 +247,7 @@ final class Replica implements ReplicatedLog.Listener {
       provenance.requireServing();
     } else {
       requireWhole();
+      copyCheck.requireDone();
     }
     Inbox.Request request =
         new Inbox.Request(
@@ -393,6 +398,7 @@ final class Replica implements ReplicatedLog.Listener {
     if (provenance.isServing()) {
       carryOver.startOnce(provenance.lineage(), provenance.refillList());
       cutOff.sendNext(provenance.lineage());
+      copyCheck.startOnce();
     }
     if (isLeading() && !isFilled && provenance.isRefilling()) {
       startCopyBack();

@@ -11,6 +11,7 @@
  *   <li>Cuts: the {@link ControlLink} reports the positions that control makes them from.
  *   <li>Reading: the {@link RangeService} serves stores, exports and the other side's mirror, and
  *       the {@link OwnWritesService} serves gateways. The {@link LogReader} finds the entries.
+ *       After a start, the {@link CopyCheck} has the stores compare their copies with the log.
  *   <li>Refills: {@link CopyBack} fetches the home stream from the other data center, and {@link
  *       CarryOver} then saves what only an {@link OldLog} holds. The {@link ServedMark} and the
  *       {@link Succession} tell which of its entries were never acknowledged.

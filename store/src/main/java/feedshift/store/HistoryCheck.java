@@ -2,15 +2,20 @@ package feedshift.store;
 
 import feedshift.core.Cut;
 import feedshift.core.Dc;
+import feedshift.core.HistoryApi;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +27,13 @@ final class HistoryCheck {
   /** Control may only be behind the log, and then catches up well within this time. */
   private static final long AHEAD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How often one partition is compared, in case the log alone has been given other disks. */
+  /** How often one partition is compared, in case a log replica's call for that was lost. */
   private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A log that takes longer is short, which control finds out. */
+  private static final long COMPARE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Host host;
   private final Layout layout;
   private final Copies copies;
   private final CutHistory cuts;
@@ -40,11 +49,19 @@ final class HistoryCheck {
   private long sampledAt;
   private int samples;
 
-  HistoryCheck(Layout layout, Copies copies, CutHistory cuts, LogClient log) {
-    this.layout = layout;
+  HistoryCheck(StoreNode node, Copies copies, CutHistory cuts, LogClient log) {
+    host = node.host();
+    layout = node.layout();
     this.copies = copies;
     this.cuts = cuts;
     this.log = log;
+    host.serve(
+        HistoryApi.COMPARE,
+        (_, request) -> {
+          CompletableFuture<Method.None> done = new CompletableFuture<>();
+          node.loop().execute(() -> compareLive(request.partition(), done));
+          return done;
+        });
   }
 
   /**
@@ -107,6 +124,24 @@ final class HistoryCheck {
     }
   }
 
+  /** A log replica has started. Copies go on meanwhile, since that is mostly a plain restart. */
+  private void compareLive(int partition, CompletableFuture<Method.None> done) {
+    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
+    copies.all().stream()
+        .filter(copy -> copy.isLive || copy.appliedCut() >= 0)
+        .forEach(copy -> addQuery(queries, copy, Mark.of(copy.store, layout), partition));
+    long start = host.nanoTime();
+    compare(
+        queries, () -> host.nanoTime() - start < COMPARE_NANOS, () -> done.complete(Method.NONE));
+  }
+
+  private void addQuery(
+      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries, Copy copy, Mark mark, int partition) {
+    if (isKnown(mark, partition)) {
+      queries.computeIfAbsent(queryOf(mark, partition), _ -> new LinkedHashMap<>()).put(copy, mark);
+    }
+  }
+
   private boolean isKnown(Mark mark, int partition) {
     return Arrays.stream(Dc.values())
         .anyMatch(home -> mark.checksum(layout.stream(home, partition)) != 0);
@@ -129,27 +164,36 @@ final class HistoryCheck {
       }
       Mark mark = Mark.of(copy.store, layout);
       for (int partition = 0; partition < layout.partitions(); partition++) {
-        if (isKnown(mark, partition)) {
-          queries
-              .computeIfAbsent(queryOf(mark, partition), _ -> new LinkedHashMap<>())
-              .put(copy, mark);
-        }
+        addQuery(queries, copy, mark, partition);
       }
     }
 
     isChecking = true;
+    compare(
+        queries,
+        () -> true,
+        () -> {
+          isChecking = false;
+          due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
+        });
+  }
+
+  /** Discards the copies whose marks differ from the log. */
+  private void compare(
+      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries,
+      BooleanSupplier isWanted,
+      Runnable then) {
     int[] open = {queries.size() + 1};
     Runnable answered =
         () -> {
           if (--open[0] == 0) {
-            isChecking = false;
-            due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
+            then.run();
           }
         };
     queries.forEach((query, marks) ->
         log.checksums(
             query,
-            () -> !marks.keySet().stream().allMatch(Copy::isClosed),
+            () -> isWanted.getAsBoolean() && !marks.keySet().stream().allMatch(Copy::isClosed),
             found -> {
               marks.forEach((copy, mark) -> {
                 if (!matches(mark, query.partition(), found)) {

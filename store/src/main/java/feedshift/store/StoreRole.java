@@ -94,7 +94,7 @@ public final class StoreRole {
     advancer = new Advancer(node, copies, cuts, throttle, this::planOf, this::workAndReport);
     digester =
         new Digester(node, cuts, advancer.log(), throttle, copies::scratch, advancer, this::report);
-    historyCheck = new HistoryCheck(layout, copies, cuts, advancer.log());
+    historyCheck = new HistoryCheck(node, copies, cuts, advancer.log());
     vouching = new Vouching(host);
     forecast = new ListForecast(node);
     memoryBytes =

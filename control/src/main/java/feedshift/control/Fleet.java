@@ -59,9 +59,15 @@ final class Fleet {
 
     long fetchedAt;
 
+    /** Its count of background steps, and when that last changed or had no need to. */
+    long pacedSteps;
+
+    long workedAt;
+
     Member(int node, long now) {
       this.node = node;
       fetchedAt = now;
+      workedAt = now;
       heardAt = now; // a new leader counts silence from its own start
     }
   }
@@ -202,7 +208,7 @@ final class Fleet {
     member.heapBytes = report.heapBytes();
     member.machineCores = report.machineCores();
     member.freeDisk = report.freeDiskBytes();
-    watchFetch(member, report, wasAway);
+    watchWork(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
       for (Copy copy : copies[copyReport.shard()]) {
         if (copy.member.node == node) {
@@ -221,19 +227,29 @@ final class Fleet {
     }
   }
 
-  /** A node's replays take turns, and a build shows no progress until it ends. */
-  private void watchFetch(Member member, StoreReport report, boolean wasAway) {
+  /**
+   * A node's replays and digests take turns. A build or a digest shows no progress until it ends,
+   * so it is judged by the node's steps, unless its release counts none.
+   */
+  private void watchWork(Member member, StoreReport report, boolean wasAway) {
     DoubleSummaryStatistics replays =
         report.copies().stream()
             .filter(copy -> copy.appliedCut() < 0 && copy.shortage().isEmpty())
             .filter(copy -> !paused.get(copy.shard()))
             .mapToDouble(CopyReport::progress)
             .summaryStatistics();
-    boolean fetches = replays.getCount() > 0 && replays.getMax() < SURELY_FETCHING;
-    if (wasAway || !fetches || replays.getSum() > member.fetched) {
+    boolean hasStepped = report.pacedSteps() == 0 || report.pacedSteps() != member.pacedSteps;
+    boolean builds = replays.getMax() >= SURELY_FETCHING && hasStepped;
+    if (wasAway || replays.getCount() == 0 || builds || replays.getSum() > member.fetched) {
       member.fetchedAt = now;
     }
     member.fetched = replays.getSum();
+    member.pacedSteps = report.pacedSteps();
+    if (wasAway
+        || hasStepped
+        || report.copies().stream().noneMatch(c -> c.digestCut() < 0 && c.appliedCut() >= 0)) {
+      member.workedAt = now;
+    }
   }
 
   /** A copy is not at fault for standing still while all do, as when the log is down. */
@@ -308,6 +324,11 @@ final class Fleet {
             copy.report != null
                 && !copy.lacksRoom()
                 && copy.member.heardAt - copy.movedAt > STALLED_MILLIS);
+  }
+
+  /** The copies whose node has a digest to make, and has done no background work for long. */
+  long hungDigests(int shard) {
+    return where(shard, copy -> copy.member.heardAt - copy.member.workedAt > fetchPatienceMillis);
   }
 
   /** The copies whose node has reported just now. */

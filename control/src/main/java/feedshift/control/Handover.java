@@ -52,7 +52,8 @@ final class Handover {
 
   boolean hasWitness(int number, Shard shard) {
     long now = fleet.now();
-    return (verifiedRows(shard) & fleet.built(number) & ~fleet.stuck(number)) != 0
+    long unfit = fleet.stuck(number) | fleet.hungDigests(number);
+    return (verifiedRows(shard) & fleet.built(number) & ~unfit) != 0
         && now - trailingSince.getOrDefault(number, now) < WITNESS_PATIENCE_MILLIS;
   }
 

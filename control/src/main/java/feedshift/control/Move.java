@@ -426,8 +426,10 @@ final class Move {
         return settle(number, shard);
       }
       if (hasNewWitness(number, shard) && handover.hasWitness(number, shard)) {
-        return new NextStep(
-            keepUp(number, shard).next(), "comparing the list copy with the row copies");
+        NextStep upkeep = keepUp(number, shard);
+        return upkeep.isBlocked()
+            ? upkeep
+            : new NextStep(upkeep.next(), "comparing the list copy with the row copies");
       }
     }
     NextStep step =

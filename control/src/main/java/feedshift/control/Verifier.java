@@ -123,12 +123,17 @@ final class Verifier {
     if (spoiled) {
       return new NextStep(shard.with(check.at(0)), "verifying");
     }
-    return missing != 0
-        ? new NextStep(
-            shard,
-            "verifying: waiting for the digest of " + fleet.names(number, missing),
-            fleet.areStuck(number, missing))
-        : judge(number, shard, copies, digests);
+    if (missing == 0) {
+      return judge(number, shard, copies, digests);
+    }
+    long hung = missing & fleet.hungDigests(number);
+    return new NextStep(
+        shard,
+        hung == 0
+            ? "verifying: waiting for the digest of " + fleet.names(number, missing)
+            : "the digest stands still on %s: check the disk and the links to the log, or restart"
+                .formatted(fleet.names(number, hung)),
+        fleet.areStuck(number, missing & ~hung));
   }
 
   /** Those of some late copies whose digest is the one that passed without them. */

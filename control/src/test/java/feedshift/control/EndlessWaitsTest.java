@@ -85,6 +85,47 @@ class EndlessWaitsTest {
   }
 
   @Test
+  void aBuildThatHangsIsBlockedAndALongOneIsNot() {
+    ROW_NODES.forEach(node -> bench.store(node).replayMillis = 10_000);
+    bench.command(Action.START);
+    bench.run(7000);
+    ROW_NODES.forEach(node -> bench.store(node).showsProgress = false);
+    ROW_NODES.forEach(node -> bench.store(node).pace = 0.001);
+    bench.run(200_000);
+    assertThat(bench.shard(0).blocked()).isFalse();
+
+    ROW_NODES.forEach(node -> bench.store(node).pace = 0);
+    assertThat(bench.runUntil(() -> bench.shard(0).blocked(), 62_000)).isGreaterThan(50_000);
+    assertThat(bench.shard(0).detail()).contains("no events are applied on row-5, row-6, row-7");
+    ROW_NODES.forEach(node -> bench.store(node).pace = 1);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void aRollbackWhoseBuildHangsIsBlocked() {
+    move();
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.command(Action.ROLLBACK);
+    bench.run(800);
+    bench.store(LIST).pace = 0;
+    bench.runUntil(() -> bench.shard(0).blocked(), 62_000);
+    assertThat(bench.shard(0).detail()).contains("no events are applied on list-4");
+  }
+
+  @Test
+  void aDigestThatHangsIsBlockedAndALongOneIsNot() {
+    bench.store(LIST).digestMillis = 1_000_000;
+    bench.command(Action.START);
+    bench.run(200_000);
+    assertThat(bench.shard(0).blocked()).isFalse();
+
+    bench.store(LIST).pace = 0;
+    bench.runUntil(() -> bench.shard(0).blocked(), 52_000);
+    assertThat(bench.shard(0).detail()).contains("the digest stands still on list-4");
+  }
+
+  @Test
   void rebuiltCopiesAreVerifiedWhileARollbackWaits() {
     move();
     bench.command(Action.FINISH);

@@ -45,6 +45,9 @@ final class FakeStore {
 
   double pace = 1;
 
+  /** False while it builds one large shard. */
+  boolean showsProgress = true;
+
   /** The part of a replay's time that its first half of progress takes. */
   double fetchShare = 0.5;
 
@@ -64,6 +67,7 @@ final class FakeStore {
   private Plan plan = new Plan(-1, List.of());
   private long knownCut = -1;
   private long obeyedAt;
+  private long pacedSteps = 1;
 
   FakeStore(int node) {
     sources = node % 2 == 0 ? 0b100 : 0b010;
@@ -111,7 +115,7 @@ final class FakeStore {
             new CopyReport(
                 shard,
                 shard == lackingShard ? -1 : copy.applied,
-                progress(1 - copy.unbuilt / replayMillis),
+                showsProgress ? progress(1 - copy.unbuilt / replayMillis) : 0.5,
                 holdsDigests || copy.undigested > 0 ? -copy.digestCut : copy.digestCut,
                 copy.digest,
                 77,
@@ -120,7 +124,8 @@ final class FakeStore {
                 new byte[] {(byte) sources, (byte) sources},
                 shard == lackingShard ? "memory is short" : "",
                 expectedBytes)));
-    return new StoreReport(knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null, 0);
+    return new StoreReport(
+        knownCut, plan.version(), reports, freeDisk, heapBytes, 0, null, 0, pacedSteps);
   }
 
   private double progress(double time) {
@@ -138,6 +143,7 @@ final class FakeStore {
     }
     double work = (now - obeyedAt) * pace;
     obeyedAt = now;
+    pacedSteps += work > 0 ? 1 : 0;
     copies.values().stream()
         .filter(copy -> copy.undigested > 0)
         .findFirst()

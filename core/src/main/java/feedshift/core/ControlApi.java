@@ -119,6 +119,7 @@ public final class ControlApi {
    * @param lineage the history that its copies are of; see {@link DcState#requireLineage}
    * @param pace what has lately held its background work back the most
    * @param machineCores those of its machine, which other nodes may share, or 0
+   * @param pacedSteps rises while its background work goes on; 0 from a release before 0.6.0
    */
   public record StoreReport(
       long knownCut,
@@ -128,7 +129,21 @@ public final class ControlApi {
       long heapBytes,
       long lineage,
       FlowApi.@Nullable Pace pace,
-      int machineCores) {}
+      int machineCores,
+      long pacedSteps) {
+    /** A node that counts no steps. */
+    public StoreReport(
+        long knownCut,
+        long knownPlan,
+        List<CopyReport> copies,
+        long freeDiskBytes,
+        long heapBytes,
+        long lineage,
+        FlowApi.@Nullable Pace pace,
+        int machineCores) {
+      this(knownCut, knownPlan, copies, freeDiskBytes, heapBytes, lineage, pace, machineCores, 0);
+    }
+  }
 
   /**
    * One copy of a shard.
@@ -198,7 +213,7 @@ public final class ControlApi {
    * @param cuts consecutive cuts that end with the newest: those after {@code knownCut}, or, if
    *     that is unknown or long ago, those from the visible cut on
    * @param plan left out if it is {@code knownPlan}
-   * @param pace the operator's limit on the pace of background work, above 0 and up to 1
+   * @param pace the most that this node's pace of background work may be, above 0 and up to 1
    * @param isThrottled whether that work must leave room for requests, on every machine that it
    *     uses
    * @param isInTouch whether the other data center's events are known to arrive as they are saved

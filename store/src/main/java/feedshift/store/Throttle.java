@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Throttle {
     /** The tasks of serving copies that wait for a background thread. */
     final AtomicInteger urgentTasks = new AtomicInteger();
 
+    final AtomicLong pacedSteps = new AtomicLong(1);
     volatile long workedAt;
     volatile double limit = 1;
     volatile double leastPace;
@@ -155,8 +157,14 @@ final class Throttle {
     }
   }
 
+  /** Rises while background work goes on, so that control can tell a long build from a hung one. */
+  long pacedSteps() {
+    return shared.pacedSteps.get();
+  }
+
   /** A pacer for one task on one thread, which uses only this node's processors and disk. */
   Pacer pacer(BooleanSupplier cancelled) {
+    shared.pacedSteps.incrementAndGet();
     Pacer canceller = unpaced(cancelled);
     return new Pacer() {
       private long resumed = host.nanoTime();
@@ -166,6 +174,7 @@ final class Throttle {
         canceller.step();
         long worked = host.nanoTime() - resumed;
         if (worked >= LEAST_REST_NANOS) {
+          shared.pacedSteps.incrementAndGet();
           long rest = (long) (Math.min(worked, MOST_COUNTED_NANOS) * (1 / share() - 1));
           rest = Math.max(rest, Math.min(shared.turns.owedNanos(), MOST_DISK_REST_FACTOR * worked));
           if (rest > 0 && shared.urgentTasks.get() == 0) {

@@ -87,9 +87,13 @@ class MixedStatesTest {
     operator.verify(EAST);
     clients.stop();
     clients.check();
-    assertThat(diary.counts().keySet())
-        .as("the log lines of a node that drops a copy")
-        .noneMatch(line -> line.contains("will be replayed") || line.contains("shard {} waits"));
+    assertThat(diary.text().lines().filter(MixedStatesTest::dropsACopy)).isEmpty();
+  }
+
+  /** A backfill that waits for disk keeps what it has, and a list copy that waits is emptied. */
+  private static boolean dropsACopy(String logLine) {
+    return logLine.contains("will be replayed")
+        || (logLine.contains(" waits: ") && !logLine.contains("disk is short"));
   }
 
   private void start(Diary diary) {

@@ -247,7 +247,8 @@ public final class StoreRole {
             memoryBytes,
             watch.lineage(),
             throttle.lowest(),
-            host.machineCores()),
+            host.machineCores(),
+            throttle.pacedSteps()),
         FOLLOW_TIMEOUT.plus(slack),
         orders -> {
           // A node that trails has no time to wait for its turn.

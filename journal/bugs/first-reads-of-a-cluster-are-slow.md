@@ -1,4 +1,4 @@
-# Reads in a new cluster's first seconds take over a second
+# Reads in a new cluster's first seconds took over a second
 
 ## Found by
 
@@ -10,21 +10,26 @@ A `chaos` run of release 0.4.0, by a model. [The earlier entry](../cold-start.md
 
 ## Cause
 
-Eighteen processes load and compile their code at once. The time is spread over every stage of a read, and a fifth to a third of it lies outside `Server-Timing`, in HTTP code or in the client.
+Eighteen processes and the client ran cold code at once, and that filled all four cores for five seconds. Elections and first cuts played no part: a slow read waited at every stage.
+In the first 2 s the log and control nodes took 2.9 s of processor time, the client 2.6, the gateways 1.6 and the stores 1.1. Three tenths of it was the compilers', and the client's optimizing compiler alone took 0.7.
 
 ## Fix
 
-None; it is open. Two tries had each gateway make 480 calls to itself before it said that it was ready: reads of every kind, and writes that are refused whole.
+Before it is ready, a gateway makes 1,000 calls to itself over loopback, four at a time: reads of every kind, in a session, and writes that are refused whole. That warms its own HTTP code and the read paths of control, the log and the stores.
+The calls use a random token that lives only in the process and only that long, and count in no request metric. `chaos` runs with only the quick compiler, which leaves its load as it was.
 
-| try | reads over a second, in each run |
-| --- | --- |
-| none | 158 |
-| over a real socket, with the app token | 2, 0 |
-| in the process, with a pass through the HTTP codec, and counted as no requests | 27, 12, 29 |
+| try | reads over a second, in each run | slowest read |
+| --- | --- | --- |
+| none | 158, 8, 215 | 3.2 s |
+| 480 calls in the process, with no socket | 27, 12, 29 | |
+| 1,000 calls over a socket | 0 | 0.77 s |
+| the same, and the quick compiler for `chaos` | 0 | 0.66 s |
+| that, and a fifth of the compiler's thresholds on every node; not kept | 0 | 0.63 s |
 
-So a rehearsal removes most of it, but neither try kept the promise, and neither is in the product. The rest probably comes from appends, steps and the move, which cannot be rehearsed without saving events.
-The first try is the one to go on from. It needs a token and TLS for a gateway to call itself, and its calls must stay out of the latencies that control acts on.
+The paths that save events cannot be rehearsed, so the first two seconds still fill four cores. Java's ahead-of-time cache is untried: it needs a training run for each build and each JDK.
+A gateway is ready about 2 s later on four shared cores, and 10 s at most. It answers calls meanwhile.
 
 ## Test
 
-The `chaos` command above shows it on four cores.
+`RehearsalTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
+`faults/first_reads_of_a_cluster_are_slow.py` passes. It now makes one run, where it made up to three.

@@ -35,6 +35,7 @@ final class BodyParser {
   private static final int MOST_RUNNING = 2;
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+  private static final Duration MEMORY_POLL = Duration.ofMillis(5);
 
   private final class Job {
     final long number = jobs++;
@@ -85,10 +86,18 @@ final class BodyParser {
           Comparator.<Job>comparingInt(job -> job.allowance).thenComparingLong(job -> job.number));
   private long jobs;
   private int running;
+  private boolean awaitsMemory;
 
   BodyParser(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
+  }
+
+  /**
+   * A body takes about five times its inflated size while it is parsed. The largest always fits.
+   */
+  static ByteBudget budgetFor(long heapBytes) {
+    return new ByteBudget(Math.max(heapBytes / 20, Request.MAX_BODY_BYTES * 3L / 2));
   }
 
   /** Calls one of the two on the loop, or throws a small body's {@link Problem}. */
@@ -124,6 +133,11 @@ final class BodyParser {
 
   private void startNext() {
     while (running < MOST_RUNNING && !waiting.isEmpty()) {
+      int bytes = waiting.getFirst().allowance;
+      if (!node.parsing().tryTake(bytes, bytes)) {
+        awaitMemory();
+        return;
+      }
       Job job = waiting.removeFirst();
       running++;
       loop.offload(
@@ -134,8 +148,26 @@ final class BodyParser {
     }
   }
 
-  private void ran(Job job, Optional<EventBatch> batch) {
+  /** Another loop may be the one that gives it back. */
+  private void awaitMemory() {
+    if (!awaitsMemory) {
+      awaitsMemory = true;
+      loop.schedule(
+          MEMORY_POLL,
+          () -> {
+            awaitsMemory = false;
+            startNext();
+          });
+    }
+  }
+
+  private void ended(Job job) {
     running--;
+    node.parsing().giveBack(job.allowance);
+  }
+
+  private void ran(Job job, Optional<EventBatch> batch) {
+    ended(job);
     if (batch.isPresent()) {
       job.deadline.cancel();
       job.onParsed.accept(batch.get());
@@ -149,7 +181,7 @@ final class BodyParser {
   }
 
   private void failed(Job job, RuntimeException failure) {
-    running--;
+    ended(job);
     job.deadline.cancel();
     if (failure instanceof Problem problem) {
       job.onProblem.accept(problem);

@@ -12,6 +12,7 @@ final class ByteBudget {
   private final long limit;
   private final long smallBytes;
   private final long reserve;
+  private final Overdraft overdraft;
   private final AtomicLong used = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
@@ -23,6 +24,7 @@ final class ByteBudget {
     this.limit = limit;
     this.smallBytes = smallBytes;
     this.reserve = reserve;
+    overdraft = new Overdraft(limit / 4);
   }
 
   static ByteBudget forHeap(long heapBytes) {
@@ -55,6 +57,11 @@ final class ByteBudget {
 
   void giveBack(long bytes) {
     used.addAndGet(-bytes);
+  }
+
+  /** A quarter more, for holders that this budget has refused and that will be brief. */
+  Overdraft overdraft() {
+    return overdraft;
   }
 
   /** How many takes have failed so far. While it rises, slow holders are in someone's way. */

@@ -17,6 +17,7 @@ final class Exchange {
   private final JsonOut scratch;
   private final Consumer<Response> client;
   private final long startNanos;
+  private final boolean isRehearsed;
   private Session session;
   private @Nullable Runnable onOver;
   private @Nullable Consumer<Response> diversion;
@@ -34,6 +35,7 @@ final class Exchange {
     this.node = node;
     this.client = client;
     startNanos = node.host().nanoTime();
+    isRehearsed = node.isRehearsed(request);
     session = new Session(node.layout());
     String token = request.header("feedshift-session");
     if (token != null && !token.isEmpty()) {
@@ -117,7 +119,10 @@ final class Exchange {
       onOver.run();
     }
     client.accept(response);
-    node.metrics().answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
+    if (!isRehearsed) {
+      node.metrics()
+          .answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
+    }
   }
 
   void fail(Problem problem) {

@@ -7,6 +7,7 @@ import feedshift.core.DcWatch;
 import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import feedshift.core.Token;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
@@ -36,12 +37,14 @@ public final class GatewayNode {
   private final GatewayMetrics metrics;
   private final LogWriter log;
   private final ByteBudget largeAnswers;
+  private final ByteBudget parsing;
   private final StatusBoard status;
   private final Freshness freshness;
   private final DcWatch watch;
   private final AtomicReference<Cut> safeCut;
   private final AtomicInteger refillsHeardOf = new AtomicInteger();
   private final AtomicLong eraHeardOf = new AtomicLong();
+  private volatile @Nullable String rehearsalsHash;
   private volatile long cutReadNanos;
   private volatile int checksWithoutFreshCut;
 
@@ -53,6 +56,7 @@ public final class GatewayNode {
 
     long answerBytes = Math.min(ByteBudget.limitForHeap(host.heapBytes()), MOST_ANSWER_BYTES);
     largeAnswers = new ByteBudget(answerBytes, Read.MEDIUM_BYTES, answerBytes / 2);
+    parsing = BodyParser.budgetFor(host.heapBytes());
     status = new StatusBoard(host, loop, layout, metrics);
     log = new LogWriter(host, loop, layout, metrics, status);
     freshness = new Freshness(this, loop);
@@ -88,7 +92,27 @@ public final class GatewayNode {
     return whyNotReady() == null;
   }
 
+  void beginRehearsal(String authorization) {
+    rehearsalsHash = Token.hash(authorization);
+  }
+
+  void endRehearsal() {
+    rehearsalsHash = null;
+  }
+
+  /** Whether the request is one of the gateway's own {@link Rehearsal}. */
+  boolean isRehearsed(Request request) {
+    String hash = rehearsalsHash;
+    String header = hash == null ? null : request.header("authorization");
+    return header != null && Token.hash(header).equals(hash);
+  }
+
   @Nullable String whyNotReady() {
+    String why = whyNotServing();
+    return why == null && rehearsalsHash != null ? "this gateway is warming up" : why;
+  }
+
+  @Nullable String whyNotServing() {
     DcState state = dcState();
     if (state != null && !state.isServing()) {
       return state.why();
@@ -251,6 +275,11 @@ public final class GatewayNode {
 
   ByteBudget largeAnswers() {
     return largeAnswers;
+  }
+
+  /** For the bodies that all loops' {@link BodyParser}s work on. */
+  ByteBudget parsing() {
+    return parsing;
   }
 
   Freshness freshness() {

@@ -41,10 +41,10 @@ public final class GatewayRole {
 
   /** Returns once the node's {@code url} is bound. */
   public static GatewayRole start(RealHost host, Layout layout) {
-    return start(host, layout, HttpLimits.forHeap(host.heapBytes()));
+    return start(host, layout, HttpLimits.forHeap(host.heapBytes()), true);
   }
 
-  static GatewayRole start(RealHost host, Layout layout, HttpLimits limits) {
+  static GatewayRole start(RealHost host, Layout layout, HttpLimits limits, boolean rehearses) {
     List<NettyLoop> loops =
         IntStream.range(0, Math.ceilDiv(host.cores(), 2))
             .mapToObj(i -> host.newLoop("gateway-" + i))
@@ -71,6 +71,9 @@ public final class GatewayRole {
             })
             .toList();
     AdminRelay.serve(host, loops.getFirst(), servers.getFirst().gateway);
+    if (rehearses) {
+      Rehearsal.start(node, loops.getFirst(), servers.getFirst());
+    }
     ClusterConfig.Node self = layout.node(host.node());
     listen(shared, servers, self.servesHttps() ? host::secureHttp : _ -> {}, address(self));
     return new GatewayRole(node);

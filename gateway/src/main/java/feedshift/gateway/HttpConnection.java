@@ -149,7 +149,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     gateway = all.gateway;
     host = all.host;
     limits = all.limits;
-    body = new RequestBody(limits.bodies());
+    body = new RequestBody(limits.bodies(), host::nanoTime);
     client = channel.remoteAddress() == null ? "unknown" : channel.remoteAddress().getHostString();
     ownBytes = channel.pipeline().get(SslHandler.class) == null ? PLAIN_BYTES : TLS_BYTES;
     allow(STRANGER_IDLE_LIMIT);

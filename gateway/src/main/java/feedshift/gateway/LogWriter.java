@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,20 +97,31 @@ final class LogWriter {
     } else if (noRoom != null) {
       receipt.fail(noRoom);
       onDone.accept(receipt);
-    } else if (budget.tryTake(bytes, bytes)) {
+    } else {
+      LongConsumer giveBack = take(bytes);
+      if (giveBack == null) {
+        receipt.fail(Problem.busy());
+        onDone.accept(receipt);
+        return;
+      }
       handover.execute(() ->
           admit(
               batch,
               receipt,
               () -> {
-                budget.giveBack(bytes);
+                giveBack.accept(bytes);
                 receipt.countIn(metrics);
                 caller.execute(() -> onDone.accept(receipt));
               }));
-    } else {
-      receipt.fail(Problem.busy());
-      onDone.accept(receipt);
     }
+  }
+
+  /** Returns the way to give the bytes back, or null if there is no room. */
+  private @Nullable LongConsumer take(long bytes) {
+    if (budget.tryTake(bytes, bytes)) {
+      return budget::giveBack;
+    }
+    return budget.overdraft().tryTake(bytes, bytes) ? budget.overdraft()::giveBack : null;
   }
 
   /** Memory does not come back by itself, so control's last word on it stands. */

@@ -1,14 +1,21 @@
 package feedshift.gateway;
 
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the body of a connection's current request. A large one takes its declared length from
  * the budget at once, lest half-sent bodies fill it and none can end. Others take what has arrived.
+ *
+ * <p>A modest body that does not fit goes on the {@link Overdraft}. It takes only what has arrived,
+ * and has to arrive quickly, so slow uploads cannot use that up too.
  */
 final class RequestBody {
+  private static final long OVERDRAFT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final byte[] EMPTY = {};
 
   /**
@@ -17,22 +24,43 @@ final class RequestBody {
   private static final int MEDIUM_BYTES = 1 << 20;
 
   private final ByteBudget budget;
+  private final LongSupplier nanoTime;
   private byte[] bytes = EMPTY;
   private int size;
   private long charged;
+  private long declared;
+  private long beganNanos;
+  private boolean isOverdrawn;
+  private long overdrawn;
 
-  RequestBody(ByteBudget budget) {
+  RequestBody(ByteBudget budget, LongSupplier nanoTime) {
     this.budget = budget;
+    this.nanoTime = nanoTime;
   }
 
-  /** Makes room for a body of the declared length, or says why not. */
+  /**
+   * Makes room for a body of the declared length, which is negative if unknown, or says why not.
+   */
   @Nullable Problem expect(long declared) {
-    return declared <= ByteBudget.SMALL_BYTES || charge(declared) ? null : Problem.busy();
+    this.declared = declared;
+    beganNanos = nanoTime.getAsLong();
+    isOverdrawn = declared > ByteBudget.SMALL_BYTES && !charge(declared);
+    return isOverdrawn && !budget.overdraft().isOpenTo(declared) ? Problem.busy() : null;
   }
 
   /** Whether it holds memory that other large bodies may need. */
   boolean isLarge() {
-    return charged > ByteBudget.SMALL_BYTES;
+    return charged > ByteBudget.SMALL_BYTES || overdrawn > 0;
+  }
+
+  private boolean overdraw(int more) {
+    isOverdrawn = true;
+    if (nanoTime.getAsLong() - beganNanos > OVERDRAFT_NANOS
+        || !budget.overdraft().tryTake(more, Math.max(declared, (long) size + more))) {
+      return false;
+    }
+    overdrawn += more;
+    return true;
   }
 
   private boolean charge(long total) {
@@ -55,7 +83,7 @@ final class RequestBody {
     if (size + more > Request.MAX_BODY_BYTES) {
       return Problem.bodyTooLarge();
     }
-    if (!charge((long) size + more)) {
+    if ((isOverdrawn || !charge((long) size + more)) && !overdraw(more)) {
       return Problem.busy();
     }
     if (size + more > bytes.length) {
@@ -78,7 +106,11 @@ final class RequestBody {
     if (charged > 0) {
       budget.giveBack(charged);
     }
+    if (overdrawn > 0) {
+      budget.overdraft().giveBack(overdrawn);
+    }
     charged = 0;
+    overdrawn = 0;
     bytes = EMPTY;
     size = 0;
   }

@@ -4,6 +4,7 @@
  * <ul>
  *   <li>The node: {@link GatewayRole} starts one {@link Gateway} for each loop, and they share a
  *       {@link GatewayNode} and a {@link ReadLoop}. Work reaches other loops by a {@link Handover}.
+ *       It is ready after a {@link Rehearsal}.
  *   <li>HTTP: {@link HttpConnection} turns bytes into a {@link Request}, {@link Access} checks its
  *       token, and an {@link Exchange} ends in a {@link Response} or a {@link Problem}.
  *   <li>A write: {@link WriteEndpoint} has {@link EventParser} fill an {@link EventBatch}. {@link

@@ -162,6 +162,8 @@ final class FakeCluster {
         LogApi.SAVED,
         query -> new LogApi.Saved(streams.get(LAYOUT.stream(Dc.EAST, query.partition())).size()));
     serve(host, StoreApi.REFERENCES, query -> storeAt(query.cut()).referred(query));
+    serve(host, StoreApi.RATING, _ -> new StoreApi.Rating(0, 0));
+    serve(host, StoreApi.FOLLOWS, _ -> new StoreApi.Follows(0, 0));
     serve(host, StoreApi.FEED, query -> feed(node, query));
     serve(
         host,

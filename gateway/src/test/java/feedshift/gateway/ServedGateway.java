@@ -21,11 +21,23 @@ final class ServedGateway implements AutoCloseable {
   private final List<RealHost> hosts = new ArrayList<>();
 
   ServedGateway(Path folder, HttpLimits limits) throws IOException, InterruptedException {
-    this(folder, limits, null);
+    this(folder, limits, null, false);
+  }
+
+  /** It is ready only after its {@link Rehearsal}, as in a real node. */
+  static ServedGateway rehearsed(Path folder, HttpLimits limits)
+      throws IOException, InterruptedException {
+    return new ServedGateway(folder, limits, null, true);
   }
 
   /** With a certificate, it serves HTTPS. */
   ServedGateway(Path folder, HttpLimits limits, ClusterConfig.@Nullable Tls tls)
+      throws IOException, InterruptedException {
+    this(folder, limits, tls, false);
+  }
+
+  private ServedGateway(
+      Path folder, HttpLimits limits, ClusterConfig.@Nullable Tls tls, boolean rehearses)
       throws IOException, InterruptedException {
     List<ServerSocket> free = new ArrayList<>();
     while (free.size() <= Fixtures.NODES) {
@@ -44,7 +56,7 @@ final class ServedGateway implements AutoCloseable {
       cluster.serveOn(hosts.getLast());
     }
     free.getLast().close();
-    GatewayRole role = GatewayRole.start(hosts.getFirst(), layout, limits);
+    GatewayRole role = GatewayRole.start(hosts.getFirst(), layout, limits, rehearses);
     while (!role.isReady()) {
       Thread.sleep(10);
     }

@@ -250,7 +250,7 @@ class SlowClientsTest {
   /** Their texts need escapes, so a page is larger than any socket's buffers. */
   private ServedGateway withLargePosts(Duration download) throws Exception {
     ServedGateway gateway =
-        new ServedGateway(
+        ServedGateway.rehearsed(
             folder, new HttpLimits(new ByteBudget(BUDGET), 1 << 30, LONG, LONG, download));
     String fields = "'restaurant':7,'text':'" + "\\u0001".repeat(Event.MAX_TEXT_BYTES) + "'";
     for (int id = 0; id < 50; id++) {
@@ -258,10 +258,6 @@ class SlowClientsTest {
           .startsWith("HTTP/1.1 200");
     }
     gateway.cluster.show();
-    // On a starved machine, cold code takes longer over the first such page than a read may.
-    while (!gateway.exchange(LARGE_PAGE).startsWith("HTTP/1.1 200")) {
-      Thread.sleep(100);
-    }
     return gateway;
   }
 

@@ -41,7 +41,7 @@ class ArchitectureTest {
   /** The code that needs a real machine: the host, the tools, and the gateway's HTTP transport. */
   private static final Pattern ON_A_MACHINE =
       Pattern.compile(
-          "feedshift\\.((host|cli|harness)\\..*|core\\.(ClusterFile|PrivateFiles).*|gateway\\.(GatewayRole|HttpConnection).*)");
+          "feedshift\\.((host|cli|harness)\\..*|core\\.(ClusterFile|PrivateFiles).*|gateway\\.(GatewayRole|HttpConnection|Rehearsal).*)");
 
   private static final Pattern REAL_WORLD =
       Pattern.compile(

@@ -21,3 +21,5 @@ Cost: an idle partition makes three calls across the link where it made two.
 ## Test
 
 `ChangedLogTest.aLaggingReplicasAnswerDoesNotHideThatTheSidesAreParted`, which fails on 7803ca8.
+
+`LostDisksTest` sent its write to the replica that had last reported to control. A diverged replica stops reporting and hands over, so that held only by the timing of the hand-overs, which this fix changed. It now writes to all three: each must refuse, and the one leader must name the cause.

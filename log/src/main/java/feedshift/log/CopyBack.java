@@ -136,7 +136,7 @@ final class CopyBack {
     if (partition.homePosition(tail.place()) != end.position()
         || StreamChecksum.differ(tail.checksum(partition.home()), end.checksum())) {
       LOG.error(
-          "The refill of partition {} has copied other events than the {} has: run it again",
+          "The refill of partition {} has copied other events than the {} has: run feedshift refill with --again",
           partition.number(),
           partition.remote());
       return;

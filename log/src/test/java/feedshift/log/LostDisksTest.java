@@ -9,6 +9,8 @@ import static feedshift.log.TestCluster.WEST_LOG;
 import static feedshift.log.TestCluster.checkIns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 
 import feedshift.core.ControlApi.LogOrders;
 import feedshift.core.LogApi;
@@ -113,8 +115,12 @@ class LostDisksTest {
   private void assertWritesAreRefused(String reason) {
     world.runFor(Duration.ofSeconds(10));
     LogApi.Append write = TestCluster.request(checkIns(200, 1));
-    assertThatThrownBy(() -> world.call(CLIENT, cluster.leader(EAST), LogApi.APPEND, write))
-        .isInstanceOf(Refused.class)
+    // A diverged replica reports nothing and hands over, so the last reporter need not lead.
+    assertThat(Arrays.stream(EAST_LOG).boxed())
+        .map(node -> catchThrowable(() -> world.call(CLIENT, node, LogApi.APPEND, write)))
+        .allSatisfy(refusal -> assertThat(refusal).isInstanceOf(Refused.class))
+        .filteredOn(refusal -> ((Refused) refusal).reason() != Refused.Reason.NOT_LEADER)
+        .singleElement(THROWABLE)
         .hasMessageContaining(reason);
   }
 }

@@ -272,9 +272,15 @@ final class Controller {
     stageLog.endPeriod(ledger.shards(), number -> waitsFor[number], now);
     boolean isKnown =
         fleet.hasHeardAll() && IntStream.range(0, isBlocked.length).noneMatch(n -> isBlocked[n]);
+    int limit = limitInForce(work);
     timeLeft.endPeriod(
-        isKnown ? forecast.left(ledger.shards(), ledger) : PlanApi.Stages.NONE,
-        ledger.limitPercent());
+        isKnown ? forecast.left(ledger.shards(), ledger, limit) : PlanApi.Stages.NONE, limit);
+  }
+
+  /** The operator's limit gives way to unthrottled work, and to a list store that is filling up. */
+  private int limitInForce(BackgroundPace.Work work) {
+    boolean isLifted = work == BackgroundPace.Work.FLAT_OUT || flow.background().leastPace() > 0;
+    return isLifted ? 100 : ledger.limitPercent();
   }
 
   PlanApi.Plan forecast(PlanApi.Query query, long now) {
@@ -283,7 +289,7 @@ final class Controller {
     if (!fleet.hasHeardAll()) {
       throw new Refused(Refused.Reason.NOT_READY, "the store nodes have yet to report");
     }
-    return forecast.plan(ledger, query.shards(), flow.listMemory());
+    return forecast.plan(ledger, query.shards(), flow.listMemory(), limitInForce(work()));
   }
 
   /** Whether some shard that the row store serves has no readable copy among those given. */

@@ -71,7 +71,7 @@ final class Forecast {
   }
 
   /** Plans as if some shards were started now, with no hold or pause. */
-  PlanApi.Plan plan(Ledger ledger, int[] chosen, ListMemory lists) {
+  PlanApi.Plan plan(Ledger ledger, int[] chosen, ListMemory lists, int limitPercent) {
     List<Shard> shards = new ArrayList<>(ledger.shards());
     for (int number : chosen) {
       Shard shard = shards.get(number);
@@ -85,7 +85,7 @@ final class Forecast {
                 .with(Shard.Wish.NONE.with(Shard.Goal.ROW)));
       }
     }
-    Stages stages = left(shards, ledger);
+    Stages stages = left(shards, ledger, limitPercent);
     return new PlanApi.Plan(
         IntStream.range(0, shards.size())
             .filter(
@@ -127,8 +127,8 @@ final class Forecast {
     return new Peak(peak.node(), peak.peakBytes() + bytes, peak.roomBytes());
   }
 
-  /** What is left for the shards that are under way, by the ledger's size and limit. */
-  Stages left(List<Shard> shards, Ledger ledger) {
+  /** What is left for the shards that are under way, with the limit that is in force. */
+  Stages left(List<Shard> shards, Ledger ledger, int limitPercent) {
     int[] moving =
         IntStream.range(0, shards.size()).filter(n -> isUnderWay(shards.get(n))).toArray();
     if (moving.length == 0) {
@@ -173,8 +173,8 @@ final class Forecast {
                     bytes
                         / BUILD_BYTES_PER_CORE_SECOND
                         / cores(node)
-                        * slowdown(cores(node) / ownCores(node), ledger));
-    fetch *= slowdown(SPARE_SHARE, ledger);
+                        * slowdown(cores(node) / ownCores(node), limitPercent));
+    fetch *= slowdown(SPARE_SHARE, limitPercent);
     double toBuild = mostOf(unbuilt, replayed);
     double buildLeft = build * toBuild;
     double catchUp = (fetch + build) * Math.min(CATCH_UP_SHARE, toBuild);
@@ -195,8 +195,13 @@ final class Forecast {
   }
 
   /** The limit is a cap on the pace, so it slows only work that would have more. */
-  private static double slowdown(double usualPace, Ledger ledger) {
-    return Math.max(1, usualPace * 100 / ledger.limitPercent());
+  private static double slowdown(double usualPace, int limitPercent) {
+    return Math.max(1, usualPace * 100 / limitPercent);
+  }
+
+  /** Whether the limit sets the fetch's speed, and not the machines. */
+  static boolean holdsFetch(int limitPercent) {
+    return slowdown(SPARE_SHARE, limitPercent) > 1;
   }
 
   private int ownCores(int node) {

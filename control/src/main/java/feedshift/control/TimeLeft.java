@@ -48,15 +48,15 @@ final class TimeLeft {
       recentTime = kept * recentTime + PERIOD;
       if (wasFetching && stages.fetch() == 0) {
         // The build keeps the part of the fetch's slowness that it was expected to share.
-        recentTime = (recentWork + prior) * Math.sqrt(slowness()) - prior;
+        recentTime = (recentWork + prior) * shared(slowness(), true) - prior;
       }
       double slowness = slowness();
-      // Later stages run on other nodes and resources, so they share only a part of it.
       double current =
           stages.fetch() > 0
               ? stages.fetch()
               : stages.build() > 0 ? stages.build() + stages.catchUp() : left;
-      double expected = current * slowness + (left - current) * Math.sqrt(slowness);
+      double expected =
+          current * slowness + (left - current) * shared(slowness, stages.fetch() > 0);
       shown = Math.max(0, shown - PERIOD);
       shown +=
           (expected - shown)
@@ -66,6 +66,14 @@ final class TimeLeft {
     work = left;
     wasFetching = stages.fetch() > 0;
     this.limitPercent = limitPercent;
+  }
+
+  /**
+   * Later stages run on other nodes and resources, so they share only a part of a stage's slowness.
+   * A fetch that the limit holds to a rate in bytes says nothing of the machines at all.
+   */
+  private double shared(double slowness, boolean isOfFetch) {
+    return isOfFetch && Forecast.holdsFetch(limitPercent) ? 1 : Math.sqrt(slowness);
   }
 
   private double slowness() {

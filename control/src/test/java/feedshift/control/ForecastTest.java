@@ -77,6 +77,26 @@ class ForecastTest {
   }
 
   @Test
+  void aLimitThatIsLiftedDoesNotStretchTheTimeLeft() {
+    double usual = plan(Layouts.allShards()).stages().total();
+    ROW_NODES.forEach(node -> bench.store(node).replayMillis = (long) (1000 * usual));
+    bench.commands(
+        Command.limit(5, "test"),
+        new Command(Action.START, Layouts.allShards(), true, false, "test", 0));
+    bench.run(1000);
+    assertThat(bench.status().secondsLeft()).isBetween(usual / 2, 1.2 * usual);
+  }
+
+  @Test
+  void aFetchThatIsSlowUnderALimitDoesNotStretchTheBuild() {
+    TimeLeft left = new TimeLeft();
+    for (int period = 0; period <= 240; period++) {
+      left.endPeriod(new PlanApi.Stages(20 - period / 12.0, 40, 0, 0, 0), 5);
+    }
+    assertThat(left.seconds()).as("after a fetch of 60 s, in place of 20").isBetween(38.0, 46.0);
+  }
+
+  @Test
   void aLeaderWhoseClusterFileLacksARowNodeStillPlans() {
     Layout old = new Layout(bench.layout.config());
     bench.addRowNode();

@@ -1,6 +1,7 @@
 """runbook.md: "While the data centers are parted, each takes only half of the room that was left". Control's leader keeps that
 mark in memory, so each new leader gives out half of the rest again. After the heal the list stores overflow, and reads fail."""
 
+import collections
 import sys
 import threading
 import time
@@ -37,8 +38,14 @@ def test():
     [t.join() for t in threads]
     must("local", "heal")
     began = time.time()
+    lost = collections.Counter()
     while time.time() - began < 40:
-        time.sleep(10)
+        end = time.time() + 10
+        while time.time() < end:
+            for dc in ("east", "west"):
+                status, answer = call(dc, "/v1/restaurants/7/feed?limit=5")[:2]
+                lost.update([] if status == 200 else [answer.get("detail")])
+            time.sleep(0.05)
         failed = {dc: sum(call(dc, "/v1/restaurants/%d/feed?limit=5" % r)[0] != 200 for r in range(10)) for dc in ("east", "west")}
         details = {s["detail"] for dc in failed for s in call(dc, "/v1/admin/migration")[1].get("shards", []) if s.get("detail")}
         print(
@@ -49,9 +56,10 @@ def test():
     dead = [n["name"] for dc in failed for n in nodes(dc, "list") if not ours(n)]
     for name in dead:
         print(name, "ended:", open(D + "/logs/" + name + ".log").read().strip().splitlines()[-1])
-    return any(failed.values()), "%.0f s after the heal, %d of 20 pages fail, and %d list nodes have ended" % (
+    return any(failed.values()) or bool(lost), "%.0f s after the heal, %d of 20 pages fail; reads that failed before: %s; %d list nodes have ended" % (
         time.time() - began,
         sum(failed.values()),
+        dict(lost),
         len(dead),
     )
 

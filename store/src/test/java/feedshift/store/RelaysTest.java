@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Layout;
 import feedshift.core.LogApi;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Nine row nodes replay one partition. Each holds a third of the shards. A chunk is one event. */
@@ -54,6 +57,8 @@ class RelaysTest {
   private final long[] sentBy = new long[LOG_NODES];
   private Duration logDelay = Duration.ofMillis(100);
   private BiPredicate<Integer, Long> isDamaged = (_, _) -> false;
+  private final List<Long> derived = new ArrayList<>();
+  private @Nullable PaceBounds pace;
   private int deriving;
   private int mostAtOnce;
 
@@ -75,6 +80,19 @@ class RelaysTest {
     assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
     assertThat(sentBy[0]).as("by the leader").isZero();
     assertThat(mostAtOnce).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void aThrottledReplayHasTheLogDeriveEachChunkOnceAndAtItsPace() {
+    pace = new PaceBounds(0, 0.5);
+    logDelay = Duration.ofMillis(10);
+    startAll();
+    await(all());
+    // Every node asks for the first chunk before it knows of any relay's progress.
+    assertThat(derived.stream().filter(chunk -> chunk > 0))
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(1, CHUNKS).boxed().toList());
+    assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
+    assertThat(mostAtOnce).isOne();
   }
 
   @Test
@@ -237,7 +255,12 @@ class RelaysTest {
   }
 
   private CompletableFuture<LogApi.Changes> derive(int replica, LogApi.ChangesQuery query) {
+    if (query.pace() != null && deriving > 0) {
+      // A paced log node takes one chunk at a time here, and has the other callers ask again.
+      return CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, "paced"));
+    }
     long from = query.from().east();
+    derived.add(from);
     sentBy[replica] += (long) query.shards().length * SLICE_BYTES;
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
@@ -285,7 +308,9 @@ class RelaysTest {
     Replay(Host host, int shard) {
       this.shard = shard;
       loop = host.newLoop("store");
-      relays = new Relays(host, loop, layout, new LogClient(loop, layout, host.node()), () -> 2);
+      LogClient log = new LogClient(loop, layout, host.node());
+      log.repeatAt(() -> pace);
+      relays = new Relays(host, loop, layout, log, () -> 2);
     }
 
     void start(long chunks) {
@@ -302,7 +327,7 @@ class RelaysTest {
     public void ask(
         int partition, LogApi.Place from, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp) {
       relays.fetch(
-          new LogApi.ChangesQuery(0, from, place(end), new int[] {shard}, true),
+          new LogApi.ChangesQuery(0, from, place(end), new int[] {shard}, true, 0, pace),
           () -> true,
           onChanges,
           onGivenUp);

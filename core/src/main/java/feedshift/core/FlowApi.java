@@ -45,6 +45,15 @@ public final class FlowApi {
   /** A write that is assumed to take the stores longer than this is bulk: 100 posts, say. */
   public static final long LARGEST_LIVE_NANOS = 10_000_000;
 
+  /** The work of five posts. Such writes are the last to be held back. */
+  public static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
+
+  /**
+   * The share of the stores' time for heavy callers in a partition. The other side must catch up
+   * within ten seconds for each minute of it.
+   */
+  public static final double PARTED_SHARE = 0.15;
+
   /** A gateway that has bulk writes reports on them, and learns how fast they may go. */
   public static final Method<BulkReport, BulkPace> BULK =
       Method.of(50, "bulk", BulkReport.class, BulkPace.class);

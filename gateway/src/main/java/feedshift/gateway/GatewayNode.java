@@ -58,8 +58,15 @@ public final class GatewayNode {
     largeAnswers = new ByteBudget(answerBytes, Read.MEDIUM_BYTES, answerBytes / 2);
     parsing = BodyParser.budgetFor(host.heapBytes());
     status = new StatusBoard(host, loop, layout, metrics);
-    log = new LogWriter(host, loop, layout, metrics, status);
     freshness = new Freshness(this, loop);
+    log =
+        new LogWriter(
+            host,
+            loop,
+            layout,
+            metrics,
+            status,
+            () -> freshness.isCutOff() && !freshness.isAlone());
     watch = DcWatch.start(host, loop, layout);
     safeCut = new AtomicReference<>(Cut.first(layout));
     cutReadNanos = host.nanoTime() - STALE.toNanos();

@@ -3,12 +3,14 @@ package feedshift.gateway;
 import feedshift.core.Dc;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
+import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -25,7 +27,7 @@ final class LogWriter {
 
   private static final long GATE_HEEDED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A live write that waits at the gate. */
+  /** A live write that waits at the gate, from the time given. */
   private record Held(EventBatch batch, Receipt receipt, Runnable onDone, long sinceNanos) {}
 
   private static final Duration TICK = Duration.ofMillis(50);
@@ -39,11 +41,18 @@ final class LogWriter {
   private final List<PartitionWriter> partitions;
   private final StatusBoard status;
   private final BulkWriter bulk;
+  private final PartedBatches partedBatches;
   private final long gateHeededNanos;
   private List<Held> held = new ArrayList<>();
   private volatile boolean reachedAll;
 
-  LogWriter(Host host, Loop loop, Layout layout, GatewayMetrics metrics, StatusBoard status) {
+  LogWriter(
+      Host host,
+      Loop loop,
+      Layout layout,
+      GatewayMetrics metrics,
+      StatusBoard status,
+      BooleanSupplier isParted) {
     this.status = status;
     this.host = host;
     this.loop = loop;
@@ -60,6 +69,8 @@ final class LogWriter {
                     host, loop, p, layout.logReplicas(dc, p), detour, link, metrics))
             .toList();
     gateHeededNanos = GATE_HEEDED_NANOS + Duration.ofMillis(layout.slackMillis()).toNanos();
+    partedBatches =
+        new PartedBatches(isParted, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
     bulk =
         new BulkWriter(
             host,
@@ -140,14 +151,17 @@ final class LogWriter {
     if (isBulk(batch)) {
       bulk.add(new BulkWrite(batch, receipt, onDone, host.nanoTime()));
     } else {
-      pass(new Held(batch, receipt, onDone, host.nanoTime()));
+      long dueAt = partedBatches.dueAt(batch.assumedNanos(), host.nanoTime());
+      pass(new Held(batch, receipt, onDone, dueAt));
     }
   }
 
   private void pass(Held write) {
     long now = host.nanoTime();
     StatusBoard.Seen seen = status.latest();
-    if (seen == null
+    if (write.sinceNanos - now > 0) {
+      held.add(write);
+    } else if (seen == null
         || now - seen.atNanos() > gateHeededNanos
         || write.batch.assumedNanos() <= seen.status().gate().largestLiveNanos()) {
       enqueue(write.batch, write.batch.parts(), write.receipt, write.onDone);

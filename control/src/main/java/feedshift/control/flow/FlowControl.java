@@ -64,14 +64,8 @@ public final class FlowControl {
   /** However cheap they seem, so that a wrong guess makes no huge cut. */
   private static final long MOST_MIRRORED_PER_MILLI = 2000;
 
-  /** The work of five posts. */
-  private static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
-
   /** Whatever the lag, this many mirrored events are admitted for each home event. */
   private static final double MIRRORED_PER_HOME_EVENT = 1.25;
-
-  /** The other side must catch up within ten seconds for each minute of a partition. */
-  private static final double PARTED_BULK_SHARE = 0.15;
 
   private static final long PARTED_AFTER = 1500;
 
@@ -206,7 +200,7 @@ public final class FlowControl {
     }
     double share =
         share(bulkPressure(), BULK_STOP_LAG, LEAST_BULK_SHARE)
-            * Math.min(bulkRamp, isParted() ? PARTED_BULK_SHARE : 1)
+            * Math.min(bulkRamp, isParted() ? FlowApi.PARTED_SHARE : 1)
             / importers.size();
     return new BulkPace(
         Arrays.stream(Load.values())
@@ -218,7 +212,7 @@ public final class FlowControl {
     long largest =
         lag > WRITE_STOP_LAG
             ? 0
-            : lag > BATCH_STOP_LAG ? SMALL_WRITE_NANOS : FlowApi.LARGEST_LIVE_NANOS;
+            : lag > BATCH_STOP_LAG ? FlowApi.SMALL_WRITE_NANOS : FlowApi.LARGEST_LIVE_NANOS;
     return new WriteGate(
         largest, listMemory.noRoom(now), listMemory.isOverfull(), !listMemory.isKnown());
   }

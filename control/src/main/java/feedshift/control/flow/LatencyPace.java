@@ -9,7 +9,8 @@ package feedshift.control.flow;
  */
 final class LatencyPace {
   static final double FLOOR = 0.03;
-  static final double START = 0.3;
+  private static final double START = 0.3;
+  private static final double RAMP_RISE = 1.5;
 
   /** Only slow acknowledgements take the pace below this, since a disk may need that. */
   private static final double NEAR_FLOOR = 0.1;
@@ -46,6 +47,10 @@ final class LatencyPace {
   private final Latencies acks;
   private double pace = START;
   private String heldBy = "";
+
+  /** Caps the first second or two, in which the work's code is cold and costs many times more. */
+  private double ramp = FLOOR;
+
   private int badPeriods;
   private int periodsAtFloor;
 
@@ -60,6 +65,7 @@ final class LatencyPace {
   /** New work starts gently. */
   void restart() {
     pace = START;
+    ramp = FLOOR;
     heldBy = "a gentle start";
     badPeriods = 0;
     periodsAtFloor = 0;
@@ -68,6 +74,7 @@ final class LatencyPace {
 
   /** Judges a period of paced work, and says whether its latencies belong in the baseline. */
   boolean endPeriod(boolean rowStoreServes) {
+    ramp = Math.min(1, ramp * RAMP_RISE);
     if (!pages.isQuiet() || !acks.isQuiet()) {
       adjust(arePagesSlow(rowStoreServes));
     }
@@ -80,7 +87,7 @@ final class LatencyPace {
   }
 
   double pace() {
-    return pace;
+    return Math.min(pace, ramp);
   }
 
   String heldBy() {

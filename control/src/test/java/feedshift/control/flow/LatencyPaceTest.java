@@ -109,7 +109,9 @@ class LatencyPaceTest {
   @Test
   void startsGentlyUnderTrafficAndSoonReachesFullPace() {
     run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(24, Work.THROTTLED, 500, () -> 4000)).isEqualTo(LatencyPace.START);
+    run(4, Work.THROTTLED, 500, () -> 4000);
+    assertThat(paces / 4).as("in the first second").isLessThan(0.07);
+    run(20, Work.THROTTLED, 500, () -> 4000);
     assertThat(pace()).isEqualTo(1);
   }
 
@@ -119,7 +121,7 @@ class LatencyPaceTest {
     throttle.notice(Work.NONE);
     assertThat(pace()).isEqualTo(1);
     throttle.notice(Work.THROTTLED);
-    assertThat(pace()).isEqualTo(LatencyPace.START);
+    assertThat(pace()).isEqualTo(LatencyPace.FLOOR);
     assertThat(throttle.isInForce()).isTrue();
     run(24, Work.THROTTLED, 500, () -> 4000);
     throttle.notice(Work.THROTTLED);
@@ -131,7 +133,8 @@ class LatencyPaceTest {
     run(100, Work.NONE, 1600, () -> 4000);
     run(4, Work.NONE, 1600, () -> 200_000);
     run(20, Work.NONE, 1600, () -> 4000);
-    assertThat(run(12, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(LatencyPace.FLOOR);
+    run(1, Work.THROTTLED, 1600, () -> 5500);
+    assertThat(run(11, Work.THROTTLED, 1600, () -> 5500)).isEqualTo(LatencyPace.FLOOR);
   }
 
   @Test
@@ -147,7 +150,8 @@ class LatencyPaceTest {
   @Test
   void slownessThatTheMoveDoesNotCauseIsAcceptedInTheEnd() {
     run(100, Work.NONE, 500, () -> 4000);
-    assertThat(run(200, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(LatencyPace.FLOOR);
+    run(1, Work.THROTTLED, 500, () -> 12_000);
+    assertThat(run(199, Work.THROTTLED, 500, () -> 12_000)).isEqualTo(LatencyPace.FLOOR);
     assertThat(pace()).isGreaterThan(0.5);
   }
 

@@ -49,7 +49,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
 | [packed-changes](packed-changes.md) | changes are summed and packed |
 | [relays](relays.md) | relays keep in step, and a long replay has one circle |
-| [pace](pace.md) | each node paces a move by its own processors and disk |
+| [pace](pace.md) | each node paces a move by its own processors and disk, and beside a log or gateway by latency |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |
@@ -112,4 +112,5 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [runs-of-0.3.0](runs-of-0.3.0.md) | every run of 0.3.0 on one machine, and the check of its promises |
 | [runs-of-0.3.0-separate](runs-of-0.3.0-separate.md) | its run on separate machines |
 | [runs-of-0.2.0](runs-of-0.2.0.md) | every run of 0.2.0 on separate machines |
+| [throttle-runs](throttle-runs.md) | the runs for the throttle's repair, and what it costs a move |
 | [box-runs](box-runs.md) | every run at `box` scale, and what stalls a move on one disk |

@@ -18,10 +18,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Takes clusters of earlier releases through the changelog's upgrades, step by step. */
 @Order(SharedCluster.LAST)
@@ -29,7 +33,6 @@ class UpgradeIT {
   /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
   private static final String FROM = System.getProperty("upgrade.from", "521e8fc");
 
-  private static final String LAST_RELEASE = "199fe28";
   private static final String VERSION = System.getProperty("feedshift.version");
   private static final String ARCHIVE = "feedshift-" + VERSION + ".tar.gz";
   private static final Pattern COMMANDS = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
@@ -71,7 +74,7 @@ class UpgradeIT {
         take(cluster, step);
       }
 
-      assertAllAreUpgraded(cluster);
+      assertAllRun(cluster, VERSION);
       assertThat(dir.resolve("backup.json")).content().doesNotContain("-secret", "-key");
       eventually(() -> assertThat(signatures).isNotEmpty());
       assertThat(signatures).allMatch(signature -> signature.contains("new-key"));
@@ -83,17 +86,24 @@ class UpgradeIT {
     }
   }
 
-  @Test
-  void aClusterOfTheLastReleaseServesAfterEveryStep() throws IOException, GeneralSecurityException {
-    try (Deployment cluster = new Deployment(dir, install(LAST_RELEASE))) {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"0.4.0, 199fe28", "0.5.0, 7803ca8"})
+  void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
+      throws IOException, GeneralSecurityException {
+    try (Deployment cluster = new Deployment(dir, install(commit))) {
+      assertAllRun(cluster, release);
       Town town = new Town();
       town.writeAndCheck(cluster.gateway());
+      String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
-      for (String step : steps("0.4.0")) {
+      for (String step : steps("0.4.0 or 0.5.0")) {
         take(cluster, step);
         town.writeAndCheck(cluster.gateway());
+        town.check(cluster.gateway().withSession(oldSession));
       }
-      assertAllAreUpgraded(cluster);
+      assertAllRun(cluster, VERSION);
+      // The row copies are those that the old release wrote, and the list copy is new.
+      cluster.command("migrate", "verify", "--shards", "0", "--wait").succeeded();
       cluster.command("migrate", "start", "--wait").succeeded();
       town.check(cluster.gateway());
       cluster.command("migrate", "rollback", "--wait").succeeded();
@@ -115,9 +125,19 @@ class UpgradeIT {
     return installed.resolve("bin/feedshift");
   }
 
-  private static void assertAllAreUpgraded(Deployment cluster) throws IOException {
+  /** Releases store these in different ways, and their digests must still be equal. */
+  private static List<ObjectNode> editedLongPosts() {
+    return Stream.generate(() -> Events.review(Events.newId(), "dosa ".repeat(400)))
+        .limit(100)
+        .flatMap(post ->
+            Stream.of(
+                post, Events.about(post, "edit", post.path("actor").asLong()).put("text", "idli")))
+        .toList();
+  }
+
+  private static void assertAllRun(Deployment cluster, String release) throws IOException {
     assertThat(cluster.command("nodes", "list").succeeded().out().lines().skip(1))
-        .allMatch(line -> line.contains(" " + VERSION + " ") && line.contains(" ready"));
+        .allMatch(line -> line.contains(" " + release + " ") && line.contains(" ready"));
   }
 
   /** An earlier release's steps are taken with this release's archive, as the changelog says. */
@@ -126,7 +146,7 @@ class UpgradeIT {
         Files.readString(Shell.ROOT.resolve("CHANGELOG.md"))
             .split("\n### Upgrading from " + from + "\n", -1)[1]
             .split("\n##", -1)[0]
-            .replace("feedshift-0.4.0", "feedshift-" + VERSION);
+            .replaceAll("feedshift-\\d+\\.\\d+\\.\\d+", "feedshift-" + VERSION);
     return List.of(upgrade.split("\n\\d+\\. ", -1));
   }
 

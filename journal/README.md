@@ -97,7 +97,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |
 | [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
-| [cold-start](cold-start.md) | reads in a cluster's first seconds are slow on a starved machine; open |
+| [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
 | [shapes](shapes.md) | workloads that are harder than the standard one, and how 0.1.0 failed on them |

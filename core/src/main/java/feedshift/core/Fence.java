@@ -54,6 +54,7 @@ public final class Fence {
   private final Map<Integer, Long> processes = new HashMap<>();
 
   private final Set<Integer> admitters = new HashSet<>();
+  private final DroppedTokens droppedElsewhere = new DroppedTokens();
   private volatile Roster roster;
   private volatile boolean isMovingBack;
   private @Nullable Roster saved;
@@ -84,9 +85,8 @@ public final class Fence {
     }
     if (saved != null && saved.cluster().equals(roster.cluster())) {
       roster = saved;
-    } else {
-      layout.setInformed(false);
     }
+    layout.setInformed(false);
     isMovingBack = roster.isMovingBack(self, ownMachine);
     if (isReplaced()) {
       throw new ForeignData(whyReplaced());
@@ -139,7 +139,14 @@ public final class Fence {
               isAdmitted
                   && (layout.config().runsLocally() || roster.seats(from, greeting.machine()));
           reply.accept(
-              new NodeApi.Greeted(process, isAdmitted, isRecorded, isDouble, roster.revocations()));
+              new NodeApi.Greeted(
+                  process,
+                  isAdmitted,
+                  isRecorded,
+                  isDouble,
+                  roster.revocations(),
+                  roster.generation(),
+                  roster.droppedFingerprints()));
         };
     if (greeting.process() == 0
         || !layout.knows(from)
@@ -239,7 +246,7 @@ public final class Fence {
         greeted -> {
           merge(greeted.known());
           if (node != self) {
-            layout.setInformed(true);
+            noteDropped(node, greeted);
             if (greeted.isAdmitted()) {
               admitters.add(node);
             }
@@ -252,6 +259,16 @@ public final class Fence {
           onAnswer.accept(greeted);
         },
         onRefusal);
+  }
+
+  private synchronized void noteDropped(int node, NodeApi.Greeted greeted) {
+    if (layout.node(node).roles().contains(Role.CONTROL)) {
+      droppedElsewhere.heard(node, greeted.generation(), greeted.dropped());
+      change(UnaryOperator.identity());
+      if (droppedElsewhere.settles(layout.config())) {
+        layout.setInformed(true);
+      }
+    }
   }
 
   private boolean isConfirmedIn(Dc dc) {
@@ -272,7 +289,7 @@ public final class Fence {
 
   private synchronized void change(UnaryOperator<Roster> how) {
     roster = how.apply(roster);
-    layout.revoke(roster.inForce());
+    layout.revoke(roster.inForce().withTokens(droppedElsewhere.outOf(layout.config())));
     try {
       if (!roster.equals(saved)) {
         file.replaceDurably(roster);

@@ -79,7 +79,7 @@ public final class Layout {
     return revocations;
   }
 
-  /** False from a start on an empty disk until another node has told its revocations. */
+  /** False from a start until control has told which tokens are out, since any disk may be old. */
   public boolean isInformed() {
     return isInformed;
   }

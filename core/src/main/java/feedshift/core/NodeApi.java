@@ -1,6 +1,7 @@
 package feedshift.core;
 
 import feedshift.runtime.Method;
+import java.util.List;
 
 /** Calls that every node answers, for operators and benchmarks. */
 public final class NodeApi {
@@ -51,9 +52,17 @@ public final class NodeApi {
    * @param isAdmitted whether the callee takes the caller's machine for that node's
    * @param isRecorded whether it has also shut out any machine that the node had before
    * @param isDouble whether the callee has called that node back, and another process has answered
+   * @param generation of the newest file that the callee has followed
+   * @param dropped the fingerprints of its {@link Roster#dropped} tokens
    */
   public record Greeted(
-      long process, boolean isAdmitted, boolean isRecorded, boolean isDouble, Revocations known) {}
+      long process,
+      boolean isAdmitted,
+      boolean isRecorded,
+      boolean isDouble,
+      Revocations known,
+      long generation,
+      List<String> dropped) {}
 
   public static final Method<Method.None, Metrics> METRICS =
       Method.of(81, "metrics", Method.None.class, Metrics.class);

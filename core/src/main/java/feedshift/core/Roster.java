@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param seats by node, the machine on which it was last met, or else first listed
  * @param tokens those of every file that it has followed
  * @param dropped those of them that a later file lacked without naming them as removed. That may
- *     have been a hand edit or another line of edits, so they are not passed on, and a file of a
- *     higher generation may bring them back
+ *     have been a hand edit or another line of edits, so one node's word does not end them
+ *     elsewhere, and a file of a higher generation may bring them back
  */
 public record Roster(
     String cluster,
@@ -33,7 +33,11 @@ public record Roster(
 
   /** All that this node must refuse. */
   Revocations inForce() {
-    return revocations.withTokens(dropped.stream().map(Token::fingerprint).toList());
+    return revocations.withTokens(droppedFingerprints());
+  }
+
+  List<String> droppedFingerprints() {
+    return dropped.stream().map(Token::fingerprint).toList();
   }
 
   /** How a file shows that it is older than one that the cluster has had, or null. */

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
+import feedshift.core.Layout;
 import feedshift.core.Machines;
 import feedshift.core.NodeApi;
 import feedshift.core.Revocations;
 import feedshift.core.Role;
+import feedshift.core.Token;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld.OldMachine;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplacedMachineTest {
   private static final long HEAP = 256 << 10;
   private static final String POST = Scenario.OF_AUTHOR + "/posts/1";
+  private static final Token EVE = Token.of("eve", Token.Scope.ADMIN, "eve's text");
 
   /** How the old file gets to a node. */
   enum Slip {
@@ -201,6 +204,62 @@ class ReplacedMachineTest {
             assertThat(s.cluster.files.layoutOf(gateway).isInformed()).isTrue();
           });
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTokenRemovedByHandStaysOutOfAGatewayWithAnOlderFile(boolean hasOldDisk) {
+    Scenario.play(
+        6,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int gateway = s.east(Role.GATEWAY)[0];
+          ClusterConfig plain = cluster.files.newest();
+          ClusterConfig withEve = plain.withTokenHashes(List.of(EVE));
+          cluster.files.copy(withEve, cluster.all());
+          SimDisk.Snapshot image = (hasOldDisk ? s.world.disk(gateway) : new SimDisk()).snapshot();
+          cluster.files.copy(plain, cluster.all());
+          s.clients.excusing(() -> {
+            cluster.kill(gateway);
+            s.world.disk(gateway).restore(image);
+            cluster.files.copy(withEve, gateway);
+            cluster.start(gateway);
+            for (int millis = 0; millis < 2000; millis++) {
+              s.runMillis(1);
+              assertThat(obeysEve(cluster, gateway)).as("after %d ms", millis).isFalse();
+            }
+            assertThat(cluster.files.layoutOf(gateway).isInformed()).isTrue();
+
+            cluster.files.copy(withEve.withGeneration(1), gateway);
+            assertThat(obeysEve(cluster, gateway)).as("once it is back on purpose").isTrue();
+          });
+        });
+  }
+
+  @Test
+  void oneControlNodesFileEndsNoTokenAtAGateway() {
+    Scenario.play(
+        7,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int gateway = s.east(Role.GATEWAY)[0];
+          ClusterConfig plain = cluster.files.newest();
+          cluster.files.copy(plain.withTokenHashes(List.of(EVE)), cluster.all());
+          cluster.files.copy(plain.withGeneration(9), s.east(Role.CONTROL)[0]);
+          s.clients.excusing(() -> {
+            cluster.kill(gateway);
+            cluster.start(gateway);
+            s.runMillis(3000);
+          });
+          assertThat(obeysEve(cluster, gateway)).isTrue();
+        });
+  }
+
+  private static boolean obeysEve(Cluster cluster, int gateway) {
+    Layout layout = cluster.files.layoutOf(gateway);
+    return layout.isInformed() && !layout.revocations().hasToken(EVE);
   }
 
   /** The runbook's step. */

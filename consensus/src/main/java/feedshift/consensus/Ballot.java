@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** A replica's term and vote, stored with the identity of the log that they belong to. */
 final class Ballot {
+  static final String FILE = "ballot";
   static final int NO_VOTE = -1;
   private static final int VERSION = 2;
 
@@ -87,7 +88,7 @@ final class Ballot {
   }
 
   private static SmallFile<Saved> fileIn(Disk folder) {
-    return new SmallFile<>(folder, "ballot", VERSION, CODEC);
+    return new SmallFile<>(folder, FILE, VERSION, CODEC);
   }
 
   int term() {

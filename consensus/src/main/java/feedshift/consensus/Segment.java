@@ -30,6 +30,7 @@ final class Segment implements Records {
   private static final int MAGIC = 0x46535246;
   static final int VERSION = 1;
   private static final int SECTOR_BYTES = 512;
+  private static final int LARGEST_SECTOR_BYTES = 4096;
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
 
   private final Disk folder;
@@ -110,7 +111,7 @@ final class Segment implements Records {
         open.read(offset, into, 0, available);
       } catch (UncheckedIOException e) {
         readError = " (" + e.getMessage() + ")";
-        if (!readGoodSectors(open, offset, into, available)) {
+        if (!readGoodSectors(open, offset, into, available) && !diskAnswers(open)) {
           throw e; // the whole disk may be away, and its data sound
         }
       }
@@ -136,6 +137,28 @@ final class Segment implements Records {
       done += part;
     }
     return hasRead;
+  }
+
+  /** Tries both ends of the file. One bad sector can cover a small one, so then the ballot too. */
+  private boolean diskAnswers(DiskFile open) {
+    if (canRead(open, 0) || canRead(open, open.size() - 1)) {
+      return true;
+    }
+    if (open.size() > LARGEST_SECTOR_BYTES || !folder.list().contains(Ballot.FILE)) {
+      return false;
+    }
+    try (DiskFile ballot = folder.open(Ballot.FILE)) {
+      return canRead(ballot, 0);
+    }
+  }
+
+  private static boolean canRead(DiskFile open, long offset) {
+    try {
+      open.read(offset, new byte[1], 0, 1);
+      return true;
+    } catch (UncheckedIOException | DamagedData _) {
+      return false;
+    }
   }
 
   /** What the disk last said of a read that failed, to follow a sentence. Else empty. */
@@ -165,9 +188,19 @@ final class Segment implements Records {
 
   private void write(long offset, List<Entry> entries) {
     ByteWriter out = new ByteWriter(entries.stream().mapToInt(Entry::size).sum());
+    // A disk replaces a bad sector only if one write covers it, and the first one has the header.
+    long start = offset == HEADER_BYTES ? 0 : offset;
+    if (start == 0) {
+      putHeader(out);
+    }
     entries.forEach(entry -> RecordCursor.encode(entry, out));
-    file().write(offset, out.array(), 0, out.size());
-    size = Math.max(size, offset + out.size());
+    file().write(start, out.array(), 0, out.size());
+    size = Math.max(size, start + out.size());
+  }
+
+  private static void putHeader(ByteWriter empty) {
+    empty.putInt(MAGIC).putInt(VERSION);
+    empty.putInt(Bytes.checksum(empty.array(), 0, empty.size()));
   }
 
   /** Hides the bytes from the offset on. {@link #settle} removes them. */
@@ -180,8 +213,8 @@ final class Segment implements Records {
   void settle() {
     DiskFile open = file();
     if (!headerIsIntact) {
-      ByteWriter header = new ByteWriter().putInt(MAGIC).putInt(VERSION);
-      header.putInt(Bytes.checksum(header.array(), 0, header.size()));
+      ByteWriter header = new ByteWriter();
+      putHeader(header);
       open.write(0, header.array(), 0, HEADER_BYTES);
       headerIsIntact = true;
     }

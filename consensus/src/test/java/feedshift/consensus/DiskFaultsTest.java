@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskFaultsTest {
   private final TestGroup group = TestGroup.formed(2);
@@ -77,6 +79,23 @@ class DiskFaultsTest {
     world.runFor(Scrub.FIRST_DELAY.plusSeconds(10));
 
     assertThat(contentOf(1, oldest)).isEqualTo(intact);
+  }
+
+  /** Such a sector may hold the file's header, or a quiet group's whole log. */
+  @ParameterizedTest
+  @CsvSource({"2,0", "12,0", "12,-1"})
+  void aMemberStartsOverABadSectorInItsNewestFile(int entries, int sector) {
+    group.write(entries, 1000);
+    group.awaitHealthy();
+    world.kill(1);
+    String newest = group.segments(1).getLast();
+    long size = world.disk(1).size(newest);
+    long from = sector < 0 ? (size - 1) / 4096 * 4096 : 0;
+    world.disk(1).failReads(newest, from, Math.min(4096, size - from));
+
+    group.start(1);
+
+    group.assertAllAgree();
   }
 
   /** The leader's whole file is out of reach, so it cannot mend it either. */

@@ -4,8 +4,10 @@ import static feedshift.core.Dc.EAST;
 
 import feedshift.core.Role;
 import feedshift.harness.history.Fault.Reach;
+import feedshift.simhost.SimDisk;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,30 @@ class HalfFaultsTest {
           return "a cut link "
               + (ways == 1 ? "from " : ways == 2 ? "to " : "with ")
               + s.cluster.name(other);
+        });
+  }
+
+  /** A node that restarts meets them at once, and one that runs on meets them when it reads. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void badSectors(long seed) {
+    play(
+        seed,
+        (s, node, random) -> {
+          SimDisk disk = s.world.disk(node);
+          // A replica that can read neither of these has a dead disk.
+          String spared = random.nextBoolean() ? "/ballot" : ".log";
+          List<String> files =
+              disk.files().stream()
+                  .filter(file -> disk.size(file) > 0 && random.nextInt(3) > 0)
+                  .filter(file -> !file.endsWith(spared))
+                  .toList();
+          files.forEach(file -> disk.failReads(file, random.nextLong(disk.size(file)), 1));
+          if (random.nextBoolean()) {
+            s.cluster.kill(node);
+            s.cluster.start(node);
+          }
+          return "a bad sector in each of " + files;
         });
   }
 

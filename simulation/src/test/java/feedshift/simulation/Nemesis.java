@@ -48,7 +48,9 @@ final class Nemesis {
     STARVE,
     SLOW_SYNCS,
     /** A node gets a new machine. The old one returns, and some nodes get the old file again. */
-    REPLACE
+    REPLACE,
+    /** Reads of a range fail, until it is written again. */
+    BAD_SECTORS
   }
 
   private static final long UNLIMITED = 1L << 40;
@@ -159,7 +161,9 @@ final class Nemesis {
           case HUNG_DISK -> stall(Stall.HUNG_DISKS, sometimesAll(local, node));
           case SLOW_SYNCS -> slowSyncs(sometimesAll(local, node));
           case STARVE -> stall(Stall.STARVED, sometimesAll(local, node));
-          case DAMAGE -> damage(pick(local)) + damage(pick(local)) + damage(node);
+          case DAMAGE ->
+              damage(pick(local), false) + damage(pick(local), false) + damage(node, false);
+          case BAD_SECTORS -> damage(pick(local), true) + damage(node, true);
         };
     if (!what.isEmpty()) {
       cluster.diary.note(fault + " " + what);
@@ -357,7 +361,7 @@ final class Nemesis {
     return names(nodes);
   }
 
-  private String damage(int node) {
+  private String damage(int node, boolean failsReads) {
     SimDisk disk = world.disk(node);
     List<String> files = disk.files().stream().filter(file -> disk.size(file) > 0).toList();
     if (files.isEmpty()) {
@@ -366,13 +370,21 @@ final class Nemesis {
     String file = files.get(random.nextInt(files.size()));
     String rival = files.get(random.nextInt(files.size()));
     file = disk.size(rival) > disk.size(file) ? rival : file;
+    if (failsReads && file.endsWith("/ballot")) {
+      return ""; // with a small log beside it, that would be a dead disk
+    }
     if (file.contains("/raft/") && !dataLoss.allowsDamage(node)) {
       return "";
     }
     long position = random.nextLong(disk.size(file));
     int length = 1 << random.nextInt(10);
-    disk.damage(file, position, length);
-    cluster.diary.count("damaged: " + file.replaceAll("\\d+", "N"), 1);
+    if (failsReads) {
+      disk.failReads(file, position, Math.min(length, disk.size(file) - position));
+    } else {
+      disk.damage(file, position, length);
+    }
+    cluster.diary.count(
+        (failsReads ? "unreadable: " : "damaged: ") + file.replaceAll("\\d+", "N"), 1);
     if (random.nextBoolean()) {
       takeDown(world::kill, node);
     }

@@ -226,6 +226,10 @@ final class Forecast {
     return switch (shard.phase()) {
       case CLEARING, CHECKING, BACKFILLING, VERIFYING -> copies & ~digested;
       case READY -> shard.check().wanted() ? copies & ~digested : isStale ? copies : 0;
+      case ROLLING_BACK ->
+          shard.isOnRowStore() && (Shard.LIST & fleet.unvouched(number, 0)) != 0
+              ? copies & ~digested
+              : 0;
       default -> 0;
     };
   }

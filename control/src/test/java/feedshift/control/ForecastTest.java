@@ -97,6 +97,19 @@ class ForecastTest {
   }
 
   @Test
+  void aRollbackCountsTheComparisonOfItsRebuiltListCopies() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.store(LIST).holdsDigests = true;
+    bench.command(Action.ROLLBACK);
+    bench.run(3000);
+    assertThat(bench.shard(0).verifying()).isTrue();
+    assertThat(plan(0).stages().verify()).as("7.5 list digests of 512 MiB").isBetween(40.0, 41.0);
+  }
+
+  @Test
   void aLeaderWhoseClusterFileLacksARowNodeStillPlans() {
     Layout old = new Layout(bench.layout.config());
     bench.addRowNode();

@@ -26,6 +26,8 @@ Each token of a chain includes the ones before it. That bounds the memory: past 
 
 It costs up to about 25 MB of the app's heap for each chain. Gateways of 0.5.0 refuse a joined token, so the cluster is upgraded before the client.
 
+At first an answer without `Feedshift-Chains` counted as having continued the first chain. A review by a model saw that a proxy which drops the header would bring the bug back unseen. Such an answer now fails the batch's futures, and names the header.
+
 ## Test
 
 The client's `BatcherTokensTest` and the gateway's `JoinedSessionsTest` fail on 7803ca8. `faults/batcher_token_forgets_the_users_earlier_write.py` and `faults/batcher_tokens_stay_spoiled.py` pass.

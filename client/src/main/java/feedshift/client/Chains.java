@@ -37,13 +37,29 @@ final class Chains {
    */
   Map<Long, String> saved(Answer answer, Collection<Long> actors, long nanos) {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
-    Chain continued = follow(answer.headers().firstValue(HEADER).orElse("continued"));
+    Chain continued = follow(fatesIn(answer));
     Map<Long, String> tokens = new HashMap<>();
     for (long actor : actors) {
       tokens.computeIfAbsent(actor, key -> joined(token, key, continued, nanos));
       continued.add(actor, token);
     }
     return tokens;
+  }
+
+  /** Without them, no token is known to include an earlier write. */
+  private String fatesIn(Answer answer) {
+    if (open().isEmpty()) {
+      return "";
+    }
+    return answer
+        .headers()
+        .firstValue(HEADER)
+        .orElseThrow(() ->
+            new FeedshiftException(
+                "the events were saved, but the answer lacks the header "
+                    + HEADER
+                    + ". Have proxies pass it both ways, and upgrade any gateway older than 0.6.0",
+                null));
   }
 
   private Chain follow(String header) {

@@ -30,6 +30,18 @@ class BatcherTokensTest {
   }
 
   @Test
+  void anAnswerThatLacksTheChainsGivesNoToken() throws Exception {
+    try (var gateway = new ScriptedGateway();
+        Batcher batcher = client(gateway).batcher()) {
+      gateway.chainFates = null;
+      assertThat(save(batcher, 1)).isEqualTo("after-1");
+      assertThatThrownBy(() -> save(batcher, 1))
+          .hasCauseInstanceOf(FeedshiftException.class)
+          .hasMessageContaining("Feedshift-Chains");
+    }
+  }
+
+  @Test
   void aLossIsInTheActorsTokensUntilAReadHasReportedIt() throws Exception {
     try (var gateway = new ScriptedGateway(200, 200, 200, 409)) {
       Feedshift client = client(gateway);

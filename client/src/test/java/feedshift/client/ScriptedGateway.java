@@ -23,7 +23,7 @@ final class ScriptedGateway implements AutoCloseable {
 
   final List<Seen> seen = new CopyOnWriteArrayList<>();
   volatile String behind = "";
-  volatile String chainFates = "continued";
+  volatile @Nullable String chainFates = "continued";
 
   /** If it is set, refusals are those of a ready gateway, and name this field. */
   volatile @Nullable String refusedField;
@@ -66,7 +66,9 @@ final class ScriptedGateway implements AutoCloseable {
       if (!isProxy) {
         exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
       }
-      exchange.getResponseHeaders().add("Feedshift-Chains", chainFates);
+      if (chainFates != null) {
+        exchange.getResponseHeaders().add("Feedshift-Chains", chainFates);
+      }
       if (refusedField != null) {
         exchange.getResponseHeaders().add("Feedshift-Ready", "true");
       }

@@ -22,7 +22,7 @@ def body(bin):
         command(c, "rollback")
         until(lambda: (s := shards(c)[shard])["state"] == "idle" or s["mismatch"] and s["blocked"], 45)
         say(shards(c)[shard]["detail"])
-        state, seen = shards(c)[shard]["state"], texts(c, 42, 4)
+        state, seen = shards(c)[shard]["state"], texts(c, 42, 10)
         link.garbles = False
         c.behind(link, "east-list-1")
         until(lambda: shards(c)[shard]["state"] == "idle" and "east-list-1" in shards(c)[shard]["live"], 45)

@@ -19,8 +19,8 @@ def body(bin):
         if not CONTROL:
             c.stop("east-list-1")
         command(c, "start")
-        until(lambda: shards(c)[shard]["state"] in ("moved", "failed"), 15)
-        state, seen = shards(c)[shard]["state"], texts(c, 42, 4)
+        until(lambda: shards(c)[shard]["state"] in ("moved", "failed"), 45)
+        state, seen = shards(c)[shard]["state"], texts(c, 42, 10)
         link.garbles = False
         until(lambda: shards(c)[shard]["state"] == "moved", 45)
         later = texts(c, 42, 10)

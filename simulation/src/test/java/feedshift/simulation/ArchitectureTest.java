@@ -99,6 +99,18 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Otherwise a role could reach the real world through a class that the rule above exempts. */
+  @Test
+  void onlyTheGatewaysTransportStartsItsRehearsal() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(ON_A_MACHINE.pattern())
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("feedshift\\.gateway\\.Rehearsal.*")
+        .check(PRODUCT);
+  }
+
   private static String moduleOf(JavaClass type) {
     return type.getPackageName().split("\\.", -1)[1];
   }

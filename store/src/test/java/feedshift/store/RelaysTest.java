@@ -77,7 +77,7 @@ class RelaysTest {
   void eachChunkLeavesTheLogOnceAndManyAreOnTheirWay() {
     startAll();
     assertThat(await(all())).isLessThan(Duration.ofSeconds(12));
-    assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
+    assertEachChunkWasDerivedOnce();
     assertThat(sentBy[0]).as("by the leader").isZero();
     assertThat(mostAtOnce).isGreaterThanOrEqualTo(12);
   }
@@ -88,10 +88,7 @@ class RelaysTest {
     logDelay = Duration.ofMillis(10);
     startAll();
     await(all());
-    // Every node asks for the first chunk before it knows of any relay's progress.
-    assertThat(derived.stream().filter(chunk -> chunk > 0))
-        .containsExactlyInAnyOrderElementsOf(LongStream.range(1, CHUNKS).boxed().toList());
-    assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
+    assertEachChunkWasDerivedOnce();
     assertThat(mostAtOnce).isOne();
   }
 
@@ -243,6 +240,13 @@ class RelaysTest {
       assertThat(replay.received).isEqualTo(LongStream.range(0, replay.end).boxed().toList());
     }
     return Duration.ofNanos(world.nanoTime() - began);
+  }
+
+  private void assertEachChunkWasDerivedOnce() {
+    // Every node asks for the first chunk before it knows of any relay's progress.
+    assertThat(derived.stream().filter(chunk -> chunk > 0))
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(1, CHUNKS).boxed().toList());
+    assertSent(ONE_COPY + SHARDS * SLICE_BYTES * 2);
   }
 
   private void assertSent(long most) {

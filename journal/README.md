@@ -96,6 +96,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |
+| [changed-tests](changed-tests.md) | the tests that fixes changed, checked for their strictness |
+| [promises-in-the-docs](promises-in-the-docs.md) | where the docs promised less than the contract, or disagreed |
 | [one-node](one-node.md) | one node of each role is measured at its full-scale size, among stand-ins |
 | [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |

@@ -16,14 +16,14 @@ In the first 2 s the log and control nodes took 2.9 s of processor time, the cli
 ## Fix
 
 Before it is ready, a gateway makes 1,000 calls to itself over loopback, four at a time: reads of every kind, in a session, and writes that are refused whole. That warms its own HTTP code and the read paths of control, the log and the stores.
-The calls use a random token that lives only in the process and only that long, and count in no request metric. `chaos` runs with only the quick compiler, which leaves its load as it was.
+The calls use a random token that lives only in the process and only that long, and count in no request metric.
 
 | try | reads over a second, in each run | slowest read |
 | --- | --- | --- |
 | none | 158, 8, 215 | 3.2 s |
 | 480 calls in the process, with no socket | 27, 12, 29 | |
 | 1,000 calls over a socket | 0 | 0.77 s |
-| the same, and the quick compiler for `chaos` | 0 | 0.66 s |
+| the same, and the quick compiler for `chaos`; [not kept](../changed-tests.md) | 0 | 0.66 s |
 | that, and a fifth of the compiler's thresholds on every node; not kept | 0 | 0.63 s |
 
 The paths that save events cannot be rehearsed, so the first two seconds still fill four cores. Java's ahead-of-time cache is untried: it needs a training run for each build and each JDK.
@@ -32,4 +32,4 @@ A gateway is ready about 2 s later on four shared cores, and 10 s at most. It an
 ## Test
 
 `RehearsalTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
-`faults/first_reads_of_a_cluster_are_slow.py` passes. It now makes one run, where it made up to three.
+`faults/first_reads_of_a_cluster_are_slow.py` passes, in all of its three runs.

@@ -1,0 +1,52 @@
+# Are the changed tests as strict as before?
+
+A model that wrote none of them read every change to an existing test or fault script between releases 0.5.0 and 0.6.0, and the earlier ones that
+[were reported as loosened](bugs/move-tests-were-loosened.md). Cases that were only added are not listed.
+
+## Looser, and made strict again
+
+| test | what had changed | now |
+| --- | --- | --- |
+| `feedshift chaos` | its client ran with only the quick compiler, which left the cluster more of its cores | undone. The gateways' warm-up is enough without it |
+| `first_reads_of_a_cluster_are_slow` | one run, where any of three could fail it | three again. They passed on four cores, with the optimizing compiler |
+| `rows_take_over_without_a_witness` | it gave the wrong takeover 15 s in place of 45, and read 4 pages in place of 10 | 45 s and 10 pages. It passes |
+| `rebuilt_list_copy_serves_uncompared` | 4 pages in place of 10 | 10. It passes |
+| `RelaysTest` | only the throttled case required each chunk exactly once | both do, but for the first chunk, which every node asks for before it knows of a relay |
+| `ArchitectureTest` | it exempts `Rehearsal`, which needs real sockets | no class that runs in the simulation may use it |
+| seed 770191 | its script was rewritten for real processes, and nothing ran the seed | it is in `failed-once.csv`, and passes. The new script fails on 0.5.0, with the side still stopped |
+
+## Still looser
+
+| test | change | why it stays |
+| --- | --- | --- |
+| `LimitTest` | a raised limit gets 1,800 ms, where 0.3.0 got 700 for a third of the data | The product has been slower at this since 0.4.0, and [a try to mend that](bugs/move-slows-acknowledgements.md#test) failed. The bound is within the documented 2 s, and the test fails if the limit is not raised |
+| `MoveTest` and `ParticipantsTest`, under heavy load | their bounds include the trial of 7.75 s | The trial is a feature. The cases beside them hold the old bounds under light load |
+
+## As strict, or stricter
+
+| test | change | reason |
+| --- | --- | --- |
+| `PlantedBugsTest.anAckBeforeTheSync` | it also accepts `BROKEN never lost` | That is the checker's name for this very bug. The same scenario must pass without the plant |
+| five cases of `MismatchTest`, `MoveTest.aMismatchKeepsTheListCopy`, `FinalChecksTest` | the fault also spoils each replay | A mismatch would otherwise end before the checks. They now also require that no wrong row copy is readable |
+| `MismatchTest.aWrongNewcomer...` | the status may show the mismatch for 3 s | The record must be clear at the same moment as before |
+| `SplitClusterTest.listCopiesCannotOutvoteTheServingCopies` | the row copies serve only once the mismatch has ended | They must never be freed. The pause is [the fix's stated cost](bugs/wrong-rows-serve-on-beside-a-right-list-copy.md) |
+| `proof_lib`, `FaultyListNode` | the link swaps a text for one with the same CRC-32C | The two sums were computed, and are equal. Another text would now be caught before the comparison that these tests are about. The script for the checksums keeps the old fault |
+| `wrong_rows_serve_on_beside_a_right_list_copy`, `partition_overfills_list_store`, `FullListStoreIT` | further reads, and none is repeated after a 503 | stricter |
+| `heavy_live_writes_in_a_partition_fail_reads_abroad` | its body moved to a library | the same lines, with the same six callers |
+| `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
+| `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
+| `SessionHistoryTest`, `BackgroundPaceTest`, the fakes | a token's version is named; set-up | no assertion changed |
+| `AdvancerTest` | a copy that stands by must keep out of the reserve | as in 0.3.0, in terms of today's budget |
+| `LatencyPaceTest` | has the cases that `BackgroundPaceTest` had in 0.3.0 | The bounds are the same. Two cases skip their first period, so that the gentle start cannot pass for a slowdown |
+| `LogArchiveIT` | it waits up to 3 s for the logs to outgrow their limit | That is its set-up, and half of those bytes come by the mirror, which is promised 3 s |
+| `ForecastTest`, in 0.5.0 | a held move's time left includes a digest | still exact. A cutover after a hold now verifies again |
+| `BackupIT`, in 0.5.0 | a third content gets 409 only with `rivals=false` | The 409 was [a bug](bugs/backup-with-three-contents-does-not-restore.md). It must now count, and `ManyContentsTest` has the bound |
+| `TrialTest`, `WaitTest`, `ListRoomTest` | took over cases of other classes | `TrialTest` has slowness beside a dead node again |
+
+## Tests that had not been seen to fail
+
+| with this taken out | fails |
+| --- | --- |
+| the gentle start | 2 of `LatencyPaceTest`'s 18 cases |
+| the cap by latency | 13 of them |
+| the wait of batches in a partition | `PartedSurgeTest` |

@@ -18,7 +18,7 @@ Every command's request with a body is sent on a virtual thread, with a deadline
 
 Two other ways were considered and not built. `disconnect()` from a timer can wait for the blocked writer's lock under TLS. `java.net.http` has no timeout for a silent body, which `export` needs.
 
-Cost: a request that uploads at under about 75 KB a second is given up and sent again.
+Cost: a request that uploads at under about 75 KB a second is given up and sent again. That [proved a bug](import-over-a-thin-link-saves-nothing.md).
 
 ## Test
 

@@ -54,6 +54,14 @@ final class Gateways {
     }
   }
 
+  /** A request's body, which may differ from one attempt to the next. */
+  interface Body {
+    byte[] forAttempt();
+
+    /** The last attempt timed out or broke off. */
+    default void unanswered() {}
+  }
+
   /** Takes in an answer. An {@link IOException} sends the call to the next gateway. */
   interface Reader<T> {
     T read(Answer answer) throws IOException;
@@ -107,16 +115,25 @@ final class Gateways {
     }
   }
 
+  Duration timeout() {
+    return timeout;
+  }
+
   <T> T get(String path, Reader<T> reader) throws InterruptedException {
-    return call(path, null, new byte[0], reader);
+    return call(path, null, () -> new byte[0], reader);
   }
 
   <T> T post(String path, String contentType, byte[] body, Reader<T> reader)
       throws InterruptedException {
+    return call(path, contentType, () -> body, reader);
+  }
+
+  <T> T post(String path, String contentType, Body body, Reader<T> reader)
+      throws InterruptedException {
     return call(path, contentType, body, reader);
   }
 
-  private <T> T call(String path, @Nullable String contentType, byte[] body, Reader<T> reader)
+  private <T> T call(String path, @Nullable String contentType, Body body, Reader<T> reader)
       throws InterruptedException {
     Deadline deadline = Deadline.after(patience);
     // A cluster that only asks a request to slow down is working through it.
@@ -138,7 +155,7 @@ final class Gateways {
           status =
               contentType == null
                   ? connection.getResponseCode()
-                  : send(connection, contentType, body);
+                  : send(connection, contentType, body.forAttempt());
         } while (status == 401 && token.hasNext());
         InputStream content =
             status < 400 ? connection.getInputStream() : connection.getErrorStream();
@@ -156,6 +173,7 @@ final class Gateways {
           deadline = Deadline.after(patience);
         }
       } catch (IOException e) {
+        body.unanswered();
         boolean isUntrusted = e.getCause() instanceof CertificateException;
         untrusted += isUntrusted ? 1 : 0;
         trouble = isUntrusted ? "its certificate " + faultOf(e) : String.valueOf(e.getMessage());

@@ -1,6 +1,6 @@
 package feedshift.cli;
 
-import feedshift.runtime.ByteWriter;
+import feedshift.cli.EventSender.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,25 +25,12 @@ final class Importer {
           .thenComparingLong(InputEvent::line)
           .thenComparingLong(InputEvent::element);
 
-  /** The final answer, and how many events the attempts before it said that they had saved. */
-  private record Reply(int status, JsonNode json, long savedEarlier) {}
-
-  private static final class ReplyReader implements Gateways.Reader<Reply> {
-    private long savedEarlier;
-
-    @Override
-    public Reply read(Gateways.Answer answer) throws IOException {
-      return new Reply(answer.status(), answer.json(), savedEarlier);
-    }
-
-    @Override
-    public void putOff(JsonNode problem) {
-      savedEarlier += problem.path("saved").asLong(0);
-    }
+  private interface OnReply {
+    void take(Reply reply) throws InterruptedException;
   }
 
-  private final List<Gateways> senders;
-  private final Gateways admin;
+  private final List<EventSender> senders;
+  private final EventSender admin;
   private long saved;
   private long duplicates;
   private long conflicts;
@@ -53,8 +40,8 @@ final class Importer {
 
   /** Each sender has one request in flight at a time. {@code admin} makes the restore calls. */
   Importer(List<Gateways> senders, Gateways admin) {
-    this.senders = senders;
-    this.admin = admin;
+    this.senders = senders.stream().map(EventSender::new).toList();
+    this.admin = new EventSender(admin);
   }
 
   /**
@@ -80,9 +67,11 @@ final class Importer {
   }
 
   private void restore(List<InputEvent> batch) throws InterruptedException {
-    tally(batch, post(admin, RESTORE, batch)).stream()
-        .mapToObj(batch::get)
-        .forEach(this::conflictOn);
+    send(
+        admin,
+        RESTORE,
+        batch,
+        reply -> tally(reply).stream().mapToObj(reply.events()::get).forEach(this::conflictOn));
   }
 
   private synchronized void requireAnswersFor(long events) {
@@ -146,39 +135,45 @@ final class Importer {
     }
   }
 
-  /** An exported event was valid when it was saved, so the restore call takes it at any time. */
-  private void save(Gateways sender, List<InputEvent> batch, Rivals rivals)
+  private void save(EventSender sender, List<InputEvent> batch, Rivals rivals)
       throws InterruptedException {
-    Reply reply = post(sender, WRITE, batch);
-    if (reply.status != 400
-        || !reply.json.path("field").asString("").equals("time")
-        || !Rivals.isExported(batch.get(reply.json.path("position").asInt(0)))) {
-      rivals.note(batch, tally(batch, reply), this::conflictOn);
+    send(sender, WRITE, batch, reply -> saved(sender, reply, rivals));
+  }
+
+  /** An exported event was valid when it was saved, so the restore call takes it at any time. */
+  private void saved(EventSender sender, Reply reply, Rivals rivals) throws InterruptedException {
+    if (reply.status() != 400
+        || !reply.json().path("field").asString("").equals("time")
+        || !Rivals.isExported(reply.events().get(reply.json().path("position").asInt(0)))) {
+      note(reply, rivals);
       return;
     }
     Map<Boolean, List<InputEvent>> byOrigin =
-        batch.stream().collect(Collectors.partitioningBy(Rivals::isExported));
+        reply.events().stream().collect(Collectors.partitioningBy(Rivals::isExported));
     List<InputEvent> exported = byOrigin.getOrDefault(true, List.of());
-    List<InputEvent> others = byOrigin.getOrDefault(false, List.of());
-    Reply restored = post(admin, RESTORE + "?rivals=false", exported);
-    rivals.note(exported, tally(exported, restored), this::conflictOn);
-    if (!others.isEmpty()) {
-      save(sender, others, rivals);
+    send(admin, RESTORE + "?rivals=false", exported, restored -> note(restored, rivals));
+    save(sender, byOrigin.getOrDefault(false, List.of()), rivals);
+  }
+
+  private void note(Reply reply, Rivals rivals) {
+    rivals.note(reply.events(), tally(reply), this::conflictOn);
+  }
+
+  /** Sends a batch in order, in as many requests as the link needs. */
+  private static void send(EventSender sender, String path, List<InputEvent> batch, OnReply onReply)
+      throws InterruptedException {
+    for (int sent = 0; sent < batch.size(); ) {
+      Reply reply = sender.sendFirst(path, batch.subList(sent, batch.size()));
+      sent += reply.events().size();
+      onReply.take(reply);
     }
   }
 
-  private static Reply post(Gateways gateways, String path, List<InputEvent> batch)
-      throws InterruptedException {
-    ByteWriter body =
-        new ByteWriter(batch.stream().mapToInt(event -> event.json().length + 1).sum());
-    batch.forEach(event -> body.put(event.json(), 0, event.json().length).putByte('\n'));
-    return gateways.post(path, "application/x-ndjson", body.toArray(), new ReplyReader());
-  }
-
-  /** Returns the indexes of the batch's conflicting events. */
-  private synchronized BitSet tally(List<InputEvent> batch, Reply reply) {
-    JsonNode answer = reply.json;
-    if (reply.status != 200 && reply.status != 409) {
+  /** Returns the indexes of the request's conflicting events. */
+  private synchronized BitSet tally(Reply reply) {
+    List<InputEvent> batch = reply.events();
+    JsonNode answer = reply.json();
+    if (reply.status() != 200 && reply.status() != 409) {
       String where =
           answer.has("position")
               ? "line "
@@ -186,10 +181,10 @@ final class Importer {
               : "lines " + batch.getFirst().line() + " to " + batch.getLast().place();
       // The gateway counts positions within the request, which would only mislead here.
       String detail = Gateways.detail(answer).replaceFirst("^event \\d+:? ", "");
-      throw Failure.failed("%s: %s (status %d)".formatted(where, detail, reply.status));
+      throw Failure.failed("%s: %s (status %d)".formatted(where, detail, reply.status()));
     }
     long repeats = answer.path("duplicates").asLong(0);
-    long ownRepeats = Math.min(repeats, reply.savedEarlier);
+    long ownRepeats = Math.min(repeats, reply.savedEarlier());
     saved += answer.path("saved").asLong(0) + ownRepeats;
     duplicates += repeats - ownRepeats;
     BitSet refused = new BitSet();

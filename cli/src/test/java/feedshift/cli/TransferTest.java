@@ -268,6 +268,23 @@ class TransferTest {
     }
   }
 
+  @Test
+  void aLinkThatCarriesNoWholeBatchInTimeGetsSmallerRequests() throws Exception {
+    String url =
+        serve(exchange -> {
+          // A longer body is still on its way when its time is over.
+          if (Integer.parseInt(exchange.getRequestHeaders().getFirst("Content-Length")) < 300_000) {
+            ingest(exchange);
+          }
+        });
+    Gateways gateways =
+        new Gateways(List.of(url), "token", Duration.ofMillis(200), Duration.ofSeconds(20));
+    String file = lines(0, 800).replace("}", "x".repeat(1000) + "}");
+    assertThatThrownBy(() -> run(gateways, bytes(file + "{conflict}")))
+        .hasMessageContaining("line 801 was");
+    assertThat(saved).hasSize(800);
+  }
+
   /** An export in which each identity has a short content, and then a rival of some length. */
   private static String rivals(int identities, int length) {
     String line = "{\"id\":\"%d\",\"actor\":\"7\",\"text\":\"%s\" }\n";

@@ -39,7 +39,7 @@ public final class Batcher implements AutoCloseable {
    */
   public synchronized CompletableFuture<String> add(Event event) throws InterruptedException {
     // Only the sender makes room, so its own callbacks cannot wait for any.
-    while (!closed && queue.size() >= Session.MAX_EVENTS && !isSender()) {
+    while (!closed && queue.size() >= WriteSize.MAX_EVENTS && !isSender()) {
       wait();
     }
     if (closed && !isSender()) {
@@ -91,7 +91,7 @@ public final class Batcher implements AutoCloseable {
         closed = true;
       }
     }
-    List<Pending> head = queue.subList(0, Session.fitting(events(queue)));
+    List<Pending> head = queue.subList(0, transport.fitting(events(queue)));
     List<Pending> batch = new ArrayList<>(head);
     head.clear();
     notifyAll();
@@ -101,14 +101,16 @@ public final class Batcher implements AutoCloseable {
   /** Removes from the batch whatever gets its outcome. */
   private void send(List<Pending> batch) {
     try {
-      byte[] lines = Session.lines(events(batch));
-      Answer answer = transport.send(Session.EVENTS_PATH, lines, Chains.HEADER, chains.heads());
-      for (int position : answer.receipt(0).conflicts()) {
-        batch.get(position).outcome().completeExceptionally(Session.conflict());
+      Transport.Outcome outcome =
+          transport.writeFirst(events(batch), Chains.HEADER, chains.heads());
+      List<Pending> sent = batch.subList(0, outcome.events());
+      for (int position : outcome.answer().receipt(0).conflicts()) {
+        sent.get(position).outcome().completeExceptionally(Session.conflict());
       }
-      List<Long> actors = events(batch).stream().map(Event::actor).toList();
-      Map<Long, String> tokens = chains.saved(answer, actors, System.nanoTime());
-      batch.forEach(pending -> pending.outcome().complete(tokens.get(pending.event().actor())));
+      List<Long> actors = events(sent).stream().map(Event::actor).toList();
+      Map<Long, String> tokens = chains.saved(outcome.answer(), actors, System.nanoTime());
+      sent.forEach(pending -> pending.outcome().complete(tokens.get(pending.event().actor())));
+      sent.clear();
     } catch (RuntimeException | Error e) {
       // If this thread ended, every later future would wait for ever.
       if (e instanceof RefusedException refusal && refusal.position() >= 0) {
@@ -116,8 +118,8 @@ public final class Batcher implements AutoCloseable {
         return;
       }
       batch.forEach(pending -> pending.outcome().completeExceptionally(e));
+      batch.clear();
     }
-    batch.clear();
   }
 
   private static List<Event> events(List<Pending> batch) {

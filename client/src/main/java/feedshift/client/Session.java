@@ -1,23 +1,17 @@
 package feedshift.client;
 
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
  * center. Threads may share one, but its calls take turns, so give each user their own.
  */
 public final class Session {
-  static final int MAX_EVENTS = 10_000;
-  static final String EVENTS_PATH = "/v1/events";
-
-  private static final int MAX_BYTES = 8 << 20;
   private static final int PAGE_SIZE = 50;
 
   record Follows(boolean follows) {}
@@ -59,16 +53,17 @@ public final class Session {
   }
 
   /**
-   * Saves events in their order, in as few requests as the limits allow. If it throws, earlier
-   * requests may be saved; passing all the events again is safe.
+   * Saves events in their order, in as few requests as the limits and the link allow. If it throws,
+   * earlier requests may be saved; passing all the events again is safe.
    */
   public Receipt save(List<Event> events) {
     int saved = 0;
     int duplicates = 0;
     List<Integer> conflicts = new ArrayList<>();
-    for (int first = 0, end; first < events.size(); first = end) {
-      end = first + fitting(events.subList(first, events.size()));
-      Receipt receipt = send(EVENTS_PATH, lines(events.subList(first, end))).receipt(first);
+    for (int first = 0; first < events.size(); ) {
+      Transport.Outcome outcome = write(events.subList(first, events.size()));
+      Receipt receipt = outcome.answer().receipt(first);
+      first += outcome.events();
       saved += receipt.saved();
       duplicates += receipt.duplicates();
       conflicts.addAll(receipt.conflicts());
@@ -118,7 +113,8 @@ public final class Session {
   }
 
   synchronized Answer read(String path, String query) {
-    Answer answer = send(path + "?" + query + viewerParameter, null);
+    Answer answer = transport.read(path + "?" + query + viewerParameter, token);
+    keepToken(answer);
     behind = answer.behind();
     return answer;
   }
@@ -128,37 +124,18 @@ public final class Session {
         409, "this actor and id were saved before with other content", 0, "id");
   }
 
-  /** How many of the first events fit one request; at least one. */
-  static int fitting(List<Event> events) {
-    long bytes = 0;
-    int count = 0;
-    for (Event event : events) {
-      bytes += event.json().length + 1;
-      if (count == MAX_EVENTS || (count > 0 && bytes > MAX_BYTES)) {
-        break;
-      }
-      count++;
-    }
-    return count;
+  /** Tokens cannot be merged, so each call must start from the last one's. */
+  private synchronized Transport.Outcome write(List<Event> events) {
+    Transport.Outcome outcome = transport.writeFirst(events, Transport.SESSION_HEADER, token);
+    keepToken(outcome.answer());
+    return outcome;
   }
 
-  /** Tokens cannot be merged, so each call must start from the last one's. */
-  private synchronized Answer send(String path, byte @Nullable [] lines) {
-    Answer answer = transport.send(path, lines, token);
+  private void keepToken(Answer answer) {
     // A gateway of release 0.4.0 answers these with an empty session.
     if (answer.status() != 414 && answer.status() != 431) {
       token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse(token);
     }
-    return answer;
-  }
-
-  static byte[] lines(List<Event> events) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    for (Event event : events) {
-      body.writeBytes(event.json());
-      body.write('\n');
-    }
-    return body.toByteArray();
   }
 
   private static String joined(Collection<?> subjects) {

@@ -1,5 +1,6 @@
 package feedshift.client;
 
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,7 +15,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request until some gateway gives a final answer. That is safe for every call, since an
@@ -23,14 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class Transport {
   static final String SESSION_HEADER = "Feedshift-Session";
 
+  private static final String EVENTS_PATH = "/v1/events";
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2000;
+
+  /** A final answer, and how many events its request held. */
+  record Outcome(Answer answer, int events) {}
 
   private final HttpClient http;
   private final Gateways gateways;
   private final String token;
   private final Duration attemptTimeout;
   private final Duration retryFor;
+  private final WriteSize size;
   private final RefusedTokens refused = new RefusedTokens();
 
   Transport(
@@ -44,6 +49,7 @@ final class Transport {
     this.token = token;
     this.attemptTimeout = attemptTimeout;
     this.retryFor = retryFor;
+    size = new WriteSize(attemptTimeout);
   }
 
   /** Whether a read with this session token has lately been told of a loss. */
@@ -51,17 +57,26 @@ final class Transport {
     return refused.contains(session);
   }
 
-  /** A GET, or a POST if there are lines of events. */
-  Answer send(String path, byte @Nullable [] lines, String session) {
-    Answer answer = send(path, lines, SESSION_HEADER, session);
-    if (lines == null && answer.status() == 409) {
+  Answer read(String path, String session) {
+    Answer answer = send(path, List.of(), SESSION_HEADER, session).answer();
+    if (answer.status() == 409) {
       refused.add(session);
     }
     return answer;
   }
 
-  /** The same with another header in the session's place. An empty one is left out. */
-  Answer send(String path, byte @Nullable [] lines, String header, String value) {
+  /** Sends the first of the events, and as many more as fit. An empty header is left out. */
+  Outcome writeFirst(List<Event> events, String header, String value) {
+    return send(EVENTS_PATH, events, header, value);
+  }
+
+  /** How many of the first events a request would take now. */
+  int fitting(List<Event> events) {
+    return size.fitting(events);
+  }
+
+  /** A GET, or a POST if there are events. */
+  private Outcome send(String path, List<Event> events, String header, String value) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -69,21 +84,20 @@ final class Transport {
     if (!value.isEmpty()) {
       request.header(header, value);
     }
-    if (lines != null) {
-      request
-          .header("Content-Type", "application/x-ndjson")
-          .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
+    if (!events.isEmpty()) {
+      request.header("Content-Type", "application/x-ndjson");
     }
     try {
-      return retry(request, path, lines == null);
+      return retry(request, path, events);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
     }
   }
 
-  private Answer retry(HttpRequest.Builder request, String path, boolean isRead)
+  private Outcome retry(HttpRequest.Builder request, String path, List<Event> events)
       throws InterruptedException {
+    boolean isRead = events.isEmpty();
     long start = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       List<String> troubles = new ArrayList<>();
@@ -96,10 +110,12 @@ final class Transport {
           continue;
         }
         try {
-          Answer answer = attempt(gateway, request.uri(locate(gateway, path)).build());
+          List<Event> sent = events.subList(0, size.fitting(events));
+          request.uri(locate(gateway, path));
+          Answer answer = isRead ? attempt(gateway, request.build()) : post(gateway, request, sent);
           if (answer.status() != 429 && answer.status() < 500) {
             gateways.answered(gateway);
-            return answer;
+            return new Outcome(answer, sent.size());
           }
           troubles.add(gateway + ": " + answer.refusal().getMessage());
           waitMillis = Math.max(waitMillis, answer.retryAfter().toMillis());
@@ -149,6 +165,33 @@ final class Transport {
   private static boolean isAboutCertificate(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
         .anyMatch(CertificateException.class::isInstance);
+  }
+
+  private Answer post(URI gateway, HttpRequest.Builder request, List<Event> events)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    byte[] lines = lines(events);
+    long start = System.nanoTime();
+    try {
+      Answer answer =
+          attempt(gateway, request.POST(HttpRequest.BodyPublishers.ofByteArray(lines)).build());
+      // A refusal can come before the body has arrived, so it says nothing about the link.
+      if (answer.status() == 200) {
+        size.saved(lines.length, Duration.ofNanos(System.nanoTime() - start));
+      }
+      return answer;
+    } catch (TimeoutException e) {
+      size.timedOut(lines.length);
+      throw e;
+    }
+  }
+
+  private static byte[] lines(List<Event> events) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (Event event : events) {
+      body.writeBytes(event.json());
+      body.write('\n');
+    }
+    return body.toByteArray();
   }
 
   /** The request's own timeout would cover only the headers, and not a body that stalls. */

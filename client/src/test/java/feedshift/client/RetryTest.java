@@ -119,6 +119,34 @@ class RetryTest {
   }
 
   @Test
+  void aLinkThatCarriesNoWholeWriteInTimeGetsSmallerRequests() throws Exception {
+    List<Event> events =
+        LongStream.range(0, 300)
+            .mapToObj(id -> Event.of(1, id, Instant.EPOCH).edit(3, "x".repeat(1000)))
+            .toList();
+    try (var gateway = new ScriptedGateway()) {
+      gateway.longestBody = 200_000;
+      Feedshift.Builder builder =
+          client(gateway).attemptTimeout(Duration.ofSeconds(1)).retryFor(Duration.ofSeconds(15));
+      assertThat(builder.build().session().save(events).saved()).isEqualTo(events.size());
+      gateway.seen.clear();
+
+      List<CompletableFuture<String>> outcomes = new ArrayList<>();
+      try (Batcher batcher = builder.build().batcher()) {
+        // Its thread cannot take any until all are queued.
+        synchronized (batcher) {
+          for (Event event : events) {
+            outcomes.add(batcher.add(event));
+          }
+        }
+      }
+      assertThat(outcomes).allMatch(outcome -> outcome.getNow("").startsWith("after-"));
+      assertThat(gateway.seen.stream().flatMap(seen -> seen.body().lines()).distinct().toList())
+          .isEqualTo(events.stream().map(Event::toString).toList());
+    }
+  }
+
+  @Test
   void aBatcherKeepsTheOrderAndDrainsOnClose() throws Exception {
     List<Event> events =
         LongStream.range(0, 25_000)

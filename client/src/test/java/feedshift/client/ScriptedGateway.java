@@ -30,6 +30,9 @@ final class ScriptedGateway implements AutoCloseable {
 
   volatile boolean isProxy;
 
+  /** A longer body never arrives. */
+  volatile int longestBody = Integer.MAX_VALUE;
+
   private final Queue<Integer> statuses;
   private final HttpServer server;
 
@@ -46,6 +49,9 @@ final class ScriptedGateway implements AutoCloseable {
 
   private void answer(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    if (body.length() > longestBody) {
+      return;
+    }
     seen.add(
         new Seen(
             body,

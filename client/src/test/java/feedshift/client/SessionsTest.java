@@ -74,14 +74,14 @@ class SessionsTest {
           batcher
               .add(EVENT)
               .thenRun(() -> {
-                for (int i = 0; i <= Session.MAX_EVENTS; i++) {
+                for (int i = 0; i <= WriteSize.MAX_EVENTS; i++) {
                   var unused = add(batcher).thenRun(saved::incrementAndGet);
                 }
                 batcher.close();
               });
       added.get();
       batcher.close();
-      assertThat(saved).hasValue(Session.MAX_EVENTS + 1);
+      assertThat(saved).hasValue(WriteSize.MAX_EVENTS + 1);
     }
   }
 

@@ -54,6 +54,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Each so many bytes of a body start its time limit again. */
+  private static final int UPLOAD_STEP_BYTES = 64 * 1024;
+
   private static final long EAGER_GAP_NANOS = Duration.ofMillis(5).toNanos();
   private static final long RETRY_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -163,7 +166,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return now - deadlineNanos > 0;
   }
 
-  /** Whether a large body has stalled, or comes too slowly to end in time. */
+  /** Whether a large body has stalled, or comes too slowly to end within one time limit. */
   boolean isSlowToUpload(long now) {
     long took = now - sinceNanos;
     return receiving != null
@@ -360,8 +363,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       keepAlive = false;
       refuse(request, malformed(part.decoderResult().cause()));
     } else if (part instanceof HttpContent content) {
-      bodyBytes += content.content().readableBytes();
-      lastContentNanos = host.nanoTime();
+      noteArrival(content.content().readableBytes());
       Problem problem = body.add(content.content());
       if (problem != null) {
         refuse(request, problem);
@@ -373,6 +375,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             request.withBody(body.take(), host.nanoTime() - sentSinceNanos), isEager, this::send);
       }
     }
+  }
+
+  /** A body that keeps coming gets more time, unless it {@link #isSlowToUpload} for others. */
+  private void noteArrival(int bytes) {
+    lastContentNanos = host.nanoTime();
+    if ((bodyBytes + bytes) / UPLOAD_STEP_BYTES > bodyBytes / UPLOAD_STEP_BYTES) {
+      deadlineNanos = lastContentNanos + limits.upload().toNanos();
+    }
+    bodyBytes += bytes;
   }
 
   private void begin(HttpRequest head) {

@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param bodies for large request bodies; small ones count as their connection's memory
  * @param connectionBytes for all connections together, with their headers and unsent answers
  * @param head the time from the first byte of a request to the end of its headers
- * @param upload the time from a request's headers to the end of its body
+ * @param upload the time for a request's body, or for each 64 KiB of it
  * @param download the time to take an answer, or one chunk of an export
  */
 record HttpLimits(

@@ -60,6 +60,20 @@ class SlowClientsTest {
   }
 
   @Test
+  void anUploadThatKeepsComingOutlastsTheTimeLimit() throws Exception {
+    byte[] request = write(Fixtures.checkin(1, 1) + " ".repeat(BUDGET / 2)).getBytes(UTF_8);
+    HttpLimits limits = limits(new ByteBudget(BUDGET), Duration.ofSeconds(3), LONG);
+    try (ServedGateway gateway = new ServedGateway(folder, limits);
+        Socket thin = gateway.connect()) {
+      for (int at = 0; at < request.length; at += 10_000) {
+        thin.getOutputStream().write(request, at, Math.min(10_000, request.length - at));
+        Thread.sleep(100);
+      }
+      assertThat(thin.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void ofUploadsThatDoNotAllFitOneEndsAndTheOtherGets429() throws Exception {
     byte[] request = write(Fixtures.checkin(1, 1) + " ".repeat(BUDGET * 9 / 10)).getBytes(UTF_8);
     try (ServedGateway gateway =

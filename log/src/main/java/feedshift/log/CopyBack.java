@@ -36,6 +36,9 @@ final class CopyBack {
   private Runnable onceCommitted = () -> {};
   private boolean stopped;
 
+  /** Grows only while answers are quick, since a thin link may never carry a full one in time. */
+  private int askBytes = MirrorApi.MIN_BYTES;
+
   CopyBack(
       Partition partition,
       Loop loop,
@@ -96,18 +99,23 @@ final class CopyBack {
     } else if (!hasRoom.getAsBoolean()) {
       loop.schedule(RETRY, () -> copy(node, end, refusals));
     } else {
+      long askedAt = partition.host().nanoTime();
       loop.call(
           node,
           MirrorApi.PULL_BACK,
-          new MirrorApi.PullBack(partition.number(), position, MirrorApi.answerBytes(partition)),
+          new MirrorApi.PullBack(partition.number(), position, askBytes),
           TIMEOUT,
           answer -> {
+            if (partition.host().nanoTime() - askedAt < TIMEOUT.toNanos() / 4) {
+              askBytes = Math.min(2 * askBytes, MirrorApi.answerBytes(partition));
+            }
             if (!stopped) {
               onceCommitted = () -> copy(node, end, 0);
               answer.slices().forEach(this::append);
             }
           },
           _ -> {
+            askBytes = MirrorApi.MIN_BYTES;
             if (refusals + 1 < sources.length) {
               copy(
                   sources[(Arrays.binarySearch(sources, node) + 1) % sources.length],

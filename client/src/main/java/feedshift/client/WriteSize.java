@@ -1,0 +1,49 @@
+package feedshift.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How much one request takes. Buffers hide how far an upload has come, so a thin link looks like a
+ * frozen gateway until a smaller request gets through. Thread-safe.
+ */
+final class WriteSize {
+  static final int MAX_EVENTS = 10_000;
+
+  private static final int MAX_BYTES = 8 << 20;
+  private static final int LEAST_BYTES = 16 << 10;
+  private static final int SHRINKAGE = 8;
+
+  private final Duration attemptTimeout;
+  private volatile int mostBytes = MAX_BYTES;
+
+  WriteSize(Duration attemptTimeout) {
+    this.attemptTimeout = attemptTimeout;
+  }
+
+  /** How many of the first events fit one request; at least one. */
+  int fitting(List<Event> events) {
+    long bytes = 0;
+    int count = 0;
+    for (Event event : events) {
+      bytes += event.json().length + 1;
+      if (count == MAX_EVENTS || (count > 0 && bytes > mostBytes)) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  synchronized void timedOut(int bytes) {
+    if (bytes > LEAST_BYTES) {
+      mostBytes = Math.max(LEAST_BYTES, Math.min(mostBytes, bytes / SHRINKAGE));
+    }
+  }
+
+  synchronized void saved(int bytes, Duration took) {
+    if (took.compareTo(attemptTimeout.dividedBy(4)) < 0) {
+      mostBytes = Math.max(mostBytes, (int) Math.min(2L * bytes, MAX_BYTES));
+    }
+  }
+}

@@ -14,7 +14,14 @@ final class Elections {
   /** Long enough for a fit member to have campaigned first, after the leader's last word. */
   private static final long UNFIT_WAIT_MILLIS = 900;
 
-  private static final int MOST_DOUBLINGS = 6;
+  /**
+   * That gives rounds of 4 to 8 s. A leader waits only 5 s for its followers, so longer ones would
+   * elect none that lasts, and the group would sit them out after the fault has gone.
+   */
+  private static final int MOST_DOUBLINGS = 4;
+
+  /** A write that took longer has hung, which says nothing about the next. */
+  private static final long LONGEST_SYNC_MILLIS = 2500;
 
   private final Group group;
   private long campaignFrom;
@@ -55,7 +62,8 @@ final class Elections {
       termsWithoutCommit++;
     }
     if (hasVoted) {
-      roundEndsAt = group.millis() + (firstTimeoutMillis(group) << doublings()) + 2 * syncMillis;
+      long forSyncs = 2 * Math.min(syncMillis, LONGEST_SYNC_MILLIS);
+      roundEndsAt = group.millis() + (firstTimeoutMillis(group) << doublings()) + forSyncs;
       campaignFrom = roundEndsAt;
     }
   }

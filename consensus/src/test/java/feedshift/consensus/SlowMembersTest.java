@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,20 @@ class SlowMembersTest {
       group.write(1, 100);
       group.world.runFor(Duration.ofSeconds(10));
       assertThat(group.leaderships).isEqualTo(leaderships);
+    }
+  }
+
+  @Test
+  void aLeaderIsElectedSoonAfterManyElectionsHaveFailed() {
+    for (int seed = 0; seed < 20; seed++) {
+      TestGroup group = TestGroup.formed(seed);
+      Random random = new Random(seed);
+      group.world.setLoss((_, _, _) -> random.nextInt(100) < 70);
+      group.world.kill(0);
+      group.world.runFor(Duration.ofMinutes(2));
+
+      group.world.setLoss((_, _, _) -> false);
+      group.world.runUntil(() -> group.leader() != null, Duration.ofSeconds(7));
     }
   }
 

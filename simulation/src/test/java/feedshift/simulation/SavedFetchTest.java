@@ -9,6 +9,7 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,7 +77,28 @@ class SavedFetchTest {
     assertThat(progress()).isGreaterThan(FIRST_SAVE);
     disks().forEach(disk -> disk.setCapacity(1L << 40));
     resumeAndFinish();
-    assertThat(diary.text()).contains("is waiting for the disk", WENT_ON);
+    // A step that sees the full disk in time waits with all that it has. Any other is begun again.
+    assertThat(diary.text())
+        .containsAnyOf("because its disk has filled", "is waiting for the disk");
+    assertThat(linesWith("replaying \\d+ shards from event 0 to event [1-9]") - linesWith(WENT_ON))
+        .as("fetches from the first event")
+        .isEqualTo(rows.length);
+  }
+
+  @Test
+  void aBackfillThatHasStoppedWaitsForDiskSpaceAndThenGoesOn() {
+    double before = pauseAt(0.25);
+    cutPower();
+    world.runFor(Duration.ofSeconds(5));
+    disks().forEach(disk -> disk.setCapacity(disk.usedBytes()));
+    operator.command(EAST, "resume");
+    world.runFor(Duration.ofSeconds(60));
+
+    assertThat(progress()).isGreaterThan(0.9 * before);
+    assertThat(operator.shard(EAST, 0).get("detail").asString()).contains("keeps what it has");
+    disks().forEach(disk -> disk.setCapacity(1L << 40));
+    resumeAndFinish();
+    assertThat(diary.text()).contains(WENT_ON);
   }
 
   @ParameterizedTest
@@ -153,6 +175,10 @@ class SavedFetchTest {
     assertThat(diary.text()).doesNotContain("mismatch", "replayed from the log");
     world.runFor(Duration.ofSeconds(3));
     assertThat(fetchedFiles()).isEmpty();
+  }
+
+  private long linesWith(String pattern) {
+    return Pattern.compile(pattern).matcher(diary.text()).results().count();
   }
 
   private Stream<SimDisk> disks() {

@@ -85,6 +85,12 @@ final class SavedFetch {
     // This also makes the files' names durable, before the manifest that names them.
     folder().sync();
     manifest().replaceDurably(next);
+    // A shard that it leaves out has only the changes of the earlier range.
+    for (int shard : parts.keySet()) {
+      if (next.parts.stream().noneMatch(part -> part.shard == shard)) {
+        drop(shard);
+      }
+    }
     take(next);
   }
 

@@ -12,7 +12,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param held the shards that it should hold, or -1 if there was no status
  * @param live those of them that keep up
- * @param behind those that do not and are on their way, unlike one that is paused or given up
+ * @param behind those that do not and are on their way, unlike one that is paused, blocked or given
+ *     up
  * @param serving those that only it can serve
  * @param placed the shards whose row copies are on it, or will be once they are built
  */
@@ -24,12 +25,17 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
     Predicate<JsonNode> holds = names(config, "holders", node);
     Predicate<JsonNode> isLive = names(config, "live", node);
     boolean isList = node.roles().contains(Role.LIST);
-    Predicate<JsonNode> serves = shard -> shard.path("serving").asString().equals("list") == isList;
+    Predicate<JsonNode> isSeated = names(config, "rows", node);
+    Predicate<JsonNode> serves =
+        shard ->
+            shard.path("serving").asString().equals("list") == isList
+                && (isList || !shard.has("rows") || isSeated.test(shard));
     List<Integer> givenUp =
         status.at("/list_store/given_up").valueStream().map(JsonNode::asInt).toList();
     Predicate<JsonNode> rests =
         shard ->
             shard.path("paused").asBoolean()
+                || shard.path("blocked").asBoolean()
                 || (isList && givenUp.contains(shard.path("shard").asInt()));
     Predicate<JsonNode> hasStandIn =
         shard ->
@@ -43,7 +49,7 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
         count(shards, isLive),
         count(shards, holds.and(isLive.negate()).and(serves.or(rests.negate()))),
         isList ? count(shards, holds.and(serves).and(hasStandIn.negate())) : 0,
-        count(shards, names(config, "rows", node)));
+        count(shards, isSeated));
   }
 
   boolean isKnown() {

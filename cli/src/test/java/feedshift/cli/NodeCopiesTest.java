@@ -7,6 +7,7 @@ import feedshift.core.ClusterConfig.Node;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,6 +33,19 @@ class NodeCopiesTest {
     assertThat(copies(row, "'serving':'list','paused':true,'holders':['ROW']", "").behind())
         .isZero();
     assertThat(copies(row, "'serving':'row','paused':true,'holders':['ROW']", "").behind()).isOne();
+  }
+
+  @Test
+  void aCopyThatIsNotReadIsNotWaitedForWhileItIsPausedOrBlocked() {
+    String newcomer = "'serving':'row','holders':['ROW'],'rows':[]";
+    String seated = "'serving':'row','holders':['ROW'],'rows':['ROW']";
+    String backfill = "'serving':'list','holders':['ROW'],'rows':['ROW']";
+    for (String halt : List.of(",'paused':true", ",'blocked':true")) {
+      assertThat(copies(row, newcomer + halt, "").behind()).isZero();
+      assertThat(copies(row, backfill + halt, "").behind()).isZero();
+      assertThat(copies(row, seated + halt, "").behind()).isOne();
+    }
+    assertThat(copies(row, newcomer, "").behind()).isOne();
   }
 
   @Test

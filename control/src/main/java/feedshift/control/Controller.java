@@ -345,7 +345,7 @@ final class Controller {
   private ShardPlan shardPlan(int number) {
     Shard shard = ledger.shard(number);
     // A pause must not stop the repair of a copy that serves.
-    boolean paused = shard.wish().paused() && !shard.isOnRowStore();
+    boolean paused = (shard.wish().paused() && !shard.isOnRowStore()) || shard.pausesNewcomers();
     return new ShardPlan(
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.barred()),

@@ -214,7 +214,16 @@ public record Shard(
 
   /** A pause must not keep a copy that is needed for reads from its verification. */
   boolean isHeldByPause() {
-    return wish.paused() && phase != Phase.RETREATING && barred() == 0;
+    return wish.paused() && phase != Phase.RETREATING && (barred() == 0 || pausesNewcomers());
+  }
+
+  /** Whether a rebalance is paused whose new copies are the only ones that lack a verification. */
+  boolean pausesNewcomers() {
+    return wish.paused()
+        && (phase == Phase.MOVED || phase == Phase.FINISHED)
+        && !seats.isSettled()
+        && barred() != 0
+        && (barred() & seats.copiesOn(seats.seated())) == 0;
   }
 
   long readable() {

@@ -1,6 +1,7 @@
 package feedshift.core;
 
 import feedshift.runtime.Method;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -237,7 +238,7 @@ public final class ControlApi {
    * @param holders the list and row nodes that should hold a copy; any other frees its own
    * @param barred the holders that must answer no reads, since no verification vouches for them
    * @param rowsAreRead a row copy that has itself passed no verification must refuse reads too
-   * @param paused row copies that are still replaying make no progress
+   * @param paused row copies that are still replaying make no progress, unless they may be read
    * @param verifyCut if above 0, every copy pins this cut and reports its digest
    * @param passedCut if above 0, the verification at this cut has passed the copies that remain
    * @param late the holders that it went without, which may still digest that cut
@@ -250,6 +251,10 @@ public final class ControlApi {
       long verifyCut,
       long passedCut,
       int[] late) {
+    public boolean bars(int node) {
+      return Arrays.stream(barred).anyMatch(each -> each == node);
+    }
+
     public ShardPlan(
         int[] holders,
         int[] barred,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.harness.history.Fault.Reach;
+import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,51 @@ class ChangingMachinesTest {
           assertThat(settledHolders(trial)).isEqualTo(names(trial, rows));
           trial.operator.verify(EAST);
         });
+  }
+
+  @Test
+  void aPauseStopsTheNewCopiesOfARebalanceButNoRepair() {
+    SimWorld world = new SimWorld(1);
+    Cluster cluster = new Cluster(world, wide(), new Diary(world));
+    App app = new App(cluster);
+    Operator operator = new Operator(cluster);
+    int[] rows = cluster.nodes(EAST, Role.ROW);
+    app.save(EAST, App.each(0, 500, id -> app.review(1 + id % 20, id, "x".repeat(1000))));
+    operator.command(EAST, "start");
+    operator.awaitAll(EAST, "moved");
+
+    world.setThreadDelays(Duration.ofMillis(1), Duration.ofMillis(1500));
+    cluster.layout.update(cluster.layout.config().withDrained(List.of(cluster.name(rows[0]))));
+    operator.command(EAST, "rebalance");
+    world.runFor(Duration.ofSeconds(3));
+    operator.command(EAST, "pause");
+    world.setThreadDelays(Duration.ofMillis(1), Duration.ofMillis(40));
+    world.runFor(Duration.ofSeconds(30));
+    List<JsonNode> copying =
+        IntStream.range(0, cluster.layout.shards())
+            .mapToObj(shard -> operator.shard(EAST, shard))
+            .filter(shard -> shard.get("holders").size() > shard.get("live").size())
+            .toList();
+    assertThat(copying).isNotEmpty().allMatch(shard -> shard.get("progress").asDouble() < 0.5);
+    assertThat(Arrays.stream(rows)).allMatch(cluster::isReady);
+
+    for (int node : rows) {
+      cluster.kill(node);
+      world.disk(node).wipe();
+      cluster.start(node);
+      world.runUntil(() -> cluster.isReady(node), Duration.ofSeconds(60));
+      operator.await(
+          EAST, shards -> shards.valueStream().allMatch(ChangingMachinesTest::areRowsLive));
+    }
+    operator.command(EAST, "resume");
+    operator.await(
+        EAST,
+        shards -> shards.valueStream().noneMatch(shard -> shard.get("relocating").asBoolean()));
+    operator.verify(EAST);
+  }
+
+  private static boolean areRowsLive(JsonNode shard) {
+    return shard.get("live").values().containsAll(shard.get("rows").values());
   }
 
   static LongStream seeds() {

@@ -179,16 +179,19 @@ public final class StoreRole {
           wanted.stream().allMatch(shard -> Role.servingIn(newest.epochs()[shard]) != role);
       throttle.setHarmless(isOnStandby && hasOwnMachine);
     }
-    isReady =
-        plan != null
-            && !vouching.isAwaited(copies.all(), this::planOf)
-            && newest != null
-            && copies.all().size() == wanted.cardinality()
-            && copies.all().stream()
-                .allMatch(copy ->
-                    Role.servingIn(newest.epochs()[copy.shard]) != role
-                        || (copy.store.isCached()
-                            && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
+    isReady = plan != null && keepsUp(newest);
+  }
+
+  private boolean keepsUp(@Nullable Cut newest) {
+    List<Copy> active = copies.all().stream().filter(copy -> !advancer.isPaused(copy)).toList();
+    return !vouching.isAwaited(active, this::planOf)
+        && newest != null
+        && copies.all().size() == wanted.cardinality()
+        && active.stream()
+            .allMatch(copy ->
+                Role.servingIn(newest.epochs()[copy.shard]) != role
+                    || (copy.store.isCached()
+                        && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
   }
 
   /** A copy that cannot be opened or freed must not stop the others. The next tick tries again. */

@@ -3,7 +3,6 @@ package feedshift.store;
 import feedshift.core.ControlApi.ShardPlan;
 import feedshift.liststore.ListStore;
 import feedshift.runtime.Host;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,7 @@ final class Vouching {
     BitSet barred = new BitSet();
     for (Copy copy : copies) {
       ShardPlan plan = plans.apply(copy.shard);
-      if (isWanting(copy, plan) || Arrays.stream(plan.barred()).anyMatch(n -> n == host.node())) {
+      if (isWanting(copy, plan) || plan.bars(host.node())) {
         barred.set(copy.shard);
       }
     }

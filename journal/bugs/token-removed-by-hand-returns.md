@@ -17,8 +17,11 @@ And a gateway waited for control's word only if its disk was empty, although an 
 
 A control node's answer to `greet` names the tokens that its files have dropped. A gateway refuses a token that two control nodes name, unless its own file has a higher generation. Every gateway that starts waits for that word.
 
+An independent test of the operator's tools, by a model, broke the first version: control nodes whose disks had been replaced named no tokens, and their word counted.
+A control node now records what its peers have dropped, and its word counts only once it has heard from one. Only the loss of all control disks at once forgets a dropped token.
+
 It costs a gateway one round trip to control at each start. While no control node of either data center answers, a restarted gateway gives 503 to every call. Nodes of 0.5.0 name no tokens.
 
 ## Test
 
-`ReplacedMachineTest.aTokenRemovedByHandStaysOutOfAGatewayWithAnOlderFile` and `faults/token_removed_by_hand_returns.py`. `oneControlNodesFileEndsNoTokenAtAGateway` guards the other direction.
+`ReplacedMachineTest.aTokenRemovedByHandStaysOutOfAGatewayWithAnOlderFile` and `aTokenRemovedByHandOutlastsControlsDisks` fail without the fix, as do `faults/token_removed_by_hand_returns*.py`. `oneControlNodesFileEndsNoTokenAtAGateway` guards the other direction.

@@ -5,25 +5,32 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the control nodes have told a gateway of the tokens that their files have lost by hand
- * edits. It takes two of them to end a token, since one node's file may be a stray copy.
+ * What the control nodes have told a node of the tokens that their files have lost by hand edits.
+ * It takes two of them to end a token, since one node's file may be a stray copy.
  */
 final class DroppedTokens {
   private static final int NEEDED = 2;
 
-  private record Report(long generation, List<String> fingerprints) {}
+  private record Report(long generation, List<Token> tokens) {}
 
   private final Map<Integer, Report> reports = new HashMap<>();
 
-  void heard(int node, long generation, List<String> fingerprints) {
-    reports.put(node, new Report(generation, fingerprints));
+  void heard(int node, long generation, List<Token> tokens) {
+    reports.put(node, new Report(generation, tokens));
   }
 
-  /** The fingerprints of the file's tokens that are out. */
-  List<String> outOf(ClusterConfig file) {
+  /** The file's tokens that are out. */
+  List<Token> outOf(ClusterConfig file) {
     return Token.acceptedBy(file).stream()
         .filter(token -> votesAgainst(token, file) >= NEEDED)
-        .map(Token::fingerprint)
+        .toList();
+  }
+
+  /** Those that a control node has dropped, and that this file lacks too. */
+  List<Token> missingFrom(ClusterConfig file) {
+    return reports.values().stream()
+        .flatMap(report -> report.tokens().stream())
+        .filter(token -> !token.isIn(file))
         .toList();
   }
 
@@ -37,10 +44,9 @@ final class DroppedTokens {
 
   /** A file of a higher generation may bring a token back. */
   private long votesAgainst(Token token, ClusterConfig file) {
-    String fingerprint = token.fingerprint();
     return reports.values().stream()
         .filter(report -> report.generation() >= file.generation())
-        .filter(report -> report.fingerprints().contains(fingerprint))
+        .filter(report -> Token.fingerprints(report.tokens()).contains(token.fingerprint()))
         .count();
   }
 }

@@ -146,7 +146,8 @@ public final class Fence {
                   isDouble,
                   roster.revocations(),
                   roster.generation(),
-                  roster.droppedFingerprints()));
+                  roster.dropped(),
+                  !layout.isInformed()));
         };
     if (greeting.process() == 0
         || !layout.knows(from)
@@ -262,13 +263,24 @@ public final class Fence {
   }
 
   private synchronized void noteDropped(int node, NodeApi.Greeted greeted) {
-    if (layout.node(node).roles().contains(Role.CONTROL)) {
-      droppedElsewhere.heard(node, greeted.generation(), greeted.dropped());
-      change(UnaryOperator.identity());
-      if (droppedElsewhere.settles(layout.config())) {
-        layout.setInformed(true);
-      }
+    // Control nodes that start together have only each other to learn from.
+    if (!isControl(node) || (greeted.isUninformed() && !isControl(self))) {
+      return;
     }
+    ClusterConfig config = layout.config();
+    droppedElsewhere.heard(node, greeted.generation(), greeted.dropped());
+    change(held ->
+        isControl(self)
+            ? held.dropping(droppedElsewhere.outOf(config))
+                .dropping(droppedElsewhere.missingFrom(config))
+            : held);
+    if (droppedElsewhere.settles(config)) {
+      layout.setInformed(true);
+    }
+  }
+
+  private boolean isControl(int node) {
+    return layout.node(node).roles().contains(Role.CONTROL);
   }
 
   private boolean isConfirmedIn(Dc dc) {
@@ -289,7 +301,8 @@ public final class Fence {
 
   private synchronized void change(UnaryOperator<Roster> how) {
     roster = how.apply(roster);
-    layout.revoke(roster.inForce().withTokens(droppedElsewhere.outOf(layout.config())));
+    layout.revoke(
+        roster.inForce().withTokens(Token.fingerprints(droppedElsewhere.outOf(layout.config()))));
     try {
       if (!roster.equals(saved)) {
         file.replaceDurably(roster);

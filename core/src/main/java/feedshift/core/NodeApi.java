@@ -53,7 +53,8 @@ public final class NodeApi {
    * @param isRecorded whether it has also shut out any machine that the node had before
    * @param isDouble whether the callee has called that node back, and another process has answered
    * @param generation of the newest file that the callee has followed
-   * @param dropped the fingerprints of its {@link Roster#dropped} tokens
+   * @param dropped its {@link Roster#dropped} tokens
+   * @param isUninformed whether that list may lack some, since it has just started
    */
   public record Greeted(
       long process,
@@ -62,7 +63,8 @@ public final class NodeApi {
       boolean isDouble,
       Revocations known,
       long generation,
-      List<String> dropped) {}
+      List<Token> dropped,
+      boolean isUninformed) {}
 
   public static final Method<Method.None, Metrics> METRICS =
       Method.of(81, "metrics", Method.None.class, Metrics.class);

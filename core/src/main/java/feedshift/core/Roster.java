@@ -33,11 +33,14 @@ public record Roster(
 
   /** All that this node must refuse. */
   Revocations inForce() {
-    return revocations.withTokens(droppedFingerprints());
+    return revocations.withTokens(Token.fingerprints(dropped));
   }
 
-  List<String> droppedFingerprints() {
-    return dropped.stream().map(Token::fingerprint).toList();
+  /** With tokens that were dropped before this disk's time. */
+  Roster dropping(List<Token> more) {
+    List<Token> news = more.stream().filter(token -> !revocations.hasToken(token)).toList();
+    return new Roster(
+        cluster, generation, seats, union(tokens, news), union(dropped, news), revocations);
   }
 
   /** How a file shows that it is older than one that the cluster has had, or null. */

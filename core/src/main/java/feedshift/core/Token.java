@@ -51,6 +51,10 @@ public record Token(String name, Scope scope, String sha256) {
         .substring(0, FINGERPRINT_DIGITS);
   }
 
+  static List<String> fingerprints(List<Token> tokens) {
+    return tokens.stream().map(Token::fingerprint).toList();
+  }
+
   /** Whether a file accepts this token, under whichever name. */
   boolean isIn(ClusterConfig file) {
     return acceptedBy(file).stream().anyMatch(it -> it.sha256.equals(sha256) && it.scope == scope);

@@ -237,6 +237,39 @@ class ReplacedMachineTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTokenRemovedByHandOutlastsControlsDisks(boolean haveOlderFile) {
+    Scenario.play(
+        8,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int gateway = s.east(Role.GATEWAY)[0];
+          ClusterConfig plain = cluster.files.newest();
+          ClusterConfig withEve = plain.withTokenHashes(List.of(EVE));
+          cluster.files.copy(withEve, cluster.all());
+          cluster.files.copy(plain, cluster.all());
+          s.clients.excusing(() -> {
+            for (Dc dc : Dc.values()) {
+              for (int control : cluster.layout.nodes(dc, Role.CONTROL)) {
+                for (int node : List.of(control, gateway)) {
+                  cluster.kill(node);
+                  s.world.disk(node).restore(new SimDisk().snapshot());
+                  cluster.files.copy(haveOlderFile || node == gateway ? withEve : plain, node);
+                  cluster.start(node);
+                }
+                for (int millis = 0; millis < 3000; millis++) {
+                  s.runMillis(1);
+                  assertThat(obeysEve(cluster, gateway)).as("after %d ms", millis).isFalse();
+                }
+                assertThat(cluster.files.layoutOf(gateway).isInformed()).isTrue();
+              }
+            }
+          });
+        });
+  }
+
   @Test
   void oneControlNodesFileEndsNoTokenAtAGateway() {
     Scenario.play(

@@ -8,7 +8,6 @@ control: the control nodes are restarted on their own disks.
 """
 
 import collections
-import json
 import shutil
 import time
 

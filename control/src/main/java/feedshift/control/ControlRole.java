@@ -101,7 +101,7 @@ public final class ControlRole {
             new Follower());
     warden = new Warden(host, layout, loop, log, ledger, this::leadIfAllowed);
     register = new VisibleRegister(warden::lineage);
-    eraKeeper = new EraKeeper(host, layout, log, ledger);
+    eraKeeper = new EraKeeper(host, layout, loop, log, ledger);
     built.complete(warden);
   }
 
@@ -144,7 +144,13 @@ public final class ControlRole {
         });
     onLoop(
         DcApi.STATE,
-        forwarding.around(DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state())));
+        forwarding.around(
+            DcApi.STATE, (_, _, answer) -> answer.complete(leadingWarden().state().abridged())));
+    onLoop(
+        DcApi.WHOLE_STATE,
+        forwarding.around(
+            DcApi.WHOLE_STATE, (_, _, answer) -> answer.complete(leadingWarden().state())));
+    onLoop(PeerApi.KEEPS_ERAS, (_, _, answer) -> answer.complete(Method.NONE));
     onLoop(
         DcApi.HAS_POINT,
         forwarding.around(

@@ -9,12 +9,17 @@ import feedshift.core.Eras.Era;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +27,18 @@ import org.jspecify.annotations.Nullable;
  * saves nothing, until the length of its log is on record.
  *
  * <p>Sessions name eras, which gateways before release 0.6.0 cannot read. So an upgraded cluster
- * has no era until those are gone from both data centers.
+ * has no era until those are gone from both data centers. Nor has it one while a replica of control
+ * is that old: its checkpoint would drop the list, and a second list lacks every session's era.
  */
 final class EraKeeper {
   /** A gateway that has been silent for this long will restart before it serves again. */
   private static final long GONE_MILLIS = 60_000;
 
+  private static final Duration ASKING_GAP = Duration.ofMillis(500);
+
   private final Host host;
   private final Layout layout;
+  private final Loop loop;
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Dc dc;
@@ -37,10 +46,16 @@ final class EraKeeper {
   /** When each gateway that is not known to read eras was last heard. */
   private final Map<Integer, Long> olderGateways = new HashMap<>();
 
+  /** The other replicas that are not known to keep eras. */
+  private final Set<Integer> olderReplicas = new TreeSet<>();
+
+  private long askAt = Long.MIN_VALUE;
+
   /** On the leader, the newest list in its log, committed or not. */
   private @Nullable Eras proposed;
 
-  EraKeeper(Host host, Layout layout, ReplicatedLog log, Ledger ledger) {
+  EraKeeper(Host host, Layout layout, Loop loop, ReplicatedLog log, Ledger ledger) {
+    this.loop = loop;
     this.host = host;
     this.layout = layout;
     this.log = log;
@@ -49,6 +64,9 @@ final class EraKeeper {
     for (int gateway : layout.nodes(dc, Role.GATEWAY)) {
       heardGateway(gateway, false);
     }
+    Arrays.stream(ControlRole.replicas(layout, dc))
+        .filter(node -> node != host.node())
+        .forEach(olderReplicas::add);
   }
 
   void heardGateway(int node, boolean readsEras) {
@@ -95,8 +113,22 @@ final class EraKeeper {
 
   /** Call on the leader, now and then. */
   void tick(boolean otherSideReadsEras) {
-    if (proposed == null && otherSideReadsEras && allGatewaysReadEras()) {
+    if (proposed != null) {
+      return;
+    }
+    if (olderReplicas.isEmpty() && otherSideReadsEras && allGatewaysReadEras()) {
       beginFirst();
+    } else if (ControlRole.millis(host) >= askAt) {
+      askAt = ControlRole.millis(host) + ASKING_GAP.toMillis();
+      for (int node : List.copyOf(olderReplicas)) {
+        loop.call(
+            node,
+            PeerApi.KEEPS_ERAS,
+            Method.NONE,
+            ASKING_GAP,
+            _ -> olderReplicas.remove(node),
+            _ -> {});
+      }
     }
   }
 

@@ -33,6 +33,10 @@ public final class PeerApi {
   static final Method<Method.None, Introduction> INTRODUCE =
       Method.of(59, "introduce", Method.None.class, Introduction.class);
 
+  /** Any replica answers it, unless its release is before 0.6.0. */
+  static final Method<Method.None, Method.None> KEEPS_ERAS =
+      Method.of(171, "keeps_eras", Method.None.class, Method.None.class);
+
   /**
    * One replica's view of its data center.
    *

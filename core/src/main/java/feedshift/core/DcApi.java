@@ -8,9 +8,13 @@ import org.jspecify.annotations.Nullable;
 public final class DcApi {
   private DcApi() {}
 
-  /** Asks control's leader. */
+  /** Asks control's leader. The answer is {@link DcState#abridged}. */
   public static final Method<Method.None, DcState> STATE =
       Method.of(57, "dc_state", Method.None.class, DcState.class);
+
+  /** The same with all eras. */
+  public static final Method<Method.None, DcState> WHOLE_STATE =
+      Method.of(170, "whole_dc_state", Method.None.class, DcState.class);
 
   /** Asks control's leader whether its log has a point that an earlier leader gave. */
   public static final Method<DcState.Point, Verdict> HAS_POINT =

@@ -113,6 +113,27 @@ public record DcState(
     }
   }
 
+  /** With only the latest eras. */
+  public DcState abridged() {
+    return with(
+        eras == null ? null : eras.abridged(), peerEras == null ? null : peerEras.abridged());
+  }
+
+  /** With all eras again, or null if they have changed since a state that had them all. */
+  @Nullable DcState unabridged(@Nullable DcState whole) {
+    Eras own = eras == null ? null : eras.unabridged(whole == null ? null : whole.eras);
+    Eras peers =
+        peerEras == null ? null : peerEras.unabridged(whole == null ? null : whole.peerEras);
+    return (eras != null && own == null) || (peerEras != null && peers == null)
+        ? null
+        : with(own, peers);
+  }
+
+  private DcState with(@Nullable Eras own, @Nullable Eras peers) {
+    return new DcState(
+        version, lineage, phase, why, peerLineage, isLinked, refills, point, own, peers);
+  }
+
   public boolean isServing() {
     return phase == Phase.SERVING;
   }

@@ -38,6 +38,9 @@ public final class DcWatch {
    */
   private long eraHeardOf;
 
+  /** The last answer to a call for all eras. */
+  private @Nullable DcState lastWhole;
+
   /** How many answers in a row did not follow from what the node had heard before. */
   private int doubtfulAnswers;
 
@@ -81,7 +84,23 @@ public final class DcWatch {
 
   private void poll() {
     int node = control.leader();
-    ask(node, DcApi.STATE, Method.NONE, heard -> check(node, heard));
+    ask(node, DcApi.STATE, Method.NONE, heard -> addEras(node, heard));
+  }
+
+  private void addEras(int node, DcState abridged) {
+    DcState heard = abridged.unabridged(lastWhole);
+    if (heard != null) {
+      check(node, heard);
+      return;
+    }
+    ask(
+        node,
+        DcApi.WHOLE_STATE,
+        Method.NONE,
+        whole -> {
+          lastWhole = whole;
+          check(node, whole);
+        });
   }
 
   private <Q, R> void ask(int node, Method<Q, R> method, Q request, Consumer<R> onAnswer) {

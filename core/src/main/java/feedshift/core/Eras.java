@@ -3,6 +3,7 @@ package feedshift.core;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data center's latest eras, oldest first. One begins whenever control restarts as a whole, since
@@ -10,7 +11,10 @@ import java.util.stream.Stream;
  * that began after the copy was taken is in no later list.
  */
 public record Eras(List<Era> all) {
-  private static final int MOST = 16;
+  private static final int MOST = 1024;
+
+  /** How many go with the state that every node asks for twice a second. */
+  private static final int MOST_POLLED = 16;
 
   /**
    * The time from one restart to the next.
@@ -40,17 +44,42 @@ public record Eras(List<Era> all) {
         Stream.concat(all.stream(), Stream.of(next)).skip(all.size() < MOST ? 0 : 1).toList());
   }
 
-  /** Whether an era is of another history, or later than this list. */
+  Eras abridged() {
+    return new Eras(all.subList(Math.max(0, all.size() - MOST_POLLED), all.size()));
+  }
+
+  /** The list of which this is the {@link #abridged} form, or null if that is not the one held. */
+  @Nullable Eras unabridged(@Nullable Eras held) {
+    if (all.size() < MOST_POLLED) {
+      return this;
+    }
+    boolean endsAlike =
+        held != null
+            && held.newest() == newest()
+            && Arrays.equals(held.all.getLast().kept(), all.getLast().kept());
+    return endsAlike ? held : null;
+  }
+
+  /** Whether an era is of another history, or outside this list. */
   public boolean lack(long era) {
-    return era > all.getFirst().id() && all.stream().noneMatch(each -> each.id() == era);
+    return era != 0 && all.stream().noneMatch(each -> each.id() == era);
+  }
+
+  /** The era in which a stream grew to a length, or 0 if that is not known. */
+  public long thatReached(int stream, long position) {
+    return all.reversed().stream()
+        .filter(era -> era.kept()[stream] != Era.UNKNOWN && era.kept()[stream] < position)
+        .mapToLong(Era::id)
+        .findFirst()
+        .orElse(0);
   }
 
   /**
-   * Whether a position that was given out in an era is known to name events that are gone. Nothing
-   * is known of an era before the first or after the last.
+   * Whether a position that was given out in an era may name events that are gone. Nothing is known
+   * yet of an era after the last.
    */
   public boolean haveLost(long era, int stream, long position) {
-    if (position == 0 || era < all.getFirst().id() || era >= newest()) {
+    if (position == 0 || era >= newest()) {
       return false;
     }
     return lack(era)

@@ -99,6 +99,26 @@ class SessionErasTest {
     }
   }
 
+  @Test
+  void manyRestartsNeitherHideALossNorMakeOneUp() {
+    String untouched = write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String lost = write(EAST, 2, null);
+    old.putBack(cluster.all());
+    writeFarOn();
+
+    for (int times = 0; times < 20; times++) {
+      restart(cluster.all());
+      cluster.awaitReady(Duration.ofSeconds(30));
+    }
+
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      assertToldOnce(dc, lost);
+    }
+  }
+
   private void restart(int... nodes) {
     cluster.kill(nodes);
     cluster.start(nodes);

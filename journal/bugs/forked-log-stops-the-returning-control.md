@@ -24,8 +24,19 @@ A replica reports no length while its side does not serve, or once it has diverg
 Holding back every report of a log with a known loss was my first try. A short log's reports do no harm, and `LostDisksTest` finds the leader by them.
 
 Cost: a restarted log node reports one round trip between the data centers later, or 300 ms if the other side does not answer.
-If the link is cut while control is back and a longer forked log is not, control still makes cuts of the fork. The side then stops when the right log returns, and needs a refill.
+
+### When the mirror cannot object
+
+That left one way open. If the link was cut while control was back and a longer forked log was not, control still made cuts of the fork. The side then stopped when the right log returned, and needed a refill.
+Scripting it showed a second, with the link up: the fork had written to another partition than the lost events, so it only extended that partition's mirror.
+
+A replica now writes a mark when its side stops, with the era of its last home event. Under a control that serves and lacks this era, it reports a loss and not its length, so the side stops again until the right log is back.
+
+Two simpler marks were dropped on paper. One for a log that the mirror has contradicted misses the second way. One with the log's newest era, stop or no stop, would halt a right log under an old control, which can go on today.
+
+What no design can tell: if the link stays cut from the wrong `vouch` on, the side never stops, and the returning control needs a second `vouch`.
+A fork that began at control's last cut then leaves the same disks as a right log whose control is old, and that must serve. With two histories of acknowledged events, only a refill keeps both.
 
 ## Test
 
-`PutBackTest.aStopForAForkEndsWhenTheRightLogIsBack`, which fails on 199fe28.
+`PutBackTest.aStopForAForkEndsWhenTheRightLogIsBack`, which fails on 199fe28. All three cases of `aReturningControlMakesNoCutOfAForkThatHadStopped` fail without the mark.

@@ -31,6 +31,7 @@ final class Provenance {
   private final IndexCheck indexCheck;
   private final DcWatch watch;
   private final MirrorCheck mirrorCheck;
+  private final StopMark stopMark;
 
   private volatile boolean hasBeenCurrent;
 
@@ -49,7 +50,9 @@ final class Provenance {
       Supplier<ReplicatedLog> log,
       RecentEntries recent,
       Witnesses witnesses,
-      IndexCheck indexCheck) {
+      IndexCheck indexCheck,
+      StopMark stopMark) {
+    this.stopMark = stopMark;
     this.partition = partition;
     this.loop = loop;
     this.log = log;
@@ -156,7 +159,11 @@ final class Provenance {
       }
       peerLineage = state.peerLineage();
     }
-    hasBeenLinked = hasBeenLinked || state.isLinked();
+    if (stopMark.showsFork(state)) {
+      witnesses.diverge(Witnesses.ABANDONED);
+    } else {
+      hasBeenLinked = hasBeenLinked || state.isLinked();
+    }
     LogPoint end = recent.committed();
     boolean isStopped = state.phase() == DcState.Phase.STOPPED;
     isCleared =
@@ -164,6 +171,7 @@ final class Provenance {
     if (isCleared && !isStopped) {
       mirrorCheck.forget();
     }
+    stopMark.follow(state, mayReport(), partition.homePosition(end.place()));
     DcApi.Loss loss = witnesses.lossAt(end);
     if (loss != null || (leads && !state.isServing())) {
       loop.send(

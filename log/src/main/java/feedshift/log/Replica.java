@@ -89,7 +89,15 @@ final class Replica implements ReplicatedLog.Listener {
     ownWrites = new OwnWritesService(partition, this::log, recent, waiters);
     witnesses = new Witnesses(partition);
     indexCheck = new IndexCheck(partition, loop, folder, this::log, recent.committed());
-    provenance = new Provenance(partition, loop, this::log, recent, witnesses, indexCheck);
+    provenance =
+        new Provenance(
+            partition,
+            loop,
+            this::log,
+            recent,
+            witnesses,
+            indexCheck,
+            new StopMark(partition, folder));
     LogReader reader = new LogReader(this::log, recent);
     lookups = new Lookups(partition, loop, recent, reader, indexKeeper, ownWrites);
     directory = new DirectoryKeeper(partition, folder, recent, reader);

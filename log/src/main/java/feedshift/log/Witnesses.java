@@ -15,13 +15,18 @@ final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
   private static final String DIVERGED =
       "the other data center holds other events at the same offsets, so this log has lost saved events";
+  static final String ABANDONED =
+      "its log has taken events on old disks, and control is of another history";
   private static final String SHORT =
       "its log lacks events that were saved, as control or the other data center knows";
 
   private final Partition partition;
   private final AtomicLong furthest = new AtomicLong();
   private volatile long provenMissing;
-  private volatile boolean hasDiverged;
+
+  /** Why the log is known to be of another history, or null. */
+  private volatile @Nullable String divergence;
+
   private volatile boolean hasHeardControl;
 
   Witnesses(Partition partition) {
@@ -45,7 +50,7 @@ final class Witnesses {
   }
 
   boolean hasDiverged() {
-    return hasDiverged;
+    return divergence != null;
   }
 
   long furthest() {
@@ -61,17 +66,21 @@ final class Witnesses {
   void forget() {
     furthest.set(0);
     provenMissing = 0;
-    hasDiverged = false;
+    divergence = null;
   }
 
   /** Refuses, if the mirror's checksum of the home stream is not this log's. */
   void compare(long theirChecksum, long ownChecksum) {
     if (StreamChecksum.differ(theirChecksum, ownChecksum)) {
-      if (!hasDiverged) {
-        LOG.warn("Partition {} takes no more writes: {}", partition.number(), DIVERGED);
-      }
-      hasDiverged = true;
+      diverge(DIVERGED);
       throw new Refused(Refused.Reason.FAILED, DIVERGED);
+    }
+  }
+
+  void diverge(String why) {
+    if (divergence == null) {
+      LOG.warn("Partition {} takes no more writes: {}", partition.number(), why);
+      divergence = why;
     }
   }
 
@@ -80,16 +89,18 @@ final class Witnesses {
    * loses nothing by refusing.
    */
   @Nullable String objectionTo(LogPoint end) {
-    if (hasDiverged) {
-      return DIVERGED;
+    String why = divergence;
+    if (why != null) {
+      return why;
     }
     return partition.homePosition(end.place()) < furthest.get() ? SHORT : null;
   }
 
   /** The loss that is certain, for a log that ends here, or null. */
   @Nullable Loss lossAt(LogPoint end) {
-    if (hasDiverged) {
-      return new Loss(Loss.FOR_GOOD, DIVERGED);
+    String why = divergence;
+    if (why != null) {
+      return new Loss(Loss.FOR_GOOD, why);
     }
     long missing = provenMissing;
     return partition.homePosition(end.place()) < missing ? new Loss(missing, SHORT) : null;

@@ -162,6 +162,46 @@ class PutBackTest {
     assertPhotosInBoth(0, 1, 2);
   }
 
+  /**
+   * The other side cannot object in time, since the link is cut or the fork is in a partition whose
+   * mirror it only extends.
+   */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,false"})
+  void aReturningControlMakesNoCutOfAForkThatHadStopped(boolean isCut, boolean sharesPartition) {
+    long forker = AUTHOR + 1;
+    while (sharesPartition
+        != (cluster.layout.partitionOf(forker) == cluster.layout.partitionOf(AUTHOR))) {
+      forker++;
+    }
+    Disks old = Disks.of(cluster);
+    savePhotos(WEST, 0, 3);
+    cluster.cutLink();
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    for (int id = 0; id < 5; id++) {
+      app.save(WEST, app.photo(forker, id));
+    }
+    runSeconds(1);
+    world.heal();
+    assertWestStops();
+    cluster.kill(logs);
+    newest.putBack(cluster.nodes(WEST, Role.CONTROL));
+    runSeconds(5);
+    if (isCut) {
+      cluster.cutLink();
+    }
+    cluster.start(logs);
+    runSeconds(15);
+
+    newest.putBack(logs);
+    world.heal();
+
+    assertPhotosInBoth(0, 1, 2);
+    assertThat(app.counter(WEST, "/v1/users/" + forker, "photos")).isZero();
+  }
+
   /** Control never goes back here, so only the log's own events can show the fork. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})

@@ -26,10 +26,15 @@ Letting two members outvote the third was considered and not built. Two old disk
 
 Cost: on a stopped side, an empty or lagging replica stays out until the stop ends or a refill begins.
 
-What is left: a disk that is put back while the side serves from old disks can join that history, since nothing yet shows it to be wrong. If the others then stay out, their logs say what to do, and a refill loses nothing.
+## What no design can tell
+
+A newest disk that had fallen behind holds only what both histories share. It is then the same as a lagging disk of the history that serves, which must be let in. So it joins a side that serves from old disks after a wrong `vouch`.
+
+When the other two return, two members have one history and the third another, and each may hold acknowledged events that exist nowhere else. Two disks of an abandoned history leave the same picture, so the two must not outvote the third.
+They stay out, and their logs ask for a refill, which keeps the events of both histories. An empty disk for the third also ends the wait.
 
 ## Test
 
-`ReturnOrderTest` tries all 20 ways to interleave the log's disks with control's, for two lengths of the fork, and the two other cases. It does not depend on a seed. On 7803ca8, four of the 40 orders fail, and all cases of the other two.
+`ReturnOrderTest` tries all 20 ways to interleave the log's disks with control's, for two lengths of the fork, and the two other cases. It does not depend on a seed. On 7803ca8, four of the 40 orders fail, and all cases of the other two. `oneThatJoinsWhileTheForkServesCostsNoEvent` follows both remedies, for the log and for control.
 
 `faults/newest_disks_leave_control_without_a_leader.py` ran the seed, whose course any change alters. It now runs that order on real processes, and passes.

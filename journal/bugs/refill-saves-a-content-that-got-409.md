@@ -31,7 +31,8 @@ Cost: one write of some 25 bytes to the page cache for each entry, and up to one
 
 ## What no design can tell
 
-If the survivor saw no later home event of the partition, and both other disks are lost, all that is left is what an acknowledged entry would leave. The entry is then restored. So is every entry of a log that release 0.5.0 wrote last, which has no mark.
+If the survivor saw no later home event of the partition, and both other disks are lost, all that is left is what an acknowledged entry would leave. Take a leader that writes content X and dies, while the other side saves content Y. In one run a follower had X, and the next leader confirmed it to a retry. In the other no follower had it, Y was mirrored, and the retry got 409.
+The runs differ only on the two disks that are gone. Dropping X would lose a saved event in the first, so the entry is restored. So is every entry of a log that release 0.5.0 wrote last, which has no mark.
 
 A follower's mark trails by milliseconds, and any mark by up to a second after a power loss. An acknowledged entry in that gap goes to the file only if its side also went back to old disks, served from them, and took a rival.
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,6 +91,33 @@ class ReturnOrderTest {
     assertTheRightHistory();
   }
 
+  /** It cannot be told from a disk of the fork that had fallen behind, so an operator must act. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void oneThatJoinsWhileTheForkServesCostsNoEvent(boolean isOfLog, boolean refills) {
+    int[] group = isOfLog ? logs : controls;
+    cluster.kill(group[2]);
+    Disks newest = serveFork(5);
+    newest.putBack(group[2]);
+    runSeconds(3);
+    stopFork();
+    newest.putBack(group[0], group[1]);
+    newest.putBack(isOfLog ? controls : logs);
+    runSeconds(15);
+    assertThat(cluster.isReady(group[0])).isFalse();
+    assertThat(cluster.diary.text()).contains("or else run feedshift refill");
+
+    if (refills) {
+      cluster.refill(WEST);
+      assertPosts(isOfLog ? List.of(104, 103, 102, 101, 100, 3, 2, 1, 0) : List.of(3, 2, 1, 0));
+    } else {
+      cluster.kill(group[2]);
+      world.disk(group[2]).wipe();
+      cluster.start(group[2]);
+      assertTheRightHistory();
+    }
+  }
+
   @Test
   void aCommandThatControlCutsOffIsKept() {
     runSeconds(3);
@@ -112,6 +140,12 @@ class ReturnOrderTest {
   }
 
   private Disks fork(int forked) {
+    Disks newest = serveFork(forked);
+    stopFork();
+    return newest;
+  }
+
+  private Disks serveFork(int forked) {
     runSeconds(3);
     Disks old = Disks.of(cluster);
     app.save(WEST, App.each(0, 3, id -> app.photo(AUTHOR, id)));
@@ -122,13 +156,20 @@ class ReturnOrderTest {
     cluster.vouch(WEST);
     app.save(WEST, App.each(100, forked, id -> app.photo(AUTHOR, id)));
     runSeconds(1);
-    world.heal();
-    runSeconds(5);
-    assertThat(app.once(WEST, App.read("/readyz")).text()).contains("has stopped");
     return newest;
   }
 
+  private void stopFork() {
+    world.heal();
+    runSeconds(5);
+    assertThat(app.once(WEST, App.read("/readyz")).text()).contains("has stopped");
+  }
+
   private void assertTheRightHistory() {
+    assertPosts(List.of(3, 2, 1, 0));
+  }
+
+  private void assertPosts(List<Integer> ids) {
     runSeconds(8);
     cluster.awaitReady(Duration.ofSeconds(30));
     app.save(WEST, app.photo(AUTHOR, 3));
@@ -137,7 +178,7 @@ class ReturnOrderTest {
       assertThat(app.feed(dc, OF_AUTHOR + "/posts"))
           .map(post -> post.get("id").asInt())
           .as("the posts in the " + dc)
-          .containsExactly(3, 2, 1, 0);
+          .containsExactlyElementsOf(ids);
     }
   }
 

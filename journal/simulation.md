@@ -32,7 +32,7 @@ I added runs that lose only one node or the link and excuse much less. One of th
 | 6 | 102280, 104319, 104805 | Quick refusals doubled a replay's timeout up to 40 s. One lost call then kept a store down that long. | Only timeouts double it. |
 | 7 | 104061 | One refused append also recalled the one behind it, which had been accepted, and fix 1 turned that into a 503. I read this from the log lines and then reproduced it in a gateway test. | Only the refused append is resent. |
 | 8 | 152, 276, 549 | A row node divided by zero when a rollback freed its last copy during a replay. The fixed seeds caught it minutes after the cache was added. | A freed copy gets no cache. |
-| 9 | 205195 | On a 16 KiB heap with slow threads, replays kept stopping just short of a moving cut, never turned live, and shared the node's one replay slot for 30 s. The seed no longer takes that path, so the fix is not confirmed on it. | A replay that is near the newest cut turns live even if it stopped short. |
+| 9 | 205195 | On a 16 KiB heap with slow threads, replays kept stopping just short of a moving cut, never turned live, and shared the node's one replay slot for 30 s. The seed no longer takes that path, so it is [scripted](bugs/seeds-that-passed-by-another-course.md). | A replay that is near the newest cut turns live even if it stopped short. |
 | 10 | 70072 | All row copies were rebuilt while a finish was wished. The finish waited for a verified copy, and its wait skipped the step that verifies them, so reads failed until a rollback. It looked like a fault of the brake, which took that outage for a slow store. The seed no longer takes that path. | A finish that waits no longer ends the shard's step. |
 
 Fix 2 has a price. While any partition has lost its majority for 3 s, every read in that data center

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 
 /** Both data centers of the product's own code, in one simulated world. */
 final class Cluster {
-  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
+  static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration LOCAL_DELAY = Duration.ofNanos(100_000);
 
   final SimWorld world;
@@ -307,10 +307,27 @@ final class Cluster {
 
   /** Sends a request. The callback gets {@link Http#NO_ANSWER} if the gateway dies or is silent. */
   void send(int gateway, Http.Call call, Consumer<Http.Reply> onReply) {
+    ask(gateway, Http.METHOD, call, reply -> readOn(gateway, reply, onReply));
+  }
+
+  private void readOn(int gateway, Http.Reply soFar, Consumer<Http.Reply> onReply) {
+    if (soFar.rest() == null) {
+      onReply.accept(soFar);
+    } else {
+      ask(
+          gateway,
+          Http.REST,
+          soFar.rest(),
+          part -> readOn(gateway, soFar.followedBy(part), onReply));
+    }
+  }
+
+  private <Q> void ask(
+      int gateway, Method<Q, Http.Reply> method, Q request, Consumer<Http.Reply> onReply) {
     clients.call(
         gateway,
-        Http.METHOD,
-        call,
+        method,
+        request,
         CLIENT_TIMEOUT,
         reply -> world.after(Duration.ZERO, () -> onReply.accept(reply)),
         _ -> world.after(Duration.ZERO, () -> onReply.accept(Http.NO_ANSWER)));
@@ -320,7 +337,7 @@ final class Cluster {
   Http.Reply call(int gateway, Http.Call call) {
     CompletableFuture<Http.Reply> reply = new CompletableFuture<>();
     send(gateway, call, reply::complete);
-    world.runUntil(reply::isDone, CLIENT_TIMEOUT.plusSeconds(1));
+    world.runUntil(reply::isDone, Duration.ofMinutes(1));
     return reply.resultNow();
   }
 

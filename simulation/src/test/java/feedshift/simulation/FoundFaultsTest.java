@@ -20,6 +20,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FoundFaultsTest {
   private static final long HEAP = 256 << 10;
 
+  /** The least heap and the slowest threads that a seed can draw. */
+  private static final Shape CRAMPED =
+      new Shape(
+          1,
+          2,
+          3,
+          3,
+          1,
+          false,
+          2,
+          16 << 10,
+          10,
+          Duration.ofMillis(120),
+          Duration.ofMillis(5),
+          Duration.ofMillis(100));
+
   /** A finish waited for a readable row copy, and so kept the rebuilt ones from being verified. */
   @Test
   void aFinishThatWaitsLetsRebuiltRowCopiesBeVerified() {
@@ -172,6 +188,24 @@ class FoundFaultsTest {
             assertThat(s.app.once(EAST, App.read(OF_AUTHOR + "/posts")).status()).isEqualTo(200);
             s.cluster.start(rows);
           });
+        });
+  }
+
+  /** An export has no deadline, so only silence may end the client's wait. */
+  @Test
+  void anExportThatTakesLongerThanACallMayIsWhole() {
+    Scenario.play(
+        1,
+        CRAMPED,
+        s -> {
+          s.clients.setRate(160);
+          s.runMillis(60_000);
+          long began = s.world.nanoTime();
+          var export = new Http.Call("GET", "/v1/admin/export", "admin", null, new byte[0]);
+
+          assertThat(s.app.once(EAST, export).status()).isEqualTo(200);
+          assertThat(Duration.ofNanos(s.world.nanoTime() - began))
+              .isGreaterThan(Cluster.CLIENT_TIMEOUT);
         });
   }
 

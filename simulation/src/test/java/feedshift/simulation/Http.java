@@ -10,6 +10,8 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,7 +25,17 @@ import tools.jackson.databind.json.JsonMapper;
 /** Carries requests to a gateway over the simulated network, in the place of sockets. */
 public final class Http {
   static final Method<Call, Reply> METHOD = Method.of(100, "http", Call.class, Reply.class);
+
+  /** Asks for more of a streamed body. */
+  static final Method<Rest, Reply> REST = Method.of(101, "http_rest", Rest.class, Reply.class);
+
   static final Reply NO_ANSWER = new Reply(0, List.of(), new byte[0]);
+
+  /** A streamed body is sent on with the first chunk after this time. */
+  private static final Duration PART_TIME = Duration.ofSeconds(1);
+
+  /** Names the rest of a body. */
+  public record Rest(long id) {}
 
   /** A request. Its body, if any, is lines of JSON. */
   public record Call(
@@ -38,8 +50,23 @@ public final class Http {
     }
   }
 
-  /** A response, with its headers' names and values in turn. */
-  public record Reply(int status, List<String> headers, byte[] body) {
+  /** A response or a part of one, with its headers' names and values in turn. */
+  public record Reply(int status, List<String> headers, byte[] body, @Nullable Rest rest) {
+    Reply(int status, List<String> headers, byte[] body) {
+      this(status, headers, body, null);
+    }
+
+    /** To an HTTP client, a body that breaks off is no answer. */
+    Reply followedBy(Reply part) {
+      return part.isUnknown()
+          ? NO_ANSWER
+          : new Reply(
+              status,
+              headers,
+              ByteBuffer.allocate(body.length + part.body.length).put(body).put(part.body).array(),
+              part.rest);
+    }
+
     Map<String, String> headerMap() {
       Map<String, String> byName = new HashMap<>();
       for (int i = 0; i < headers.size(); i += 2) {
@@ -61,53 +88,97 @@ public final class Http {
     }
   }
 
-  private Http() {}
+  private final Host host;
+  private final Loop loop;
+
+  /** The streams whose clients have yet to ask for more. */
+  private final Map<Rest, Response.Stream> waiting = new HashMap<>();
+
+  private long parts;
+
+  private Http(Host host, Loop loop) {
+    this.host = host;
+    this.loop = loop;
+    // A later run of the gateway must not go on with this one's streams.
+    parts = host.nanoTime();
+  }
 
   static void serve(Host host, Loop loop, Gateway gateway) {
     AdminRelay.serve(host, loop, gateway);
+    Http http = new Http(host, loop);
     host.serve(
         METHOD,
         (_, call) -> {
           CompletableFuture<Reply> reply = new CompletableFuture<>();
           Request request =
               new Request(call.method(), call.uri(), call::header, call.body(), "simulation");
-          loop.execute(() ->
-              gateway.handle(
-                  request,
-                  response -> {
-                    List<String> headers = new ArrayList<>();
-                    response
-                        .headers()
-                        .forEach((name, value) -> Collections.addAll(headers, name, value));
-                    byte[] body = new byte[response.body().remaining()];
-                    response.body().get(body);
-                    if (response.stream() == null) {
-                      reply.complete(new Reply(response.status(), headers, body));
-                    } else {
-                      Response.Stream stream = response.stream();
-                      var _ = reply.thenRun(stream::close);
-                      pull(stream, headers, new ByteArrayOutputStream(), reply);
-                    }
-                  }));
+          loop.execute(() -> gateway.handle(request, response -> http.send(response, reply)));
+          return reply;
+        });
+    host.serve(
+        REST,
+        (_, rest) -> {
+          CompletableFuture<Reply> reply = new CompletableFuture<>();
+          loop.execute(() -> http.sendRest(rest, reply));
           return reply;
         });
   }
 
-  /** Reads a streamed body to its end. To an HTTP client, one that breaks off is no answer. */
-  private static void pull(
+  private void send(Response response, CompletableFuture<Reply> reply) {
+    List<String> headers = new ArrayList<>();
+    response.headers().forEach((name, value) -> Collections.addAll(headers, name, value));
+    byte[] body = new byte[response.body().remaining()];
+    response.body().get(body);
+    if (response.stream() == null) {
+      reply.complete(new Reply(response.status(), headers, body));
+    } else {
+      pull(response.stream(), headers, new ByteArrayOutputStream(), host.nanoTime(), reply);
+    }
+  }
+
+  private void sendRest(Rest rest, CompletableFuture<Reply> reply) {
+    Response.Stream stream = waiting.remove(rest);
+    if (stream == null) {
+      reply.complete(NO_ANSWER);
+    } else {
+      pull(stream, List.of(), new ByteArrayOutputStream(), host.nanoTime(), reply);
+    }
+  }
+
+  private void pull(
       Response.Stream stream,
       List<String> headers,
       ByteArrayOutputStream body,
+      long began,
       CompletableFuture<Reply> reply) {
     stream.next(
         chunk -> {
+          body.writeBytes(chunk);
           if (chunk.length == 0) {
             reply.complete(new Reply(200, headers, body.toByteArray()));
+            stream.close();
+          } else if (host.nanoTime() - began < PART_TIME.toNanos()) {
+            pull(stream, headers, body, began, reply);
           } else {
-            body.writeBytes(chunk);
-            pull(stream, headers, body, reply);
+            reply.complete(new Reply(200, headers, body.toByteArray(), keep(stream)));
           }
         },
-        () -> reply.complete(NO_ANSWER));
+        () -> {
+          reply.complete(NO_ANSWER);
+          stream.close();
+        });
+  }
+
+  private Rest keep(Response.Stream stream) {
+    Rest rest = new Rest(++parts);
+    waiting.put(rest, stream);
+    loop.schedule(
+        Cluster.CLIENT_TIMEOUT,
+        () -> {
+          if (waiting.remove(rest, stream)) {
+            stream.close();
+          }
+        });
+    return rest;
   }
 }

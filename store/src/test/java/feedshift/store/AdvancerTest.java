@@ -145,6 +145,44 @@ class AdvancerTest {
     assertThat(replayStarts.getFirst()).isEqualTo(4000);
   }
 
+  /** A step waits for many threads in turn, so steps that fit this heap would never catch up. */
+  @Test
+  void aReplayWithATinyHeapAndSlowThreadsGainsOnTheTraffic() {
+    world.setMachine(2, 16 << 10);
+    world.setThreadDelays(Duration.ofMillis(5), Duration.ofMillis(100));
+    chunkEvents = 40;
+    boot(Role.ROW, 0, 2000, 2);
+    world.runUntil(() -> copies != null, Duration.ofSeconds(1));
+    Copy copy = copies.get(0);
+
+    for (long cut = 2; cut < 300; cut++) {
+      long[] later = {cuts.newest().events() + 30, 0};
+      cuts.add(List.of(new Cut(cut, later, cuts.newest().epochs())), cut, world.nanoTime());
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(copy.appliedCut()).isGreaterThanOrEqualTo(cuts.newestNumber() - 1);
+  }
+
+  /** With no disk to spool to, each step ends after one chunk, while the cut stays three ahead. */
+  @Test
+  void aReplayThatKeepsStoppingJustShortOfTheNewestCutTurnsLive() {
+    chunkEvents = 300;
+    world.disk(STORE).setCapacity(1000);
+    boot(Role.LIST, 0, 3 * chunkEvents, 1);
+    world.runUntil(() -> copies != null, Duration.ofSeconds(1));
+    Copy copy = copies.get(0);
+
+    for (long cut = 2; cut < 5000 && !copy.isLive; cut++) {
+      long[] ahead = {copy.positions[0] + 3 * chunkEvents, 0};
+      cuts.add(List.of(new Cut(cut, ahead, cuts.newest().epochs())), cut, world.nanoTime());
+      world.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(copy.replayRounds).as("steps that reached their cut").isZero();
+    assertThat(copy.isLive).isTrue();
+  }
+
   /** A list copy is held back by its pages, which other threads change at any moment. */
   @Test
   void aCopyThatIsHeldBackJustAfterItWasChosenStillGetsItsStep() {

@@ -131,6 +131,11 @@ final class Clients {
     faults.add(new Fault("loss", Fault.Reach.LOSS, micros(), micros(), dc.ordinal()));
   }
 
+  /** Notes that a lost data center, which may have served again, has restarted for its refill. */
+  void noteRefill(Dc dc) {
+    faults.add(new Fault("refill", Fault.Reach.REFILL, micros(), micros(), dc.ordinal()));
+  }
+
   /** Notes that one node of a group has just failed. Service must resume without it. */
   void excuseFailover() {
     faults.add(new Fault("failover", Fault.Reach.MINORITY, micros(), micros()));

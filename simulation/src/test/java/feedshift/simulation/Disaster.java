@@ -69,6 +69,7 @@ final class Disaster {
           cluster.start(nodes);
           world.runFor(Duration.ofMillis(random.nextInt(2000)));
           cluster.refill(dc);
+          trial.clients.noteRefill(dc);
           if (random.nextBoolean()) {
             sufferStorm(trial, dc, random);
             acceptDamage(cluster, dc);

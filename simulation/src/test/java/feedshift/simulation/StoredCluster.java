@@ -6,6 +6,7 @@ import feedshift.runtime.DiskFile;
 import feedshift.simhost.SimDisk;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,8 @@ record StoredCluster(NavigableMap<String, byte[]> files) {
         byte[] bytes = new byte[Math.toIntExact(file.size())];
         file.read(0, bytes, 0, bytes.length);
         files.put(node + "/" + path, bytes);
+      } catch (UncheckedIOException _) {
+        // An earlier fault has left a bad sector, and a real copy would lack the file too.
       }
     }
   }

@@ -28,7 +28,12 @@ public record Fault(String kind, Reach reach, long start, long end, @Nullable In
      * One data center's last moments before it loses its disks. See {@link Losses}. An outage of
      * that side follows.
      */
-    LOSS
+    LOSS,
+    /**
+     * The moment, within such an outage, at which a side that has served again is refilled. Its
+     * last answers hold, but their sessions may be told of a loss.
+     */
+    REFILL
   }
 
   private static final long CATCH_UP = 10 * Exchange.SECOND;

@@ -26,9 +26,14 @@ public final class Losses {
   static History applyTo(History history) {
     List<Fault> losses =
         history.faults().stream().filter(fault -> fault.reach() == Fault.Reach.LOSS).toList();
+    List<Fault> ends =
+        history.faults().stream()
+            .filter(
+                fault -> fault.reach() == Fault.Reach.LOSS || fault.reach() == Fault.Reach.REFILL)
+            .toList();
     List<Exchange> doubtful =
         history.exchanges().stream()
-            .filter(exchange -> losses.stream().anyMatch(loss -> isVoidedBy(loss, exchange)))
+            .filter(exchange -> ends.stream().anyMatch(end -> isVoidedBy(end, exchange)))
             .toList();
     return new History(
         history.exchanges().stream()

@@ -543,6 +543,20 @@ class CheckerTest {
     expect(WELL_FORMED);
   }
 
+  @Test
+  void onlyASessionThatASideAnsweredJustBeforeItsRefillMayBeToldOfALoss() {
+    lose(WEST);
+    add(Call.get(WEST, COUNTERS).inSession(1, "s"), ModelCluster.read(COUNTERS, List.of(), "s"));
+    faults.add(new Fault("refill", Fault.Reach.REFILL, now, now, WEST));
+    pass(20);
+    add(Call.get(EAST, COUNTERS).inSession(1, "s"), reply(409, "{}"));
+    expect();
+
+    add(Call.get(WEST, COUNTERS).inSession(2, "s"), ModelCluster.read(COUNTERS, List.of(), "s"));
+    add(Call.get(EAST, COUNTERS).inSession(2, "s"), reply(409, "{}"));
+    expect(WELL_FORMED);
+  }
+
   private void lose(int dc) {
     faults.add(new Fault("loss", Fault.Reach.LOSS, now, now, dc));
     pass(20);

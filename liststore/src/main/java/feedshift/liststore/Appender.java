@@ -20,6 +20,9 @@ final class Appender {
 
   private static final long MOST_LINK_BYTES = 1 << 30;
 
+  /** Readers would take milliseconds to pass more removals than this. */
+  private static final int MOST_VOIDS = 1 << 14;
+
   private final Blocks blocks;
   private final Index[] tables;
   private final ObjLongConsumer<Index> onMarkers;
@@ -35,7 +38,10 @@ final class Appender {
   private final Lines lines = new Lines();
   private long voids;
 
-  /** {@code onMarkers} gets each feed that is given markers, which may void any of its entries. */
+  /**
+   * {@code onMarkers} gets each feed that is given markers, which may void any of its entries, or
+   * that has very many removals.
+   */
   Appender(Blocks blocks, Index[] tables, ObjLongConsumer<Index> onMarkers) {
     this.blocks = blocks;
     this.tables = tables;
@@ -123,6 +129,9 @@ final class Appender {
     int below = joined == 0 ? top : kept;
     voids += blocks.stack(newest, below, below == 0 ? 0 : blocks.voids(top) + newVoids);
     voids -= blocks.voids(top);
+    if (blocks.voids(newest) > MOST_VOIDS) {
+      onMarkers.accept(index, row);
+    }
     return newest;
   }
 

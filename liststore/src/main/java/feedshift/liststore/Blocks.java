@@ -51,6 +51,9 @@ final class Blocks {
   final Allocator allocator;
   final Retired retired;
 
+  /** Stands for the shard without keeping it on the heap. */
+  final Object stamp = new Object();
+
   /** The most content of a short block, and that of every piece but a chain's last. */
   final int pieceBytes;
 

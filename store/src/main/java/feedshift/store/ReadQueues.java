@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the reads that would hold others up off the network threads. Those that need the disk run
  * side by side. Those that exceed their {@link ReadBudget} run one at a time, and so do those that
- * exceed a larger one, so that they take two cores at most. Feeds take turns in each queue, and
- * what cannot keep up is refused to the feed that has the most waiting.
+ * exceed a larger one by their rows or by void entries, so that they take three cores at most.
+ * Feeds take turns in each queue, and what cannot keep up is refused to the feed that has the most
+ * waiting.
  */
 final class ReadQueues {
   private static final int MOST_COLD_READS = 1024;
@@ -40,6 +41,10 @@ final class ReadQueues {
   private final Queue coldReads;
   private final Queue longReads;
   private final Queue veryLongReads;
+
+  /** It has as many places as that of long reads, since only a row's first reader takes long. */
+  private final Queue passingReads;
+
   private final DistributionDataPoint readsFromMemory;
   private final DistributionDataPoint waitsForCuts;
 
@@ -66,6 +71,8 @@ final class ReadQueues {
         new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
     veryLongReads =
         new Queue(1, MOST_VERY_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
+    passingReads =
+        new Queue(1, MOST_LONG_READS, StoreApi.TOO_MANY_LONG_READS, times.labelValues("long"));
   }
 
   /**
@@ -101,7 +108,7 @@ final class ReadQueues {
       answer.complete(attempt.apply(ReadBudget.usual()));
     } catch (ReadBudget.Exceeded exceeded) {
       if (exceeded.isVeryLong()) {
-        queueAsVeryLong(feed, read, answer);
+        queueAsVeryLong(feed, exceeded, read, answer);
       } else {
         longReads.add(feed, () -> readAsLong(feed, read, answer), answer);
       }
@@ -112,18 +119,27 @@ final class ReadQueues {
       long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
     try {
       answer.complete(read.apply(ReadBudget.forLongRead()));
-    } catch (ReadBudget.Exceeded _) {
-      queueAsVeryLong(feed, read, answer);
+    } catch (ReadBudget.Exceeded exceeded) {
+      queueAsVeryLong(feed, exceeded, read, answer);
     }
   }
 
   private <R> void queueAsVeryLong(
-      long feed, Function<ReadBudget, R> read, CompletableFuture<R> answer) {
-    veryLongReads.add(feed, () -> answer.complete(read.apply(ReadBudget.unlimited())), answer);
+      long feed,
+      ReadBudget.Exceeded why,
+      Function<ReadBudget, R> read,
+      CompletableFuture<R> answer) {
+    Runnable whole = () -> answer.complete(read.apply(ReadBudget.unlimited()));
+    if (why.isByPassing()) {
+      // The read that it has waited for may have made it cheap.
+      passingReads.add(feed, whole, () -> answer.complete(read.apply(ReadBudget.usual())), answer);
+    } else {
+      veryLongReads.add(feed, whole, answer);
+    }
   }
 
   private final class Queue {
-    private record Task(Runnable read, CompletableFuture<?> answer, long since) {}
+    private record Task(Runnable read, Runnable ifLate, CompletableFuture<?> answer, long since) {}
 
     private final int mostRunning;
     private final int most;
@@ -144,7 +160,18 @@ final class ReadQueues {
     }
 
     void add(long feed, Runnable read, CompletableFuture<?> answer) {
-      Task displaced = admit(feed, new Task(read, answer, host.nanoTime()));
+      add(
+          feed,
+          read,
+          () -> {
+            throw refusal;
+          },
+          answer);
+    }
+
+    /** After the longest wait, {@code ifLate} runs in the read's place. */
+    void add(long feed, Runnable read, Runnable ifLate, CompletableFuture<?> answer) {
+      Task displaced = admit(feed, new Task(read, ifLate, answer, host.nanoTime()));
       if (displaced != null) {
         displaced.answer.completeExceptionally(refusal);
       }
@@ -188,11 +215,10 @@ final class ReadQueues {
 
     private void run(Task task) {
       try {
-        if (host.nanoTime() - task.since > LONGEST_WAIT_NANOS) {
-          throw refusal;
-        }
-        task.read.run();
+        (host.nanoTime() - task.since > LONGEST_WAIT_NANOS ? task.ifLate : task.read).run();
         times.observe(Unit.nanosToSeconds(host.nanoTime() - task.since));
+      } catch (ReadBudget.Exceeded _) {
+        task.answer.completeExceptionally(refusal);
       } catch (RuntimeException e) {
         task.answer.completeExceptionally(e);
       }

@@ -13,6 +13,7 @@ import feedshift.store.OpenShards.Fence;
 import feedshift.store.OpenShards.Opened;
 import feedshift.views.Gathering;
 import feedshift.views.feeds.FeedReader;
+import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.RatingCell;
 import feedshift.views.feeds.ReadBudget;
 import java.time.Duration;
@@ -40,6 +41,7 @@ final class ReadService {
   private final Sharding sharding;
   private final Copies copies;
   private final ReadQueues queues;
+  private final KnownStretches knownStretches;
   private final Role role;
   private final List<Waiting> waiting = new ArrayList<>();
   private volatile Fence fence;
@@ -50,6 +52,7 @@ final class ReadService {
     sharding = node.layout().sharding();
     this.copies = copies;
     queues = new ReadQueues(host);
+    knownStretches = new KnownStretches(host.heapBytes() / 64);
     role = node.role();
     fence = new Fence(EnumSet.of(role), new BitSet());
     host.serve(
@@ -169,7 +172,7 @@ final class ReadService {
   private StoreApi.FeedRow feed(StoreApi.FeedQuery query, ReadBudget budget, Fence fence) {
     try (OpenShards shards = new OpenShards(copies, fence, query.cut())) {
       Opened shard = shards.open(sharding.feedsOf(query.subject()), query.epoch());
-      FeedReader reader = new FeedReader(query.stretch(), budget);
+      FeedReader reader = new FeedReader(query.stretch(), budget, knownStretches);
       shards.read(
           shard,
           () -> reader.addFeed(shard.snapshot(), query.kind(), query.subject(), query.follows()));
@@ -219,7 +222,7 @@ final class ReadService {
       StoreApi.ReferencesQuery query, ReadBudget budget, Fence fence) {
     budget.spendOnRows(query.references().length / 2);
     try (OpenShards shards = new OpenShards(copies, fence, query.cut())) {
-      FeedReader reader = new FeedReader(query.stretch(), budget);
+      FeedReader reader = new FeedReader(query.stretch(), budget, knownStretches);
       for (int at = 0; at < query.references().length; at += 2) {
         long author = query.references()[at];
         long boundary = query.references()[at + 1];

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.Event;
 import feedshift.core.EventType;
+import feedshift.core.FeedEntries;
+import feedshift.core.FeedKey;
 import feedshift.core.FeedKind;
 import feedshift.core.LogApi.Place;
 import feedshift.core.Sharding;
@@ -19,15 +21,18 @@ import feedshift.views.Tables;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.FeedTables;
+import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
 import feedshift.views.sort.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongReadsTest {
   private static final long READER = 1_000_000;
   private static final long EPOCH = 1_700_000_000_000L;
+  private static final StoreApi.Stretch FIRST_PAGE = new StoreApi.Stretch(null, 51);
 
   private final SimWorld world = new SimWorld(1);
   private final Host host = world.host(0);
@@ -68,6 +74,88 @@ class LongReadsTest {
       }
     }
     assertEmptyAndSoonCheap(isRow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheFirstReaderPassesTheEntriesThatUnfollowsHaveVoided(boolean isRow) {
+    post(READER, 60);
+    LongStream.range(0, 200).forEach(author -> post(author, 250));
+    LongStream.range(0, 200).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    LongStream.range(0, 200).forEach(author -> add(READER, EventType.UNFOLLOW, author, 0));
+    open(isRow);
+    // A list store joins no row under a pin, as in a verification.
+    Snapshot pin = rig.newest(0);
+    stepEnds.forEach(this::advanceTo);
+    KnownStretches known = new KnownStretches(1 << 20);
+    ReadQueues queues = new ReadQueues(host);
+    List<CompletableFuture<long[]>> pages = new ArrayList<>();
+    for (int reader = 0; reader < 100; reader++) {
+      pages.add(new CompletableFuture<>());
+      queues.answer(READER, budget -> read(FIRST_PAGE, budget, known).entries(), pages.getLast());
+    }
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(pages).allMatch(page -> FeedEntries.count(page.join()) == 51);
+    assertThat(read(FIRST_PAGE, ReadBudget.usual(), known).entries())
+        .isEqualTo(pages.getFirst().join());
+    pin.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsRememberedNeverChangesAnAnswer(boolean isRow) {
+    SplittableRandom random = new SplittableRandom(2);
+    LongStream.range(0, 40).forEach(author -> post(author, 200 + 2 * (int) author));
+    LongStream.range(0, 40).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    int posts = events.size() - 40;
+    for (int step = 0; step < 60; step++) {
+      endStep();
+      for (int i = random.nextInt(8); i > 0; i--) {
+        EventType type = random.nextInt(4) == 0 ? EventType.FOLLOW : EventType.UNFOLLOW;
+        add(READER, type, random.nextInt(40), 0);
+      }
+      post(random.nextInt(40), random.nextInt(3));
+    }
+    open(isRow);
+    Snapshot pin = rig.newest(0);
+    KnownStretches known = new KnownStretches(64 << 10);
+    List<@Nullable FeedKey> places = new ArrayList<>(Collections.nCopies(3, null));
+    random.ints(3, 0, posts).forEach(id -> places.add(new FeedKey(EPOCH + id, id, 0)));
+    for (Place end : stepEnds) {
+      advanceTo(end);
+      world.runFor(Duration.ofMillis(random.nextInt(3)));
+      for (int i = 0; i < 40; i++) {
+        long[] top = read(FIRST_PAGE, ReadBudget.unlimited(), KnownStretches.NONE).entries();
+        boolean hidesOne = top.length > 0 && random.nextInt(4) == 0;
+        var stretch =
+            new StoreApi.Stretch(
+                places.get(random.nextInt(6)),
+                places.get(random.nextInt(6)),
+                random.nextInt(1, 400),
+                hidesOne ? new long[] {top[2], top[1]} : new long[0]);
+        FeedReader plain = read(stretch, ReadBudget.unlimited(), KnownStretches.NONE);
+        FeedReader helped = read(stretch, ReadBudget.unlimited(), known);
+        assertThat(helped.entries()).isEqualTo(plain.entries());
+        assertThat(helped.references()).isEqualTo(plain.references());
+      }
+    }
+    pin.close();
+  }
+
+  @Test
+  void aBusyListStoreJoinsALongFeedWhoseNewestEntriesAreDeleted() {
+    LongStream.range(0, 1000).forEach(author -> post(author, 250));
+    LongStream.range(0, 1000).forEach(author -> add(READER, EventType.FOLLOW, author, 0));
+    endStep();
+    for (int id = 230_000; id < 250_000; id++) {
+      add(id / 250, EventType.DELETE, id / 250, id);
+    }
+    apply(false);
+    store.forgetBefore(store.version());
+
+    assertThat(FeedEntries.count(firstPage(ReadBudget.usual()))).isEqualTo(51);
   }
 
   @Test
@@ -179,10 +267,14 @@ class LongReadsTest {
   }
 
   private long[] firstPage(ReadBudget budget) {
+    return read(FIRST_PAGE, budget, KnownStretches.NONE).entries();
+  }
+
+  private FeedReader read(StoreApi.Stretch stretch, ReadBudget budget, KnownStretches known) {
     try (Snapshot snapshot = rig.newest(0)) {
-      FeedReader reader = new FeedReader(new StoreApi.Stretch(null, 51), budget);
+      FeedReader reader = new FeedReader(stretch, budget, known);
       reader.addFeed(snapshot, FeedKind.HOME, READER, List.of());
-      return reader.entries();
+      return reader;
     }
   }
 
@@ -200,6 +292,11 @@ class LongReadsTest {
   }
 
   private void apply(boolean isRow) {
+    open(isRow);
+    stepEnds.forEach(this::advanceTo);
+  }
+
+  private void open(boolean isRow) {
     endStep();
     store = isRow ? ViewsRig.rowStore(host, "rows", Tables.all(), 1000) : ViewsRig.listStore(host);
     List<Logged> east = events.stream().map(event -> new Logged(event, true)).toList();
@@ -210,7 +307,10 @@ class LongReadsTest {
             List.of(east, List.of()),
             _ -> store,
             new SplittableRandom(1));
-    FanOutLimits limits = new FanOutLimits(1000, 256, Long.MAX_VALUE, 0);
-    stepEnds.forEach(end -> rig.advance(0, List.of(end), limits, Workspace.IN_MEMORY));
+  }
+
+  private void advanceTo(Place end) {
+    rig.advance(
+        0, List.of(end), new FanOutLimits(1000, 256, Long.MAX_VALUE, 0), Workspace.IN_MEMORY);
   }
 }

@@ -10,6 +10,7 @@ import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import feedshift.views.feeds.KnownStretches.Known;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +24,12 @@ public final class FeedReader {
 
   private static final int MARKER_BYTES = 12;
 
+  /** Passing so many void entries and markers costs more than remembering what lies behind. */
+  private static final int WORTH_REMEMBERING = 256;
+
   private final StoreApi.Stretch stretch;
   private final ReadBudget budget;
+  private final KnownStretches knownStretches;
   private final RowSum sum = new RowSum(this::passVoidEntry);
 
   /** Authors and boundaries. */
@@ -32,9 +37,18 @@ public final class FeedReader {
 
   private final LongArrayList sharedAuthors = new LongArrayList(0);
   private long[] entries = {};
-  private long voidBytes;
+
+  /** Of the row that is being read. */
+  private long voidEntries;
+
+  private boolean hasEnded;
 
   public FeedReader(StoreApi.Stretch stretch, ReadBudget budget) {
+    this(stretch, budget, KnownStretches.NONE);
+  }
+
+  public FeedReader(StoreApi.Stretch stretch, ReadBudget budget, KnownStretches knownStretches) {
+    this.knownStretches = knownStretches;
     this.stretch = stretch;
     this.budget = budget;
   }
@@ -101,35 +115,74 @@ public final class FeedReader {
       long row,
       @Nullable FeedKey after,
       @Nullable ByteReader newestMarkers) {
+    Known known = newestMarkers == null ? knownStretches.find(snapshot, table, row, after) : null;
+    if (known != null && addIfEnough(known)) {
+      return;
+    }
+    voidEntries = 0;
+    long markersPassed = 0;
     List<Cells> runs = snapshot.row(table, row);
     List<StoredPart> parts = new ArrayList<>(runs.size());
     for (Cells cells : runs) {
-      boolean hasMarkers = Chunk.count(cells.value()) == 0;
-      budget.spendOnPassing(hasMarkers ? cells.value().remaining() / MARKER_BYTES : 0);
+      int markers = Chunk.count(cells.value()) == 0 ? cells.value().remaining() / MARKER_BYTES : 0;
+      budget.spendOnPassing(markers);
+      markersPassed += markers;
       parts.add(new StoredPart(cells, row, after));
     }
     sum.start(parts);
-    Markers markers = sum.markers();
     if (newestMarkers != null) {
-      markers.overlay(newestMarkers, parts.size());
+      sum.markers().overlay(newestMarkers, parts.size());
     }
-    for (int i = 0; i < markers.size(); i++) {
-      if (markers.boundary(i) == Markers.SHARED) {
-        sharedAuthors.add(markers.author(i));
-      } else if (markers.boundary(i) > 0) {
-        references.add(markers.author(i));
-        references.add(markers.boundary(i));
+    long[] boundaries = sum.markers().boundaries();
+    long[] read = readEntries(after);
+    add(read, boundaries);
+    if (newestMarkers != null) {
+      return;
+    }
+    if (voidEntries > 0) {
+      snapshot.passedGarbage(table, row, voidEntries * ENTRY_BYTES);
+    }
+    if (voidEntries + markersPassed - boundaries.length / 2 >= WORTH_REMEMBERING
+        && stretch.deleted().length == 0) {
+      Chunk last = sum.entry();
+      FeedKey reach = hasEnded ? null : new FeedKey(last.time, last.id, last.author);
+      knownStretches.add(snapshot, table, row, after, new Known(read, reach, boundaries));
+    }
+  }
+
+  private void add(long[] read, long[] boundaries) {
+    for (int at = 0; at < boundaries.length; at += 2) {
+      if (boundaries[at + 1] == Markers.SHARED) {
+        sharedAuthors.add(boundaries[at]);
+      } else {
+        references.addElements(references.size(), boundaries, at, 2);
       }
     }
-    entries = FeedEntries.merge(entries, readEntries(after), stretch.limit());
-    if (voidBytes > 0 && newestMarkers == null) {
-      snapshot.passedGarbage(table, row, voidBytes);
+    entries = FeedEntries.merge(entries, read, stretch.limit());
+  }
+
+  /** Adds what an earlier read has found, unless this one has to look further. */
+  private boolean addIfEnough(Known known) {
+    FeedKey end = end();
+    LongArrayList read = new LongArrayList();
+    int wanted = stretch.limit() * FeedEntries.WIDTH;
+    for (int i = 0; i < FeedEntries.count(known.entries()) && read.size() < wanted; i++) {
+      FeedKey key = FeedEntries.key(known.entries(), i);
+      if ((end == null || key.compareTo(end) < 0) && !stretch.hides(key.author(), key.id())) {
+        read.addElements(read.size(), known.entries(), i * FeedEntries.WIDTH, FeedEntries.WIDTH);
+      }
     }
-    voidBytes = 0;
+    FeedKey reach = known.reach();
+    if (read.size() < wanted && reach != null && (end == null || reach.compareTo(end) < 0)) {
+      return false;
+    }
+    budget.spendOnPassing(known.boundaries().length / 2);
+    add(read.toLongArray(), known.boundaries());
+    return true;
   }
 
   private void passVoidEntry() {
-    voidBytes += ENTRY_BYTES;
+    voidEntries++;
     budget.spendOnPassing(1);
   }
 
@@ -138,7 +191,11 @@ public final class FeedReader {
     long[] read = {};
     int count = 0;
     Chunk entry = sum.entry();
-    while (count < stretch.limit() && sum.next() && (end == null || entry.orderAgainst(end) < 0)) {
+    while (count < stretch.limit()) {
+      hasEnded = !sum.next();
+      if (hasEnded || (end != null && entry.orderAgainst(end) >= 0)) {
+        break;
+      }
       if (!entry.isRemoval
           && (after == null || entry.orderAgainst(after) > 0)
           && !stretch.hides(entry.author, entry.id)) {

@@ -109,6 +109,18 @@ public final class Markers {
     return kept;
   }
 
+  /** The author and boundary of each reference. */
+  long[] boundaries() {
+    LongArrayList found = new LongArrayList();
+    for (int i = 0; i < size(); i++) {
+      if (boundary(i) > 0) {
+        found.add(author(i));
+        found.add(boundary(i));
+      }
+    }
+    return found.toLongArray();
+  }
+
   /** Whether the markers void an entry of the numbered run. */
   boolean voids(long author, long time, int run) {
     int index = indexOf(author);

@@ -7,10 +7,17 @@ public final class ReadBudget {
   /** The read costs more than its budget. The caller may repeat it where it holds nobody up. */
   public static final class Exceeded extends RuntimeException {
     private final boolean isVeryLong;
+    private final boolean isByPassing;
 
-    private Exceeded(boolean isVeryLong) {
+    private Exceeded(boolean isVeryLong, boolean isByPassing) {
       super("the read is long", null, false, false);
       this.isVeryLong = isVeryLong;
+      this.isByPassing = isByPassing;
+    }
+
+    /** Whether void entries and markers are the cause, which {@link KnownStretches} may remove. */
+    public boolean isByPassing() {
+      return isByPassing;
     }
 
     /** Whether it is known to exceed {@link ReadBudget#forLongRead} too. */
@@ -56,7 +63,7 @@ public final class ReadBudget {
   public void spendOnRows(int count) {
     rows += count;
     if (rows > factor * MOST_ROWS) {
-      throw new Exceeded(rows > LONG_FACTOR * MOST_ROWS);
+      throw new Exceeded(rows > LONG_FACTOR * MOST_ROWS, false);
     } else if (rows > MOST_QUICK_ROWS) {
       ColdRead.throwIfForbidden();
     }
@@ -65,7 +72,7 @@ public final class ReadBudget {
   void spendOnPassing(int entriesOrMarkers) {
     passed += entriesOrMarkers;
     if (passed > factor * MOST_PASSED) {
-      throw new Exceeded(passed > LONG_FACTOR * MOST_PASSED);
+      throw new Exceeded(passed > LONG_FACTOR * MOST_PASSED, true);
     }
   }
 }

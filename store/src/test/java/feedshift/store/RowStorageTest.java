@@ -3,6 +3,7 @@ package feedshift.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ClusterConfig;
+import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.Role;
@@ -13,8 +14,11 @@ import feedshift.runtime.Pacer;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import feedshift.views.feeds.FeedTables;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +71,10 @@ class RowStorageTest {
   }
 
   private void open() {
-    Host host = world.host(0);
+    open(world.host(0));
+  }
+
+  private void open(Host host) {
     storage =
         Storage.open(Role.ROW, host, LAYOUT, new Throttle(host), new LogReserve(host, LAYOUT));
     store = storage.open(0, _ -> {});
@@ -88,6 +95,61 @@ class RowStorageTest {
 
     assertThat(store.position()).isEmpty();
     assertThat(storage.isVouched(0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows/shard-0/manifest", "rows/shard-0/0.rows"})
+  void aShardOutlastsABriefReadError(String file) {
+    open(failingReads(Duration.ofSeconds(5), file));
+
+    assertThat(store.position()).isNotEmpty();
+    assertThat(storage.isVouched(0)).isTrue();
+  }
+
+  @Test
+  void aShardOutlastsALongErrorOfTheWholeDisk() {
+    disk.folder("rows").open("read-probe").close();
+    open(failingReads(Duration.ofMinutes(10), "rows/shard-0/0.rows", "rows/read-probe"));
+
+    assertThat(storage.isVouched(0)).isTrue();
+  }
+
+  /** The node's host, on which the files cannot be read until it has rested for so long. */
+  private Host failingReads(Duration time, String... files) {
+    List.of(files).forEach(file -> disk.failReads(file, 0, Integer.MAX_VALUE));
+    AtomicLong rested = new AtomicLong();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("rest")
+              && rested.addAndGet((long) arguments[0]) >= time.toNanos()) {
+            List.of(files).forEach(file -> disk.failReads(file, 0, 0));
+          }
+          return method.invoke(world.host(0), arguments);
+        };
+    return (Host)
+        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, handler);
+  }
+
+  @Test
+  void aCopyThatLackedRoomTriesAgainOnceTheDiskHasGainedSome() {
+    Host host = world.host(0);
+    CutHistory cuts = new CutHistory();
+    cuts.add(List.of(Cut.first(LAYOUT)), 0, 0);
+    Room room = new RowRoom(new StoreNode(host, host.newLoop("row"), LAYOUT, Role.ROW), cuts);
+    Copy copy = new Copy(0, store, new long[2]);
+    disk.setCapacity(100 << 20);
+    for (int tries = 0; tries < 9; tries++) {
+      world.runUntil(() -> !room.holdsBack(copy), Duration.ofMinutes(3));
+      room.lacked(copy, new Room.Lacking("disk is short"));
+    }
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(room.holdsBack(copy)).isTrue();
+
+    disk.setCapacity(200 << 20);
+    assertThat(room.holdsBack(copy)).isFalse();
+
+    room.lacked(copy, new Room.Lacking("disk is short"));
+    assertThat(room.holdsBack(copy)).isTrue();
   }
 
   @ParameterizedTest

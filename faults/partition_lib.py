@@ -1,4 +1,4 @@
-"""The east takes requests of 100 follows, which count as live, as fast as it can for 55 s apart from the west."""
+"""The east takes requests of follows, which count as live, as fast as it can for 55 s apart from the west."""
 
 import itertools
 import json
@@ -12,7 +12,7 @@ from stores_lib import load
 WEST = "west-gateway-1"
 
 
-def flood_in_a_partition(callers):
+def flood_in_a_partition(callers, follows=100):
     with Cluster(launcher(), "--memory-gb", "9", "--shards", "4") as c:
         load(c, 4000, lambda i: json.dumps(checkin(1 + i % 200, i)))
         for action, state in ("start", "moved"), ("finish", "finished"):
@@ -23,13 +23,13 @@ def flood_in_a_partition(callers):
         users = Traffic(c, write_gap=0.1, read_gap=0.1, gateway=WEST)
         if not CONTROL:
             c.run("local", "partition")
-        starts, began = itertools.count(0, 100), time.time()
+        starts, began = itertools.count(0, follows), time.time()
 
         def importer():
             while time.time() < began + 55:
                 first = next(starts)
                 body = "\n".join(
-                    '{"id":%d,"actor":%d,"time":%d,"type":"follow","user":%d}' % (i, 1000 + i // 20, T0, 1 + i % 200) for i in range(first, first + 100)
+                    '{"id":%d,"actor":%d,"time":%d,"type":"follow","user":%d}' % (i, 1000 + i // 20, T0, 1 + i % 200) for i in range(first, first + follows)
                 ).encode()
                 until(lambda: c.post(body, "east-gateway-2", timeout=30)[0] == 200, 60)
 

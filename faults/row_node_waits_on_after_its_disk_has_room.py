@@ -13,7 +13,7 @@ from fs import T0, Cluster, checkin, launcher, until, verdict
 from move_lib import CONTROL, command, main, reach, shards
 from stores_lib import load
 
-NODE, AUTHORS, POSTS, READERS = "east-row-1", 4, 128, 8000
+NODE, AUTHORS, POSTS, READERS = "east-row-1", 32, 250, 500
 
 
 def run():
@@ -28,7 +28,7 @@ def run():
         disk = c.small_disk(NODE, 40)
         c.start(NODE)
         if not until(lambda: "its copy needs more than" in c.log(NODE), 30):
-            raise RuntimeError("the copy did not lack room")
+            raise RuntimeError("the copy did not lack room: " + c.log(NODE)[-600:])
         if not CONTROL and not until(lambda: c.log(NODE).count("its copy needs more than") >= 8, 150):
             raise RuntimeError("the node did not try again")
         subprocess.run(["mount", "-o", "remount,size=2000m", disk], check=True)

@@ -163,6 +163,17 @@ public final class Freshness {
     return isAlone || isCutOff;
   }
 
+  /** How many of the other side's events this one shows, or -1 if that is not known yet. */
+  long mirroredEvents() {
+    return node.safeCut().number() == 0 ? -1 : mirroredIn(node.safeCut());
+  }
+
+  private long mirroredIn(Cut cut) {
+    return IntStream.range(0, node.layout().partitions())
+        .mapToLong(number -> cut.positions()[node.layout().stream(node.dc().other(), number)])
+        .sum();
+  }
+
   /** Call once, on the shared loop. */
   void start() {
     home.sample();
@@ -234,10 +245,7 @@ public final class Freshness {
           hasBeenComplete = true;
         });
     long mirroredBefore = mirroredEvents;
-    mirroredEvents =
-        IntStream.range(0, node.layout().partitions())
-            .mapToLong(number -> cut.positions()[node.layout().stream(node.dc().other(), number)])
-            .sum();
+    mirroredEvents = mirroredIn(cut);
     isCutOff = silence.isLong(now) || pullFailsUntil - now > 0;
     if (isCutOff) {
       cutOffAt = now;

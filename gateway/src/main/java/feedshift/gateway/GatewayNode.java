@@ -66,7 +66,8 @@ public final class GatewayNode {
             layout,
             metrics,
             status,
-            () -> freshness.isCutOff() && !freshness.isAlone());
+            () -> freshness.isCutOff() && !freshness.isAlone(),
+ freshness::mirroredEvents);
     watch = DcWatch.start(host, loop, layout);
     safeCut = new AtomicReference<>(Cut.first(layout));
     cutReadNanos = host.nanoTime() - STALE.toNanos();

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,8 @@ final class LogWriter {
       Layout layout,
       GatewayMetrics metrics,
       StatusBoard status,
-      BooleanSupplier isParted) {
+      BooleanSupplier isParted,
+ LongSupplier mirroredEvents) {
     this.status = status;
     this.host = host;
     this.loop = loop;
@@ -70,7 +72,7 @@ final class LogWriter {
             .toList();
     gateHeededNanos = GATE_HEEDED_NANOS + Duration.ofMillis(layout.slackMillis()).toNanos();
     partedBatches =
-        new PartedBatches(isParted, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
+        new PartedBatches(isParted, mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
     bulk =
         new BulkWriter(
             host,
@@ -88,6 +90,7 @@ final class LogWriter {
           List<Held> again = held;
           held = new ArrayList<>();
           again.forEach(this::pass);
+          partedBatches.tick(host.nanoTime());
           partitions.forEach(PartitionWriter::tick);
           reachedAll = partitions.stream().allMatch(PartitionWriter::hasAnswered);
         });
@@ -151,17 +154,24 @@ final class LogWriter {
     if (isBulk(batch)) {
       bulk.add(new BulkWrite(batch, receipt, onDone, host.nanoTime()));
     } else {
-      long dueAt = partedBatches.dueAt(batch.assumedNanos(), host.nanoTime());
-      pass(new Held(batch, receipt, onDone, dueAt));
+      partedBatches.admit(
+          batch.assumedNanos(),
+          batch.size(),
+          host.nanoTime(),
+          () -> pass(new Held(batch, receipt, onDone, host.nanoTime())),
+          () -> {
+            receipt.fail(
+                new Problem(
+                    429, "batches are slowed while the other data center is away: send it again"));
+            onDone.run();
+          });
     }
   }
 
   private void pass(Held write) {
     long now = host.nanoTime();
     StatusBoard.Seen seen = status.latest();
-    if (write.sinceNanos - now > 0) {
-      held.add(write);
-    } else if (seen == null
+    if (seen == null
         || now - seen.atNanos() > gateHeededNanos
         || write.batch.assumedNanos() <= seen.status().gate().largestLiveNanos()) {
       enqueue(write.batch, write.batch.parts(), write.receipt, write.onDone);

@@ -3,38 +3,109 @@ package feedshift.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.FlowApi;
+import feedshift.core.FlowApi.Load;
 import org.junit.jupiter.api.Test;
 
 class PartedBatchesTest {
   private static final long MILLI = 1_000_000;
+  private static final long POST = Load.POST.assumedNanos;
 
   private boolean isParted;
   private long now;
-  private final PartedBatches batches = new PartedBatches(() -> isParted, 2, now);
+  private long mirrored;
+  private long mirroredEachTurn;
+  private final PartedBatches batches = new PartedBatches(() -> isParted, () -> mirrored, 2, now);
 
-  /** Sends a write every 10 ms, and returns the longest delay in milliseconds. */
-  private long send(int seconds, long assumedNanos) {
-    long longest = 0;
-    for (int write = 0; write < 100 * seconds; write++) {
-      now += 10 * MILLI;
-      longest = Math.max(longest, batches.dueAt(assumedNanos, now) - now);
+  /** Sends a batch of posts every 10 ms. */
+  private final class Caller {
+    final int posts;
+    long longestWaitMillis;
+    long saved;
+    long refused;
+
+    Caller(int posts) {
+      this.posts = posts;
     }
-    return longest / MILLI;
+
+    void send() {
+      long sent = now;
+      Runnable pass =
+          () -> {
+            saved += posts;
+            longestWaitMillis = Math.max(longestWaitMillis, (now - sent) / MILLI);
+          };
+      batches.admit(posts * POST, posts, now, pass, () -> refused++);
+    }
+  }
+
+  /** Returns the first caller. */
+  private Caller run(int seconds, Caller... callers) {
+    for (int turn = 0; turn < 100 * seconds; turn++) {
+      now += 10 * MILLI;
+      mirrored += isParted ? 0 : mirroredEachTurn;
+      for (Caller caller : callers) {
+        caller.send();
+      }
+      if (turn % 5 == 0) {
+        batches.tick(now);
+      }
+    }
+    return callers[0];
   }
 
   @Test
   void theUsualBatchesAndTheOtherSidesNeverWait() {
-    assertThat(send(300, 4 * MILLI)).isZero();
+    assertThat(run(300, new Caller(40)).longestWaitMillis).isZero();
     isParted = true;
-    assertThat(send(3600, 8 * MILLI)).isZero();
+    Caller doubled = run(3600, new Caller(80));
+
+    assertThat(doubled.longestWaitMillis).isZero();
+    assertThat(doubled.refused).isZero();
   }
 
   @Test
-  void aSurgeWaitsASecondAtMostAndHoldsNoSmallWriteBack() {
+  void aSideThatHadNoBatchesTakesOverTheOthers() {
+    mirroredEachTurn = 200;
+    run(20, new Caller(1));
     isParted = true;
-    assertThat(send(60, 8 * MILLI)).isEqualTo(1000);
-    assertThat(send(1, FlowApi.SMALL_WRITE_NANOS)).isZero();
+    Caller moved = run(120, new Caller(100));
+
+    assertThat(moved.longestWaitMillis).isZero();
+    assertThat(moved.refused).isZero();
+  }
+
+  @Test
+  void aSurgeLeavesNoMoreWorkThanAnImportAndRefusesNoSmallerWrite() {
+    run(20, new Caller(1));
+    Caller unnoticed = run(2, new Caller(100));
+    isParted = true;
+    Caller modest = new Caller(6);
+    Caller small = new Caller(5);
+    Caller heavy = run(58, new Caller(unnoticed.posts), modest, small);
+
+    assertThat((heavy.saved + modest.saved) * POST / 61e9).isLessThan(FlowApi.PARTED_SHARE / 2);
+    assertThat(heavy.refused).isPositive();
+    assertThat(modest.refused).isZero();
+    assertThat(small.longestWaitMillis).isZero();
     isParted = false;
-    assertThat(send(1, 8 * MILLI)).isZero();
+    assertThat(run(1, new Caller(100)).longestWaitMillis).isZero();
+  }
+
+  @Test
+  void afterAMinuteApartASurgeOnlyWaitsASecond() {
+    run(20, new Caller(1));
+    isParted = true;
+    run(60, new Caller(1));
+    Caller heavy = run(60, new Caller(80));
+
+    assertThat(heavy.refused).isZero();
+    assertThat(heavy.longestWaitMillis).isBetween(1000L, 1050L);
+  }
+
+  @Test
+  void aGatewayThatStartsInAPartitionRefusesNothing() {
+    isParted = true;
+
+    assertThat(run(60, new Caller(80)).refused).isZero();
   }
 }

@@ -20,7 +20,7 @@ def run():
     with Cluster(launcher(), "--memory-gb", "4.5", "--shards", "1") as c:
         load(c, AUTHORS * READERS, lambda i: json.dumps({"id": i, "actor": 1000 + i // AUTHORS, "time": T0, "type": "follow", "user": 1 + i % AUTHORS}))
         load(c, AUTHORS * POSTS, lambda i: json.dumps(checkin(1 + i % AUTHORS, i)))
-        load(c, 250000, lambda i: json.dumps({"id": i, "actor": 9, "time": T0, "type": "like", "post": {"author": 1, "id": 0}}))  # too many for a live step
+        load(c, 250000, lambda i: json.dumps({"id": i, "actor": 900, "time": T0, "type": "like", "post": {"author": 1, "id": 0}}))  # too many for a live step
         command(c, "start")
         reach(c, "moved")
         c.kill(NODE)

@@ -54,7 +54,7 @@ final class LogWriter {
       GatewayMetrics metrics,
       StatusBoard status,
       BooleanSupplier isParted,
- LongSupplier mirroredEvents) {
+      LongSupplier mirroredEvents) {
     this.status = status;
     this.host = host;
     this.loop = loop;
@@ -72,7 +72,8 @@ final class LogWriter {
             .toList();
     gateHeededNanos = GATE_HEEDED_NANOS + Duration.ofMillis(layout.slackMillis()).toNanos();
     partedBatches =
-        new PartedBatches(isParted, mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
+        new PartedBatches(
+            isParted, mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
     bulk =
         new BulkWriter(
             host,

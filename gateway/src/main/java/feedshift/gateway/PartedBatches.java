@@ -34,7 +34,8 @@ final class PartedBatches {
   /** A second's batches, as the stores' time, and this gateway's part of its mirrored events. */
   private record Traffic(double batchNanos, double mirrored) {}
 
-  private record Waiting(long assumedNanos, int events, long since, Runnable pass, Runnable refuse) {}
+  private record Waiting(
+      long assumedNanos, int events, long since, Runnable pass, Runnable refuse) {}
 
   private final BooleanSupplier isParted;
   private final LongSupplier mirroredEvents;
@@ -118,7 +119,8 @@ final class PartedBatches {
     long mirrored = mirroredEvents.getAsLong();
     double length = (double) (now - secondBegan) / SECOND;
     if (!isAway && mirroredBefore >= 0) {
-      seconds.add(new Traffic(batchNanos / length, (mirrored - mirroredBefore) / length / gateways));
+      seconds.add(
+          new Traffic(batchNanos / length, (mirrored - mirroredBefore) / length / gateways));
       if (seconds.size() > USUAL_SECONDS + UNNOTICED_SECONDS) {
         seconds.removeFirst();
       }

@@ -50,7 +50,7 @@ final class PatientDisk extends ForwardingDisk {
     return new PatientFile(name, inner.open(name));
   }
 
-  /** Reads a new file back, past the page cache. */
+  /** Reads a new file back in both ways. It is written past the page cache, so the disk is asked. */
   private boolean diskWorks() {
     synchronized (top) {
       try {
@@ -59,6 +59,7 @@ final class PatientDisk extends ForwardingDisk {
           try (DiskFile probe = top.open(PROBE)) {
             probe.writeUncached(0, page, 0, page.length);
             probe.readUncached(0, page, 0, page.length);
+            probe.read(0, page, 0, page.length);
           }
           top.delete(PROBE);
         }

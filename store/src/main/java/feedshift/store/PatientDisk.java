@@ -50,7 +50,9 @@ final class PatientDisk extends ForwardingDisk {
     return new PatientFile(name, inner.open(name));
   }
 
-  /** Reads a new file back in both ways. It is written past the page cache, so the disk is asked. */
+  /**
+   * Reads a new file back in both ways. It is written past the page cache, so the disk is asked.
+   */
   private boolean diskWorks() {
     synchronized (top) {
       try {

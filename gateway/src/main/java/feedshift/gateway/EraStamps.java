@@ -50,6 +50,11 @@ final class EraStamps {
     set(home, haveOneHolder ? Math.max(own, stamp) : NONE);
   }
 
+  /** Whether {@link #add} would lose two stamps, since they are of different data centers. */
+  boolean clash(Dc home, long stamp) {
+    return of(home) != NONE && stamp != NONE && holder(of(home)) != holder(stamp);
+  }
+
   /** A refilled data center begins a new list. */
   void forget(Dc holder) {
     Arrays.setAll(byHome, home -> holder(byHome[home]) == holder ? NONE : byHome[home]);

@@ -127,7 +127,7 @@ final class Session {
   }
 
   String encode() {
-    takeJoined();
+    takeJoinedThatKeepStamps();
     String token = encodeAlone();
     for (Session other : joined) {
       token += "." + other.encodeAlone();
@@ -166,7 +166,7 @@ final class Session {
     joined.add(other);
     joined.addAll(other.joined);
     other.joined.clear();
-    takeJoined();
+    takeJoinedThatKeepStamps();
   }
 
   /** Call before {@link #follow}, which makes this side the issuer. */
@@ -362,6 +362,21 @@ final class Session {
     return joined.isEmpty();
   }
 
+  /** The others wait for a read, which stamps all positions anew. */
+  private void takeJoinedThatKeepStamps() {
+    joined.removeIf(other -> !clashesWith(other) && take(other));
+  }
+
+  private boolean clashesWith(Session other) {
+    other.dropWhatWasLost();
+    return Arrays.stream(HOMES)
+        .anyMatch(home -> other.hasPositionsIn(home) && clashes(home, other.stamps.of(home)));
+  }
+
+  private boolean clashes(Dc home, long stamp) {
+    return hasPositionsIn(home) && stamps.clash(home, stamp);
+  }
+
   private boolean takeCursorsSession() {
     if (ofCursor != null && take(ofCursor)) {
       ofCursor = null;
@@ -421,7 +436,7 @@ final class Session {
   private void prepareFor(int partition, Dc home, long position) {
     boolean awaitsEra = awaitsEra();
     dropWhatWasLost();
-    if (awaitsEra && joined.size() < MOST_JOINED - 1) {
+    if (awaitsEra) {
       setAside();
     }
     if (position <= position(partition, home)) {
@@ -429,13 +444,21 @@ final class Session {
     }
     if (node != null && home == node.dc()) {
       stamps.set(home, stampOfNow());
-    } else {
-      addStamp(home, stampOfNow());
+      return;
     }
+    if (clashes(home, stampOfNow())) {
+      setAside();
+    }
+    addStamp(home, stampOfNow());
   }
 
-  /** A write does not wait for a check, so what is unchecked stays apart from it. */
+  /**
+   * A write does not wait, so what is unchecked or has another side's stamp stays apart from it.
+   */
   private void setAside() {
+    if (joined.size() >= MOST_JOINED - 1) {
+      return;
+    }
     Session earlier = new Session(layout);
     earlier.copyFrom(this);
     earlier.refills = refills;

@@ -150,8 +150,8 @@ final class OwnWritesService {
     // Again, since an entry may have moved to the backlog during the scan.
     checkReady();
     RecentEntries.Window window = recent.window();
-    long oldest = partition.homePosition(window.before().place());
-    Collector found = new Collector(query.viewer(), query.homePosition() < oldest ? oldest : 0);
+    long dropped = recent.droppedEnd(query.viewer());
+    Collector found = new Collector(query.viewer(), query.homePosition() < dropped ? dropped : 0);
     Place from = Places.with(Places.START, partition.home(), query.homePosition());
     for (RecentEntries.Held held :
         window.from(point -> partition.homePosition(point.place()) > query.homePosition())) {
@@ -201,7 +201,7 @@ final class OwnWritesService {
 
     int bytes;
 
-    /** {@code unseenEnd} is the end of the events that are no longer at hand, or 0. */
+    /** {@code unseenEnd} is the end of the viewer's events that are no longer at hand, or 0. */
     Collector(long viewer, long unseenEnd) {
       this.viewer = viewer;
       end = unseenEnd;

@@ -1,9 +1,11 @@
 package feedshift.log;
 
 import feedshift.core.Dc;
+import feedshift.runtime.Bytes;
 import feedshift.views.sort.Search;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 
 /**
@@ -11,6 +13,8 @@ import java.util.function.Predicate;
  */
 final class RecentEntries {
   private static final int CAPACITY = 4096;
+  private static final int BYTES_PER_SLOT = 64;
+  private static final int MOST_SLOTS = 1 << 17;
   private static final long[] NO_ACTORS = {};
 
   /** An entry, and its actors if it is of the home stream. */
@@ -47,12 +51,24 @@ final class RecentEntries {
   }
 
   private final Dc home;
+
+  /** The home position before the first entry that it ever held. */
+  private final long startPosition;
+
+  /**
+   * By a hash of the actor, the home position after the last event that has left the window. So one
+   * actor's long texts do not make every reader wait for the cut that holds them.
+   */
+  private final AtomicLongArray droppedEnds;
+
   private final long maxBytes;
   private volatile Window window;
 
   RecentEntries(Dc home, LogPoint start, long maxBytes) {
     this.home = home;
     this.maxBytes = maxBytes;
+    startPosition = start.place().position(home);
+    droppedEnds = new AtomicLongArray(Math.clamp(maxBytes / BYTES_PER_SLOT, 1, MOST_SLOTS));
     window = new Window(start, new Held[CAPACITY], 0);
   }
 
@@ -62,6 +78,24 @@ final class RecentEntries {
 
   LogPoint committed() {
     return window.end();
+  }
+
+  /**
+   * A home position that holds all of an actor's events before any window that was taken so far.
+   */
+  long droppedEnd(long actor) {
+    return Math.max(startPosition, droppedEnds.get(slotOf(actor)));
+  }
+
+  private int slotOf(long actor) {
+    return Math.floorMod(Bytes.mix(actor), droppedEnds.length());
+  }
+
+  private void drop(Held held) {
+    long end = held.entry().after().place().position(home) - held.actors().length;
+    for (long actor : held.actors()) {
+      droppedEnds.setRelease(slotOf(actor), ++end);
+    }
   }
 
   void add(LogEntry entry) {
@@ -78,6 +112,7 @@ final class RecentEntries {
     int keep =
         Math.min(CAPACITY / 2, full.from(point -> point.eventBytes() > keepAfter).size() - 1);
     int first = full.size - keep;
+    Arrays.stream(full.held, 0, first).forEach(this::drop);
     Held[] held = new Held[CAPACITY];
     System.arraycopy(full.held, first, held, 0, keep);
     return new Window(full.held[first - 1].entry().after(), held, keep);

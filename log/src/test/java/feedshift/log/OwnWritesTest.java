@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import feedshift.core.Event;
+import feedshift.core.EventType;
 import feedshift.core.LogApi;
 import feedshift.core.LogApi.OwnWrite;
 import feedshift.core.LogApi.OwnWrites;
@@ -111,6 +112,21 @@ class OwnWritesTest {
     cluster.boot(EAST_LOG[1]);
     cluster.awaitReady();
     assertEquals(60_100, ask(EAST_LOG[1], 5000, 99).waitFor());
+  }
+
+  @Test
+  void oneActorsLongTextsMakeNoOtherViewerWait() {
+    cluster.append(EAST, List.of(checkIn(2, 1, 7)));
+    byte[] text = new byte[30_000];
+    for (int id = 0; id < 2500; id++) {
+      long time = checkIn(1, id, 7).time();
+      cluster.append(EAST, List.of(new Event(1, id, time, EventType.CHECKIN, 7, 0, 0, text, null)));
+    }
+
+    assertIsEmpty(ask(cluster.leader(EAST), 3, 0));
+    assertEquals(1, ask(cluster.leader(EAST), 2, 0).waitFor());
+    assertIsEmpty(ask(cluster.leader(EAST), 2, 1));
+    assertEquals(2501, ask(cluster.leader(EAST), 1, 1).waitFor());
   }
 
   @Test

@@ -56,7 +56,9 @@ def run():
         user.join()
         if result.returncode:
             raise RuntimeError("the import failed: " + result.stderr[-300:])
-    verdict(max(delays) <= 3 and not failed, "the import took %.0f s; a post showed abroad after %.1f s at most; %d calls failed" % (took, max(delays), len(failed)))
+    verdict(
+        max(delays) <= 3 and not failed, "the import took %.0f s; a post showed abroad after %.1f s at most; %d calls failed" % (took, max(delays), len(failed))
+    )
 
 
 main(run)

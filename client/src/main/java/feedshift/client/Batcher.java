@@ -21,7 +21,7 @@ public final class Batcher implements AutoCloseable {
 
   private Batcher(Transport transport) {
     this.transport = transport;
-    chains = new Chains(transport::wasRefused);
+    chains = new Chains(transport.refused());
   }
 
   static Batcher start(Transport transport) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A batcher's writes in one data center. Each of its tokens includes the ones before it. */
@@ -18,13 +17,25 @@ final class Chain {
   /** Stands for every actor that has been forgotten. No real actor is negative. */
   private static final long FORGOTTEN = -1;
 
-  /** An actor's latest token that reports a loss, and the time of their first. */
-  private record Report(String token, long sinceNanos) {}
+  /**
+   * A token that an actor was given. A batch's actors get the same text, so a read with it is known
+   * to be this actor's only if it has them as its viewer, or if they had the batch to themselves.
+   */
+  record Given(String token, boolean isShared) {
+    boolean wasRefusedTo(long actor, RefusedTokens refused) {
+      return refused.contains(token, isShared ? actor : RefusedTokens.ANYONE);
+    }
+  }
 
-  /** Each actor's last token, the oldest first. */
-  private final Map<Long, String> tokens = new LinkedHashMap<>();
+  /** An actor's last token of this chain, and the last one they were given that includes it. */
+  private record Last(String token, Given given) {}
 
-  private final Map<Long, Report> reports = new HashMap<>();
+  /** The oldest comes first. */
+  private final Map<Long, Last> tokens = new LinkedHashMap<>();
+
+  /** When each actor was first given a token after the loss was known. */
+  private final Map<Long, Long> reportedSince = new HashMap<>();
+
   private @Nullable String ofForgotten;
   private String head = "";
   private boolean isLost;
@@ -42,36 +53,33 @@ final class Chain {
     isLost = true;
   }
 
-  void add(long actor, String token) {
+  void add(long actor, String token, Given given) {
     head = token;
     tokens.remove(actor);
-    tokens.put(actor, token);
+    tokens.put(actor, new Last(token, given));
     if (tokens.size() > MOST_ACTORS) {
-      Iterator<String> oldest = tokens.values().iterator();
-      ofForgotten = oldest.next();
+      Iterator<Last> oldest = tokens.values().iterator();
+      ofForgotten = oldest.next().token();
       oldest.remove();
     }
   }
 
   /** A token that includes the actor's writes, or null if there are none left to vouch for. */
-  @Nullable String tokenOf(long actor, Predicate<String> wasRefused, long nanos) {
-    Report report = reports.get(keyOf(actor));
-    if (report != null
-        && (wasRefused.test(report.token()) || nanos - report.sinceNanos() > REPEAT_LOSS_NANOS)) {
+  @Nullable String tokenOf(long actor, RefusedTokens refused, long nanos) {
+    Last last = tokens.get(actor);
+    if (isLost
+        && (nanos - reportedSince.getOrDefault(keyOf(actor), nanos) > REPEAT_LOSS_NANOS
+            || (last != null && last.given().wasRefusedTo(actor, refused)))) {
       return null;
     }
-    return tokens.getOrDefault(actor, ofForgotten);
+    return last == null ? ofForgotten : last.token();
   }
 
   /** Notes that the actor was given a token which includes that of {@link #tokenOf}. */
-  void handedOut(long actor, String token, long nanos) {
+  void handedOut(long actor, Given given, long nanos) {
+    tokens.computeIfPresent(actor, (key, last) -> new Last(last.token(), given));
     if (isLost) {
-      long key = keyOf(actor);
-      // One user's read must not end the reports for all the forgotten ones.
-      reports.merge(
-          key,
-          new Report(key == FORGOTTEN ? "" : token, nanos),
-          (first, next) -> new Report(next.token(), first.sinceNanos()));
+      reportedSince.putIfAbsent(keyOf(actor), nanos);
     }
   }
 

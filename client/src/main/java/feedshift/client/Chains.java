@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -20,11 +21,10 @@ final class Chains {
   private static final int MOST_LOST = 4;
 
   private final List<Chain> chains = new ArrayList<>();
-  private final Predicate<String> wasRefused;
+  private final RefusedTokens refused;
 
-  /** {@code wasRefused} tells whether a read with a token has reported its loss. */
-  Chains(Predicate<String> wasRefused) {
-    this.wasRefused = wasRefused;
+  Chains(RefusedTokens refused) {
+    this.refused = refused;
   }
 
   /** The header for the next write. */
@@ -39,9 +39,11 @@ final class Chains {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
     Chain continued = follow(fatesIn(answer));
     Map<Long, String> tokens = new HashMap<>();
-    for (long actor : actors) {
-      tokens.computeIfAbsent(actor, key -> joined(token, key, continued, nanos));
-      continued.add(actor, token);
+    Set<Long> distinct = new LinkedHashSet<>(actors);
+    for (long actor : distinct) {
+      Chain.Given given = joined(token, distinct.size() > 1, actor, continued, nanos);
+      tokens.put(actor, given.token());
+      continued.add(actor, token, given);
     }
     return tokens;
   }
@@ -82,17 +84,19 @@ final class Chains {
     return continued;
   }
 
-  private String joined(String token, long actor, Chain continued, long nanos) {
+  private Chain.Given joined(
+      String token, boolean isShared, long actor, Chain continued, long nanos) {
     Map<Chain, String> earlier = new LinkedHashMap<>();
     for (Chain chain : chains) {
-      String last = chain.equals(continued) ? null : chain.tokenOf(actor, wasRefused, nanos);
+      String last = chain.equals(continued) ? null : chain.tokenOf(actor, refused, nanos);
       if (last != null) {
         earlier.put(chain, last);
       }
     }
     String joined = earlier.isEmpty() ? token : token + "." + String.join(".", earlier.values());
-    earlier.keySet().forEach(chain -> chain.handedOut(actor, joined, nanos));
-    return joined;
+    Chain.Given given = new Chain.Given(joined, isShared);
+    earlier.keySet().forEach(chain -> chain.handedOut(actor, given, nanos));
+    return given;
   }
 
   private List<Chain> open() {

@@ -14,19 +14,24 @@ import org.jspecify.annotations.Nullable;
 public final class Feed implements Iterable<Entry> {
   private final Session session;
   private final String path;
+
+  /** The viewer that the path implies, if any. */
+  private final long owner;
+
   private final int pageSize;
   private final @Nullable String newerThan;
 
-  Feed(Session session, String path, int pageSize, @Nullable String newerThan) {
+  Feed(Session session, String path, long owner, int pageSize, @Nullable String newerThan) {
     this.session = session;
     this.path = path;
+    this.owner = owner;
     this.pageSize = pageSize;
     this.newerThan = newerThan;
   }
 
   /** The same feed in pages of 1 to 200 entries. */
   public Feed pageSize(int entries) {
-    return new Feed(session, path, entries, newerThan);
+    return new Feed(session, path, owner, entries, newerThan);
   }
 
   /**
@@ -35,13 +40,13 @@ public final class Feed implements Iterable<Entry> {
    * status 410 says that the top is of no more use: reload the first page.
    */
   public Feed newerThan(@Nullable String top) {
-    return new Feed(session, path, pageSize, top);
+    return new Feed(session, path, owner, pageSize, top);
   }
 
   /** The page at a cursor from {@link Page#next}, or the first page for null. */
   public Page page(@Nullable String cursor) {
     String place = parameter("cursor", cursor) + parameter("newer_than", newerThan);
-    return session.read(path, "limit=" + pageSize + place).expect(Page.class);
+    return session.read(path, "limit=" + pageSize + place, owner).expect(Page.class);
   }
 
   private static String parameter(String name, @Nullable String value) {

@@ -18,6 +18,7 @@ public final class Session {
 
   private final Transport transport;
   private volatile String token;
+  private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
   private volatile Duration behind = Duration.ZERO;
 
@@ -28,6 +29,7 @@ public final class Session {
 
   /** Names the reader, who then sees their own writes at once, whichever session made them. */
   public Session viewer(long user) {
+    viewer = user;
     viewerParameter = "&viewer=" + user;
     return this;
   }
@@ -73,15 +75,16 @@ public final class Session {
 
   /** The posts by a user and by everyone they follow. */
   public Feed homeFeed(long user) {
-    return new Feed(this, "/v1/users/" + user + "/feed", PAGE_SIZE, null);
+    return new Feed(this, "/v1/users/" + user + "/feed", user, PAGE_SIZE, null);
   }
 
   public Feed posts(long user) {
-    return new Feed(this, "/v1/users/" + user + "/posts", PAGE_SIZE, null);
+    return new Feed(this, "/v1/users/" + user + "/posts", RefusedTokens.ANYONE, PAGE_SIZE, null);
   }
 
   public Feed restaurantFeed(long restaurant) {
-    return new Feed(this, "/v1/restaurants/" + restaurant + "/feed", PAGE_SIZE, null);
+    return new Feed(
+        this, "/v1/restaurants/" + restaurant + "/feed", RefusedTokens.ANYONE, PAGE_SIZE, null);
   }
 
   /** A post, unless it is unknown or deleted. */
@@ -112,8 +115,14 @@ public final class Session {
     return read("/v1/counters", query).expect(Counters.class);
   }
 
-  synchronized Answer read(String path, String query) {
-    Answer answer = transport.read(path + "?" + query + viewerParameter, token);
+  private Answer read(String path, String query) {
+    return read(path, query, RefusedTokens.ANYONE);
+  }
+
+  /** Takes the owner of a home feed, who is its viewer. */
+  synchronized Answer read(String path, String query, long owner) {
+    long reader = viewerParameter.isEmpty() ? owner : viewer;
+    Answer answer = transport.read(path + "?" + query + viewerParameter, token, reader);
     keepToken(answer);
     behind = answer.behind();
     return answer;

@@ -52,15 +52,14 @@ final class Transport {
     size = new WriteSize(attemptTimeout);
   }
 
-  /** Whether a read with this session token has lately been told of a loss. */
-  boolean wasRefused(String session) {
-    return refused.contains(session);
+  RefusedTokens refused() {
+    return refused;
   }
 
-  Answer read(String path, String session) {
+  Answer read(String path, String session, long viewer) {
     Answer answer = send(path, List.of(), SESSION_HEADER, session).answer();
     if (answer.status() == 409) {
-      refused.add(session);
+      refused.add(session, viewer);
     }
     return answer;
   }

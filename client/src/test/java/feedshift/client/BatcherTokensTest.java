@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -61,26 +65,82 @@ class BatcherTokensTest {
   }
 
   @Test
+  void aReadWithTheTokenFromBeforeTheLossEndsItToo() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        String token = save(batcher, 1);
+        assertThatThrownBy(() -> client.resume(token).rating(7))
+            .isInstanceOf(RefusedException.class);
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).isEqualTo("after-3");
+      }
+    }
+  }
+
+  @Test
+  void oneUsersReadEndsNoLossOfOthersWithTheSameToken() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 200, 409, 409, 409)) {
+      Feedshift client = client(gateway);
+      Map<Long, String> tokens = new HashMap<>();
+      try (Batcher batcher = client.batcher()) {
+        saveTogether(batcher, tokens, 4);
+        String shared = tokens.get(1L);
+        assertThat(tokens.values()).containsOnly(shared);
+        for (ThrowingCallable read :
+            List.<ThrowingCallable>of(
+                () -> client.resume(shared).homeFeed(1).page(null),
+                () -> client.resume(shared).viewer(2).rating(7),
+                () -> client.resume(shared).posts(3).page(null))) {
+          assertThatThrownBy(read).isInstanceOf(RefusedException.class);
+        }
+        gateway.chainFates = "lost";
+        assertThat(save(batcher, 1)).doesNotContain(shared);
+        gateway.chainFates = "continued";
+        assertThat(save(batcher, 2)).doesNotContain(shared);
+        assertThat(save(batcher, 3)).endsWith(shared);
+        assertThat(save(batcher, 4)).endsWith(shared);
+      }
+    }
+  }
+
+  /** The batcher's thread waits for its lock, so all that is added under it shares a request. */
+  private static void saveTogether(Batcher batcher, Map<Long, String> tokens, int actors)
+      throws Exception {
+    save(batcher, 100);
+    Map<Long, Future<String>> saved = new HashMap<>();
+    synchronized (batcher) {
+      for (long actor = 1; actor <= actors; actor++) {
+        saved.put(actor, batcher.add(Event.of(actor, 1, Instant.EPOCH).follow(9)));
+      }
+    }
+    for (var each : saved.entrySet()) {
+      tokens.put(each.getKey(), each.getValue().get());
+    }
+  }
+
+  @Test
   void aLossThatNoReadHereReportsEndsAfterAMinute() {
     Chain chain = new Chain();
-    chain.add(1, "lost");
+    chain.add(1, "lost", new Chain.Given("lost", false));
     chain.markLost();
     long hour = Duration.ofHours(1).toNanos();
-    assertThat(chain.tokenOf(1, token -> false, hour)).isEqualTo("lost");
-    chain.handedOut(1, "new.lost", hour);
-    assertThat(chain.tokenOf(1, token -> false, hour + Duration.ofSeconds(60).toNanos()))
+    assertThat(chain.tokenOf(1, new RefusedTokens(), hour)).isEqualTo("lost");
+    chain.handedOut(1, new Chain.Given("new.lost", false), hour);
+    assertThat(chain.tokenOf(1, new RefusedTokens(), hour + Duration.ofSeconds(60).toNanos()))
         .isNotNull();
-    assertThat(chain.tokenOf(1, token -> false, hour + Duration.ofSeconds(61).toNanos())).isNull();
+    assertThat(chain.tokenOf(1, new RefusedTokens(), hour + Duration.ofSeconds(61).toNanos()))
+        .isNull();
   }
 
   @Test
   void aForgottenActorGetsALaterToken() {
     Chain chain = new Chain();
     for (int actor = 0; actor < Chain.MOST_ACTORS + 2; actor++) {
-      chain.add(actor, "after-" + actor);
+      chain.add(actor, "after-" + actor, new Chain.Given("", false));
     }
-    assertThat(chain.tokenOf(0, token -> false, 0)).isEqualTo("after-1");
-    assertThat(chain.tokenOf(2, token -> false, 0)).isEqualTo("after-2");
+    assertThat(chain.tokenOf(0, new RefusedTokens(), 0)).isEqualTo("after-1");
+    assertThat(chain.tokenOf(2, new RefusedTokens(), 0)).isEqualTo("after-2");
   }
 
   private static String save(Batcher batcher, long actor) throws Exception {

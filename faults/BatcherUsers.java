@@ -5,7 +5,10 @@ import java.util.*;
 import java.util.concurrent.*;
 import java.util.stream.*;
 
-/** An app server with one Batcher. It keeps each user's latest token. Lines: "save FROM TO ID", "trickle FROM TO" and "read FROM TO". */
+/**
+ * An app server with one Batcher. It keeps each user's latest token. Lines:
+ * "save FROM TO ID", "trickle FROM TO" and "read FROM TO".
+ */
 public class BatcherUsers {
   static List<URI> list(String urls) {
     return Stream.of(urls.split(",")).map(URI::create).toList();
@@ -15,7 +18,10 @@ public class BatcherUsers {
     while (true) {
       try {
         Thread.sleep(20);
-        return batcher.add(Event.of(user, 1, Instant.ofEpochMilli(1767225600001L)).checkin(7, null)).get();
+        return batcher
+            .add(Event.of(user, 1, Instant.ofEpochMilli(1767225600001L))
+                     .checkin(7, null))
+            .get();
       } catch (ExecutionException | InterruptedException e) {
         // the cluster is still down
       }
@@ -31,10 +37,11 @@ public class BatcherUsers {
     Batcher batcher = feedshift.batcher();
     Map<Long, String> tokens = new ConcurrentHashMap<>();
     CompletableFuture<Void> trickle = CompletableFuture.completedFuture(null);
-    for (Scanner in = new Scanner(System.in); in.hasNextLine(); ) {
+    for (Scanner in = new Scanner(System.in); in.hasNextLine();) {
       String[] words = in.nextLine().split(" ");
       long from = Long.parseLong(words[1]), to = Long.parseLong(words[2]);
-      if (words[0].equals("trickle")) { // one new user every 20 ms, in the background
+      if (words[0].equals(
+              "trickle")) { // one new user every 20 ms, in the background
         trickle = CompletableFuture.runAsync(() -> {
           for (long user = from; user <= to; user++) {
             tokens.put(user, saveOne(batcher, user));
@@ -48,7 +55,11 @@ public class BatcherUsers {
         long id = Long.parseLong(words[3]);
         Map<Long, CompletableFuture<String>> saved = new HashMap<>();
         for (long user = from; user <= to; user++) {
-          saved.put(user, batcher.add(Event.of(user, id, Instant.ofEpochMilli(1767225600000L + id)).checkin(7, null)));
+          saved.put(
+              user,
+              batcher.add(
+                  Event.of(user, id, Instant.ofEpochMilli(1767225600000L + id))
+                      .checkin(7, null)));
         }
         saved.forEach((user, token) -> tokens.put(user, token.join()));
         System.out.println("saved");

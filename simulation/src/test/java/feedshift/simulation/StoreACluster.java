@@ -76,6 +76,8 @@ class StoreACluster {
         app.follow(3, 2, 2),
         app.follow(3, 3, LAST_ID),
         app.follow(0, 2, 2));
+    // Long enough to be stored without its first text.
+    app.save(EAST, app.review(0, 5, "replaced ".repeat(200)), app.edit(0, 6, 5, "trimmed"));
     // More than one cell of a feed.
     app.save(WEST, App.each(100, 130, id -> app.checkin(2, id, 7)));
   }

@@ -33,6 +33,8 @@ A model that wrote none of them read every change to an existing test or fault s
 | `proof_lib`, `FaultyListNode` | the link swaps a text for one with the same CRC-32C | The two sums were computed, and are equal. Another text would now be caught before the comparison that these tests are about. The script for the checksums keeps the old fault |
 | `wrong_rows_serve_on_beside_a_right_list_copy`, `partition_overfills_list_store`, `FullListStoreIT` | further reads, and none is repeated after a 503 | stricter |
 | `heavy_live_writes_in_a_partition_fail_reads_abroad` | its body moved to a library | the same lines, with the same six callers |
+| `SavedFetchTest.aFullDiskLosesLittle` | a step may wait for space, where it had to fail and go on from its save | Each node must now fetch from the first event exactly once, which is stricter. A new case forces the course that it used to demand |
+| `parallel_import_over_a_slow_link_saves_nothing` | its link moved to a library | the same rate, rows and time |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
 | `SessionHistoryTest`, `BackgroundPaceTest`, the fakes | a token's version is named; set-up | no assertion changed |

@@ -8,7 +8,7 @@ import time
 
 from backup_lib import CONTROL, last_line, set_up
 from fs import Cluster, launcher, verdict
-from thin_link import ThinLink, import_over, write_rows
+from thin_link_lib import ThinLink, import_over, write_rows
 
 RATE, ROWS = 5e6 if CONTROL else 75e3 if "thinner" in sys.argv[2:] else 200e3, 4400
 

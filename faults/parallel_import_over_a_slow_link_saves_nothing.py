@@ -8,7 +8,7 @@ import time
 
 from backup_lib import CONTROL, last_line, set_up
 from fs import Cluster, launcher, verdict
-from thin_link import ThinLink, import_over, write_rows
+from thin_link_lib import ThinLink, import_over, write_rows
 
 BYTES_PER_SECOND, ROWS = 5e6, 60000
 

@@ -14,7 +14,7 @@ A refill sent every entry of an old log as a restore, which takes further conten
 
 ## Fix
 
-Each replica keeps a mark, `served`: the last entry that it saw committed while its side served. A leader writes it before it acknowledges. Entries up to the mark are restored as before. A later home entry is sent as a plain write, after all restores, if either of these shows that its group went on without it:
+Each replica keeps a mark, `served`: the last entry that it saw committed while its side served. A leader writes it before it acknowledges, and [a follower as it takes an entry](refill-drops-a-followers-last-entry.md). Entries up to the mark are restored as before. A later home entry is sent as a plain write, after all restores, if either of these shows that its group went on without it:
 
 - The survivor's mirror has everything before the entry, and other events in its place.
 - Another replica's old log has a mark of a later term. If the entry was ever committed, that log has it and restores it.
@@ -34,7 +34,8 @@ Cost: one write of some 25 bytes to the page cache for each entry, and up to one
 If the survivor saw no later home event of the partition, and both other disks are lost, all that is left is what an acknowledged entry would leave. Take a leader that writes content X and dies, while the other side saves content Y. In one run a follower had X, and the next leader confirmed it to a retry. In the other no follower had it, Y was mirrored, and the retry got 409.
 The runs differ only on the two disks that are gone. Dropping X would lose a saved event in the first, so the entry is restored. So is every entry of a log that release 0.5.0 wrote last, which has no mark.
 
-A follower's mark trails by milliseconds, and any mark by up to a second after a power loss. An acknowledged entry in that gap goes to the file only if its side also went back to old disks, served from them, and took a rival.
+A mark trails by up to a second after a power loss. An acknowledged entry in that gap goes to the file only if no other old log has it marked, and its side went back to old disks, served from them, and took a rival.
+The disks then look as they do after a plain failover. Syncing the mark would double the cost of every acknowledgement.
 
 ## Test
 

@@ -258,12 +258,12 @@ final class OldLog {
   }
 
   /**
-   * Entries up to the mark never are. They were acknowledged, and if the group went on without
-   * them, it did so on old disks.
+   * Entries up to the mark never are. They may have been acknowledged, and if the group went on
+   * without them, it did so on old disks.
    */
   private boolean isSuperseded(LogEntry entry, int term, Succession succession) {
     long index = entry.after().index();
-    if (mark == null || index <= mark.index() || entry.stream() != partition.home()) {
+    if (mark == null || index <= mark.lastVouched() || entry.stream() != partition.home()) {
       return false;
     }
     if (index < replacedFrom && succession.hasReplaced(mark, entry)) {

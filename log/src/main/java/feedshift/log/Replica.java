@@ -276,6 +276,8 @@ final class Replica implements ReplicatedLog.Listener {
     Leadership current = leadership;
     if (current != null) {
       current.logged();
+    } else if (isUndisputed()) {
+      served.follow(index);
     }
   }
 
@@ -312,6 +314,7 @@ final class Replica implements ReplicatedLog.Listener {
   @Override
   public void truncatedFrom(long index) {
     ownWrites.truncatedFrom(index);
+    served.truncatedFrom(index);
     waiters.wake();
   }
 
@@ -341,15 +344,18 @@ final class Replica implements ReplicatedLog.Listener {
   }
 
   /** A group on old disks commits entries too, until control or the other side has objected. */
+  private boolean isUndisputed() {
+    return provenance.mayReport() && witnesses.confirm(recent.committed());
+  }
+
   private void markIfServing(long index) {
-    if (provenance.mayReport() && witnesses.confirm(recent.committed())) {
+    if (isUndisputed()) {
       markServed(index);
     }
   }
 
   private void markServed(long index) {
-    served.raise(
-        new ServedMark.Mark(log().lineage(), provenance.refills(), log().committedTerm(), index));
+    served.raise(log().lineage(), provenance.refills(), log().committedTerm(), index);
   }
 
   @Override

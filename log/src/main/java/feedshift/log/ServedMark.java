@@ -32,8 +32,15 @@ public final class ServedMark {
    * A committed entry.
    *
    * @param refills how many there had been
+   * @param followed the index of the last entry that was taken from a leader, which may have
+   *     acknowledged it since
    */
-  public record Mark(long lineage, int refills, int term, long index) {}
+  public record Mark(long lineage, int refills, int term, long index, long followed) {
+    /** No entry after this one was acknowledged on this replica's word. */
+    long lastVouched() {
+      return Math.max(index, followed);
+    }
+  }
 
   public record Query(int partition) {}
 
@@ -62,13 +69,33 @@ public final class ServedMark {
     }
   }
 
-  /** It writes in place and does not sync, since an acknowledgement waits for it. */
-  void raise(Mark next) {
+  void raise(long lineage, int refills, int term, long index) {
     Mark last = written;
-    // A replica that has restarted learns again what is committed.
-    if (last != null
-        && last.lineage() == next.lineage()
-        && (next.equals(last) || next.index() < last.index() || next.term() == 0)) {
+    if (last == null || last.lineage() != lineage) {
+      write(new Mark(lineage, refills, term, index, 0));
+    } else if (index >= last.index() && term != 0) {
+      // A replica that has restarted learns again what is committed.
+      write(new Mark(lineage, refills, term, index, last.followed()));
+    }
+  }
+
+  void follow(long index) {
+    Mark last = written;
+    if (last != null) {
+      write(new Mark(last.lineage(), last.refills(), last.term(), last.index(), index));
+    }
+  }
+
+  void truncatedFrom(long index) {
+    if (written != null && written.followed() >= index) {
+      follow(index - 1);
+    }
+  }
+
+  /** It writes in place and does not sync, since an acknowledgement waits for it. */
+  private void write(Mark next) {
+    Mark last = written;
+    if (next.equals(last)) {
       return;
     }
 
@@ -77,8 +104,8 @@ public final class ServedMark {
       if (file == null) {
         file = folder.open(NAME);
       }
-      if (last == null) {
-        file.truncate(0);
+      if (last == null || next.followed() < last.followed()) {
+        file.truncate(0); // a smaller number may be shorter
       }
       file.write(0, bytes, 0, bytes.length);
       written = next;

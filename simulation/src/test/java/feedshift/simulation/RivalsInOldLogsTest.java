@@ -116,6 +116,37 @@ class RivalsInOldLogsTest {
     assertLikes(1, 1, 0);
   }
 
+  /**
+   * The same, but only a follower has the first content, and has not heard that it is committed.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowersLastEntryCountsThoughItsGroupWentOnFromOldDisks(boolean isForkMirrored) {
+    runSeconds(6);
+    Disks old = Disks.of(cluster);
+    cluster.cutLink();
+    cluster.kill(logs[2]);
+    cluster.slowDown(leader, logs[1], Duration.ofMillis(80));
+    app.save(WEST, like(FIRST));
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(WEST));
+    cluster.resetDelays();
+    world.heal();
+    cluster.awaitReady(Duration.ofSeconds(30));
+    if (!isForkMirrored) {
+      cluster.cutLink();
+    }
+    app.save(WEST, like(SECOND));
+    runSeconds(2);
+    cluster.kill(cluster.nodes(WEST));
+    world.disk(logs[1]).restore(newest.byNode().get(logs[1]));
+    world.heal();
+
+    refill();
+
+    assertLikes(1, 1, 0);
+  }
+
   private void loseAnEntryWithTheLeader() {
     app.save(WEST, app.photo(AUTHOR, 0));
     runSeconds(6); // the preferred replica leads

@@ -23,4 +23,5 @@ No message has changed. A row node of an earlier release goes on with its replay
 
 ## Test
 
-`ChangingMachinesTest.aPauseStopsTheNewCopiesOfARebalanceButNoRepair` and `NodeCopiesTest.aCopyThatIsNotReadIsNotWaitedForWhileItIsPausedOrBlocked` fail without the fix, and so does `faults/restart_waits_for_a_paused_rebalance.py` on 0.5.0.
+`ChangingMachinesTest.aPauseStopsTheNewCopiesOfARebalanceButNoRepair` and `NodeCopiesTest.aCopyThatIsNotReadIsNotWaitedForWhileItIsPausedOrBlocked` fail without the fix.
+`faults/restart_waits_for_a_paused_rebalance.py` fails on 0.5.0 because the copies go on. Its log is too short to make the restart time out, and a wait with no end was not shown again.

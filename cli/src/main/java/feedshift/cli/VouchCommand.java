@@ -2,13 +2,15 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.Dc;
-import feedshift.core.DcApi;
 import feedshift.core.DcState;
 import feedshift.core.Layout;
 import feedshift.core.Role;
-import feedshift.runtime.Method;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,16 +33,11 @@ final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterConfig config = target.read();
-    int[] control = new Layout(config).nodes(dc, Role.CONTROL);
-    if (control.length == 0) {
+    if (new Layout(config).nodes(dc, Role.CONTROL).length == 0) {
       throw Failure.usage("the cluster has no " + dc);
     }
     try (Probe probe = new Probe(config)) {
-      DcState state =
-          Deadline.after(WAIT)
-                  .await(() -> probe.firstAnswer(control, DcApi.VOUCH, Method.NONE) != null)
-              ? probe.state(dc)
-              : null;
+      DcState state = stateAfter(() -> probe.vouch(dc), () -> probe.state(dc));
       if (state == null) {
         throw new Failure(
             Failure.UNREACHABLE,
@@ -52,5 +49,17 @@ final class VouchCommand implements Callable<Integer> {
     }
     System.out.printf("The %s goes on from its own disks.%n", dc);
     return 0;
+  }
+
+  /** The leader may be busy or change just after it has taken the word, so both are repeated. */
+  static @Nullable DcState stateAfter(BooleanSupplier vouch, Supplier<@Nullable DcState> ask) {
+    AtomicReference<@Nullable DcState> last = new AtomicReference<>();
+    Deadline.after(WAIT)
+        .await(() -> {
+          DcState state = vouch.getAsBoolean() ? ask.get() : null;
+          last.set(state);
+          return state != null;
+        });
+    return last.get();
   }
 }

@@ -20,6 +20,7 @@ A model that wrote none of them read every change to an existing test or fault s
 | test | change | why it stays |
 | --- | --- | --- |
 | `LimitTest` | a raised limit gets 1,800 ms, where 0.3.0 got 700 for a third of the data | The product has been slower at this since 0.4.0, and [a try to mend that](bugs/move-slows-acknowledgements.md#test) failed. The bound is within the documented 2 s, and the test fails if the limit is not raised |
+| `PartedBatchesTest` | a surge may be refused in a partition's first minute, where it could only wait | That is the fix's stated cost. The usual batches and small writes still never wait, and the work that a surge leaves now has a bound |
 | `MoveTest` and `ParticipantsTest`, under heavy load | their bounds include the trial of 7.75 s | The trial is a feature. The cases beside them hold the old bounds under light load |
 
 ## As strict, or stricter
@@ -37,7 +38,7 @@ A model that wrote none of them read every change to an existing test or fault s
 | `parallel_import_over_a_slow_link_saves_nothing` | its link moved to a library | the same rate, rows and time |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
-| `SessionHistoryTest`, `BackgroundPaceTest`, the fakes | a token's version is named; set-up | no assertion changed |
+| `SessionHistoryTest`, `BackgroundPaceTest`, `BatcherTokensTest`, `LongReadsTest`, `partition_lib`, the fakes | a token's version is named; set-up | no assertion changed |
 | `AdvancerTest` | a copy that stands by must keep out of the reserve | as in 0.3.0, in terms of today's budget |
 | `LatencyPaceTest` | has the cases that `BackgroundPaceTest` had in 0.3.0 | The bounds are the same. Two cases skip their first period, so that the gentle start cannot pass for a slowdown |
 | `LogArchiveIT` | it waits up to 3 s for the logs to outgrow their limit | That is its set-up, and half of those bytes come by the mirror, which is promised 3 s |

@@ -22,7 +22,7 @@ A **limit** is one that the docs state, and that no design avoids or the contrac
 | W15 | full scale is one run, and 1,000 machines are simulated | still so, and the docs say it |
 | W16 | a side that restarts as a whole waits for the other | limit: the other choice is a wrong answer |
 | W17, W21 | a full list store refuses every writer, and a parted side keeps half of its room | as W4 |
-| W18 | a slow catch-up becomes an outage | [fixed for a surge](bugs/heavy-live-writes-in-a-partition-fail-reads-abroad.md), and open for other writes |
+| W18 | a slow catch-up becomes an outage | [fixed for a surge](bugs/heavy-live-writes-in-a-partition-fail-reads-abroad.md), and open for small writes and steady traffic |
 | W19 | a slow other side counts as parted | limit: it cannot be told from one that is down, and answers say that they are behind |
 | W20 | an overloaded gateway, or a side with a full list store, stays ready | limit: both still answer reads rightly and fresh, and taking them out would only add load elsewhere |
 | W22 | costly readers refuse each other | [fixed](bugs/costly-reader-fails-others.md): feeds take turns |

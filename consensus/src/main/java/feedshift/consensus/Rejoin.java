@@ -131,9 +131,23 @@ final class Rejoin {
         case RejoinPlan.Astray() -> owner.wentAstray();
         case Adopt plan when plan.source().status().last().index() < log.committed() ->
             owner.wentAstray();
+        case Adopt _ when keepsOutOfStoppedGroup(own) -> owner.mustWait(STOPPED);
         case Adopt plan -> adopt(plan);
       }
     }
+  }
+
+  /**
+   * Even an election would commit an entry here, in the place of those that a newest disk may have
+   * missed. So it joins only to give the group a majority, and only as the fuller of two.
+   */
+  private boolean keepsOutOfStoppedGroup(Status own) {
+    List<Status> peers = answers.stream().map(Answer::status).toList();
+    return own.standing() == RaftApi.Standing.RESTARTED
+        && peers.stream().anyMatch(Status::hasStopped)
+        && peers.stream()
+            .noneMatch(peer ->
+                peer.standing() == RaftApi.Standing.RESTARTED && !peer.last().isAfter(own.last()));
   }
 
   private void adopt(Adopt plan) {

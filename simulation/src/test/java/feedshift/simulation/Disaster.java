@@ -72,7 +72,6 @@ final class Disaster {
           trial.clients.noteRefill(dc);
           if (random.nextBoolean()) {
             sufferStorm(trial, dc, random);
-            acceptDamage(cluster, dc);
           }
         });
     if (keepsWrites) {
@@ -133,6 +132,7 @@ final class Disaster {
       if (Collections.disjoint(before, controlOf(trial.cluster, dc.other()))) {
         trial.cluster.vouch(dc.other());
       }
+      acceptDamage(trial.cluster, dc);
     });
   }
 }

@@ -91,6 +91,27 @@ class ReturnOrderTest {
     assertTheRightHistory();
   }
 
+  /** The old disks took no write, but their new leaders have committed entries of Raft's own. */
+  @ParameterizedTest
+  @CsvSource({"2,0,1", "2,1,0", "0,2,1", "1,0,2"})
+  void oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce(int a, int b, int c) {
+    runSeconds(3);
+    Disks old = Disks.of(cluster);
+    cluster.kill(logs[2]);
+    App.each(0, 3, id -> app.photo(AUTHOR, id)).forEach(photo -> app.save(WEST, photo));
+    runSeconds(2);
+    Disks newest = Disks.of(cluster);
+    old.putBack(logs);
+    stopFork();
+
+    for (int place : List.of(a, b, c)) {
+      newest.putBack(logs[place]);
+      runSeconds(4);
+    }
+
+    assertTheRightHistory();
+  }
+
   /** It cannot be told from a disk of the fork that had fallen behind, so an operator must act. */
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})

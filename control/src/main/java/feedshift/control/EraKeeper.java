@@ -14,13 +14,14 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records the data center's {@link Eras}. A restarted partition's leader gets no answer, and so
@@ -31,9 +32,8 @@ import org.jspecify.annotations.Nullable;
  * is that old: its checkpoint would drop the list, and a second list lacks every session's era.
  */
 final class EraKeeper {
-  /** A gateway that has been silent for this long will restart before it serves again. */
-  private static final long GONE_MILLIS = 60_000;
-
+  private static final Logger LOG = LoggerFactory.getLogger(EraKeeper.class);
+  private static final long WARNING_GAP_MILLIS = 600_000;
   private static final Duration ASKING_GAP = Duration.ofMillis(500);
 
   private final Host host;
@@ -43,13 +43,14 @@ final class EraKeeper {
   private final Ledger ledger;
   private final Dc dc;
 
-  /** When each gateway that is not known to read eras was last heard. */
-  private final Map<Integer, Long> olderGateways = new HashMap<>();
+  /** Those not known to read eras. A silent one counts, since it may only be paused or cut off. */
+  private final Set<Integer> olderGateways = new TreeSet<>();
 
   /** The other replicas that are not known to keep eras. */
   private final Set<Integer> olderReplicas = new TreeSet<>();
 
   private long askAt = Long.MIN_VALUE;
+  private long warnAt;
 
   /** On the leader, the newest list in its log, committed or not. */
   private @Nullable Eras proposed;
@@ -61,6 +62,7 @@ final class EraKeeper {
     this.log = log;
     this.ledger = ledger;
     dc = layout.node(host.node()).dc();
+    warnAt = ControlRole.millis(host) + WARNING_GAP_MILLIS;
     for (int gateway : layout.nodes(dc, Role.GATEWAY)) {
       heardGateway(gateway, false);
     }
@@ -73,14 +75,12 @@ final class EraKeeper {
     if (readsEras) {
       olderGateways.remove(node);
     } else {
-      olderGateways.put(node, ControlRole.millis(host));
+      olderGateways.add(node);
     }
   }
 
   boolean allGatewaysReadEras() {
-    long now = ControlRole.millis(host);
-    return ledger.eras() != null
-        || olderGateways.values().stream().allMatch(heard -> now - heard > GONE_MILLIS);
+    return ledger.eras() != null || olderGateways.isEmpty();
   }
 
   /** What to tell the other side. After a restart, that ends in an era which is yet to begin. */
@@ -129,6 +129,18 @@ final class EraKeeper {
             _ -> olderReplicas.remove(node),
             _ -> {});
       }
+      warnOfOlderNodes();
+    }
+  }
+
+  private void warnOfOlderNodes() {
+    List<String> names =
+        Stream.concat(olderGateways.stream(), olderReplicas.stream()).map(layout::nameOf).toList();
+    if (!names.isEmpty() && ControlRole.millis(host) >= warnAt) {
+      warnAt = ControlRole.millis(host) + WARNING_GAP_MILLIS;
+      LOG.warn(
+          "Sessions cannot notice disks that are put back until {} run this release, or are replaced",
+          names);
     }
   }
 

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterFile;
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.Eras;
+import feedshift.core.Role;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Codec;
+import feedshift.runtime.Method;
 import feedshift.simhost.SimWorld;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,6 +195,31 @@ class StoredClusterTest {
         .filter(name -> name.matches(pattern))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** A node that has not said that it is upgraded may only be paused, on the earlier release. */
+  @Test
+  void noSessionNamesAnEraWhileANodeMayBeOld() throws IOException {
+    world.setLoss((_, _, method) -> method.equals("keeps_eras"));
+    Cluster cluster = start(StoredCluster.read(StoredCluster.FOLDER.resolve("6.zip")));
+    assertThat(erasAfterAMinute(cluster)).as("with silent replicas").isNull();
+
+    int[] control = cluster.nodes(Dc.EAST, Role.CONTROL);
+    int gateway = cluster.nodes(Dc.EAST, Role.GATEWAY)[1];
+    cluster.kill(gateway);
+    cluster.kill(control);
+    cluster.start(control);
+    world.setLoss((_, _, _) -> false);
+    assertThat(erasAfterAMinute(cluster)).as("with a silent gateway").isNull();
+
+    cluster.start(gateway);
+    assertThat(erasAfterAMinute(cluster)).isNotNull();
+  }
+
+  private @Nullable Eras erasAfterAMinute(Cluster cluster) {
+    world.runFor(Duration.ofSeconds(65));
+    int leader = cluster.nodes(Dc.EAST, Role.CONTROL)[0];
+    return world.call(cluster.all().length, leader, DcApi.STATE, Method.NONE).eras();
   }
 
   private Cluster start(StoredCluster stored) {

@@ -21,6 +21,7 @@ A model that wrote none of them read every change to an existing test or fault s
 | --- | --- | --- |
 | `LimitTest` | a raised limit gets 1,800 ms, where 0.3.0 got 700 for a third of the data | The product has been slower at this since 0.4.0, and [a try to mend that](bugs/move-slows-acknowledgements.md#test) failed. The bound is within the documented 2 s, and the test fails if the limit is not raised |
 | `PartedBatchesTest` | a surge may be refused in a partition's first minute, where it could only wait | That is the fix's stated cost. The usual batches and small writes still never wait, and the work that a surge leaves now has a bound |
+| the checker's `Losses` | a 409 is also allowed after an answer from the 3 s before that side's refill | [That 409 is right](bugs/checker-refuses-a-true-409.md). Only the 409 is excused: those answers are still checked, and `CheckerTest` refuses one after a later answer |
 | `MoveTest` and `ParticipantsTest`, under heavy load | their bounds include the trial of 7.75 s | The trial is a feature. The cases beside them hold the old bounds under light load |
 
 ## As strict, or stricter
@@ -36,6 +37,8 @@ A model that wrote none of them read every change to an existing test or fault s
 | `heavy_live_writes_in_a_partition_fail_reads_abroad` | its body moved to a library | the same lines, with the same six callers |
 | `SavedFetchTest.aFullDiskLosesLittle` | a step may wait for space, where it had to fail and go on from its save | Each node must now fetch from the first event exactly once, which is stricter. A new case forces the course that it used to demand |
 | `parallel_import_over_a_slow_link_saves_nothing` | its link moved to a library | the same rate, rows and time |
+| the simulation's client | 8 s for each part of an export, and not for the whole | Longer exports counted as unanswered, and are now checked. Other calls keep their 8 s |
+| `Disaster`, `StoredCluster.copyFrom` | the operator decides on damaged old logs sooner; a copy leaves out a file with a bad sector | Both are set-up. The same decision is made, and the same events must survive |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
 | `SessionHistoryTest`, `BackgroundPaceTest`, `BatcherTokensTest`, `LongReadsTest`, `partition_lib`, the fakes | a token's version is named; set-up | no assertion changed |

@@ -38,8 +38,8 @@ kept that to 2.0 s, but needed looser bounds on the plain model and never ran on
 On a local cluster, 130,000 such check-ins took 20 s and failed no other call. Before, they were acknowledged in 2.8 s and 15 of another
 user's 151 writes got 429. The machine's load average was above 120 in both runs.
 
-A price is still an average. An import that turns at full speed from authors without followers to authors with many overshoots,
-and only the bound on a step limits that.
+A price is still an average. An import that turns at full speed from authors without followers to authors with many overshot,
+until gateways began to [weigh each request](bugs/import-that-turns-dear-delays-others.md).
 
 ## A full list store
 

@@ -28,3 +28,5 @@ A test then showed that it still asked twice, since the first read of a row is a
 
 The last spends on merges at most what the readers have already wasted, and has no threshold to tune. A merge that includes the oldest file now also drops the unfollows' markers, which used to stay for good.
 The list store joins a row's links soon after it gets a marker, so it needs no such rule.
+
+Until the merge, that still refused a few dozen readers of one feed. [A node now remembers](bugs/first-page-behind-dead-entries-is-slow.md) what the first one has found.

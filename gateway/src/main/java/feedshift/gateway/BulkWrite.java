@@ -19,6 +19,10 @@ final class BulkWrite {
   final EventBatch batch;
   final Receipt receipt;
   final Runnable onDone;
+
+  /** For each {@link Load}, how many units one of its own counts for. */
+  final double[] weights;
+
   final long startNanos;
 
   /** When its last slice was saved, or it arrived. */
@@ -30,7 +34,8 @@ final class BulkWrite {
   private final ByteReader[] unread;
   private int next;
 
-  BulkWrite(EventBatch batch, Receipt receipt, Runnable onDone, long now) {
+  BulkWrite(EventBatch batch, double[] weights, Receipt receipt, Runnable onDone, long now) {
+    this.weights = weights;
     this.batch = batch;
     this.receipt = receipt;
     this.onDone = onDone;

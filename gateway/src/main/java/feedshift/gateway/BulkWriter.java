@@ -167,10 +167,12 @@ final class BulkWriter {
 
   private void send(BulkWrite write, long now) {
     waiting.remove(write);
-    BulkWrite.Slice slice = write.nextSlice(pace, SLICE_NANOS);
+    long[] weighted = new long[Load.COUNT];
+    Arrays.setAll(weighted, load -> (long) (pace[load] * write.weights[load]));
+    BulkWrite.Slice slice = write.nextSlice(weighted, SLICE_NANOS);
     long nanos = 0;
     for (int load = 0; load < Load.COUNT; load++) {
-      nanos += slice.units()[load] * pace[load];
+      nanos += slice.units()[load] * weighted[load];
     }
     long charged = nanos;
     // A timer that rings late must not cost the import its time.
@@ -189,7 +191,9 @@ final class BulkWriter {
           // Duplicates cost the stores nothing, so a request that is sent again soon gets further.
           double savedPart = (double) (write.receipt.saved() - savedBefore) / events;
           nextSliceNanos -= (long) ((1 - savedPart) * charged);
-          Arrays.setAll(unreported, i -> unreported[i] + Math.round(savedPart * slice.units()[i]));
+          Arrays.setAll(
+              unreported,
+              i -> unreported[i] + Math.round(savedPart * slice.units()[i] * write.weights[i]));
           if (write.eventsLeft() == 0 || write.receipt.hasFailed()) {
             write.onDone.run();
           } else if (write.receipt.saved() == 0

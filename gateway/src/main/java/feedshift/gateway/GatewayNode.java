@@ -67,7 +67,8 @@ public final class GatewayNode {
             metrics,
             status,
             () -> freshness.isCutOff() && !freshness.isAlone(),
-            freshness::mirroredEvents);
+            freshness::mirroredEvents,
+            this::safeCut);
     watch = DcWatch.start(host, loop, layout);
     safeCut = new AtomicReference<>(Cut.first(layout));
     cutReadNanos = host.nanoTime() - STALE.toNanos();

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.FlowApi;
 import feedshift.core.Layout;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class LogWriter {
   private final List<PartitionWriter> partitions;
   private final StatusBoard status;
   private final BulkWriter bulk;
+  private final FanOutSampler fanOut;
   private final PartedBatches partedBatches;
   private final long gateHeededNanos;
   private List<Held> held = new ArrayList<>();
@@ -54,7 +57,8 @@ final class LogWriter {
       GatewayMetrics metrics,
       StatusBoard status,
       BooleanSupplier isParted,
-      LongSupplier mirroredEvents) {
+      LongSupplier mirroredEvents,
+      Supplier<Cut> safeCut) {
     this.status = status;
     this.host = host;
     this.loop = loop;
@@ -74,6 +78,7 @@ final class LogWriter {
     partedBatches =
         new PartedBatches(
             isParted, mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
+    fanOut = new FanOutSampler(loop, layout, status::routes, safeCut);
     bulk =
         new BulkWriter(
             host,
@@ -153,7 +158,8 @@ final class LogWriter {
 
   private void admit(EventBatch batch, Receipt receipt, Runnable onDone) {
     if (isBulk(batch)) {
-      bulk.add(new BulkWrite(batch, receipt, onDone, host.nanoTime()));
+      long now = host.nanoTime();
+      fanOut.weigh(batch, weights -> bulk.add(new BulkWrite(batch, weights, receipt, onDone, now)));
     } else {
       partedBatches.admit(
           batch.assumedNanos(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Dc;
 import feedshift.core.DcState;
+import feedshift.core.Eras;
 import feedshift.gateway.SimulatedGateway.Reply;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,31 @@ class JoinedSessionsTest {
     assertThat(api.get("/v1/users/2/posts").ids()).containsExactly("2");
     api.headers.put("feedshift-session", sessionOf(saved) + "." + lost);
     assertThat(api.get("/v1/users/2/posts").status()).isEqualTo(409);
+  }
+
+  @Test
+  void aChainIsNotContinuedUntilItIsKnownWhatARestartKept() {
+    Eras eras = new Eras(List.of(era(100, Eras.Era.ALL)));
+    announce(2, eras);
+    api.headers.put("feedshift-chains", sessionOf(api.write(checkin(1, 1))));
+    announce(3, eras.with(era(200, Eras.Era.UNKNOWN)));
+    Reply saved = api.write(checkin(2, 2));
+    assertThat(saved.headers()).containsEntry(Chains.HEADER, "open");
+    assertThat(sessionOf(saved)).doesNotContain(".");
+
+    announce(4, eras.with(era(200, Eras.Era.ALL)));
+    assertThat(api.write(checkin(2, 3)).headers()).containsEntry(Chains.HEADER, "continued");
+  }
+
+  private static Eras.Era era(long id, long kept) {
+    return new Eras.Era(id, new long[] {kept, kept, kept, kept});
+  }
+
+  private void announce(long version, Eras eras) {
+    api.cluster.state =
+        new DcState(
+            version, EAST_LINEAGE, DcState.Phase.SERVING, "", WEST_LINEAGE, true, List.of(), null, eras, null);
+    api.world.runFor(Duration.ofSeconds(1));
   }
 
   private static DcState state(long version, List<DcState.Refill> refills) {

@@ -36,6 +36,26 @@ class WriteFlowTest {
   }
 
   @Test
+  void postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart() {
+    sim.write(follows(1000, 224, 2));
+    sim.await(start(3, 224));
+    cluster.show();
+    sim.world.runFor(Duration.ofSeconds(2));
+    cluster.bulkNanosPerUnit = MILLI;
+
+    assertThat(sim.await(start(1, 500)).millis()).isLessThan(600);
+    assertThat(sim.await(start(2, 500)).millis()).isBetween(3700L, 4200L);
+    assertThat(sim.write(follows(2000, 500, 4)).millis()).isLessThan(700);
+    assertThat(sim.write(follows(3000, 500, 3)).millis()).isBetween(3700L, 4200L);
+  }
+
+  private static String follows(long firstActor, int count, long user) {
+    return LongStream.range(firstActor, firstActor + count)
+        .mapToObj(actor -> event(actor, 1, "follow", "'user':" + user))
+        .collect(Collectors.joining("\n"));
+  }
+
+  @Test
   void aBulkWriteThatTakesTooLongGets429AndGetsFurtherWhenSentAgain() {
     cluster.bulkNanosPerUnit = 12 * MILLI;
 

@@ -16,15 +16,31 @@ In a second run, 1,552,400 follows took 24 s, and the four cores were never unde
 
 ## Fix
 
-While the other side is away, `PartedBatches` gives a gateway's live batches the share of an import, besides twice their earlier rate. A batch past that waits for up to 1 s, so a caller that sends as fast as it is answered slows down.
-Nothing is refused, and writes of up to five posts' work never wait.
+While the other side is away, `PartedBatches` gives a gateway's live batches the share of an import, besides twice their earlier rate and the other side's. Writes of up to five posts' work never wait.
 
-It costs latency. A side cannot tell a cut link from the other's outage, so after a failover to a side that had few batches, they wait too once they pass 1,500 posts or 37,500 likes a second.
+The first version let a batch past that wait for 1 s, and then took it. That slowed six callers, but on 0.5.0, 200 saved 1,612,200 follows, and the west needed 29 s. A wait bounds nothing if callers can add connections.
+So in a partition's first minute such a batch now gets 429, as any heavy caller may. The smallest go first. The 200 callers then saved 168,600.
 
-**Still open:** traffic that was as heavy before the partition, small writes, and callers with so many connections that a second's wait does not slow them. The [full-scale runs](../catching-up.md) were of the first kind, and were not repeated.
-If such traffic takes over a sixth of the stores' time, a minute of it cannot be applied in 10 s. Only refusing writes would prevent that, and a partition is promised not to.
+A side cannot tell a cut link from the other's outage, and a failover must not be refused. So the other side's earlier rate counts too, a gateway that knows no earlier rate refuses nothing, and after a minute a batch only waits its second.
+
+## Cost
+
+In that first minute, a new burst of batches gets 429 beyond the usual traffic plus 1,500 posts or 37,500 likes a second.
+
+## Still open
+
+Small writes, and traffic that was as heavy before the partition. The [full-scale runs](../catching-up.md) were of the second kind, and were not repeated. A surge can also still outlast the catch-up of a partition of over a minute.
+
+No design keeps all promises for those. Stores that spend the share `u` of their time on the other side's events need `60 u` seconds for a minute of them, so past a sixth they miss the 10 s even with nothing else to do. What is left gives up a promise each:
+
+| choice | gives up |
+| --- | --- |
+| refuse small writes and the usual traffic in a partition | both sides go on taking writes |
+| refuse them past a sixth at all times | five sixths of the capacity |
+| answer with `Feedshift-Behind` until the catch-up ends | the 10 s, and that a slow side answers 503. It would end the outage of reads |
 
 ## Test
 
-- `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `PartedBatchesTest` shows who never waits.
-- `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` passed in both runs, with about 123,000 follows caught up in 6 and 4 s.
+- `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `PartedBatchesTest` shows who waits and who is refused. It was rewritten, since it required that a surge is always taken.
+- `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass.
+- `faults/small_writes_outlast_a_partitions_catch_up.py` shows what is open, and fails.

@@ -36,7 +36,8 @@ final class Chains {
     if (chain.hasLostAnything()) {
       return "lost";
     }
-    if (!isOwn || !mayContinue) {
+    // One that may yet turn out lost would hand that loss to every actor of this write.
+    if (!isOwn || !mayContinue || chain.awaitsEra()) {
       return "open";
     }
     session.join(chain);

@@ -297,7 +297,7 @@ final class Session {
   }
 
   /** Whether a side has restarted since, and the gateway has yet to hear what it kept. */
-  private boolean awaitsEra() {
+  boolean awaitsEra() {
     return node != null
         && ((stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
             || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra()));

@@ -90,7 +90,16 @@ class JoinedSessionsTest {
   private void announce(long version, Eras eras) {
     api.cluster.state =
         new DcState(
-            version, EAST_LINEAGE, DcState.Phase.SERVING, "", WEST_LINEAGE, true, List.of(), null, eras, null);
+            version,
+            EAST_LINEAGE,
+            DcState.Phase.SERVING,
+            "",
+            WEST_LINEAGE,
+            true,
+            List.of(),
+            null,
+            eras,
+            null);
     api.world.runFor(Duration.ofSeconds(1));
   }
 

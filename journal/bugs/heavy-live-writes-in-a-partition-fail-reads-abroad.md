@@ -19,7 +19,7 @@ In a second run, 1,552,400 follows took 24 s, and the four cores were never unde
 While the other side is away, `PartedBatches` gives a gateway's live batches the share of an import, besides twice their earlier rate and the other side's. Writes of up to five posts' work never wait.
 
 The first version let a batch past that wait for 1 s, and then took it. That slowed six callers, but on 0.5.0, 200 saved 1,612,200 follows, and the west needed 29 s. A wait bounds nothing if callers can add connections.
-So in a partition's first minute such a batch now gets 429, as any heavy caller may. The smallest go first. The 200 callers then saved 168,600.
+So in a partition's first minute such a batch now gets 429, as any heavy caller may. The smallest go first, and one of up to five events is never refused, however long its texts. The 200 callers then saved 168,600.
 
 A side cannot tell a cut link from the other's outage, and a failover must not be refused. So the other side's earlier rate counts too, a gateway that knows no earlier rate refuses nothing, and after a minute a batch only waits its second.
 

@@ -24,6 +24,9 @@ final class PartedBatches {
   /** A longer partition may be the other side's outage, which must not cap this one for days. */
   private static final long REFUSES_FOR_NANOS = 60 * SECOND;
 
+  /** So few are one user's action, however long their texts. */
+  private static final int MOST_EVENTS_NEVER_REFUSED = 5;
+
   private static final int USUAL_SECONDS = 60;
 
   /** A partition is noticed this late, so the last seconds before that are not usual ones. */
@@ -97,7 +100,7 @@ final class PartedBatches {
         batch.pass.run();
       } else if (now - batch.since < LONGEST_WAIT_NANOS) {
         waiting.add(batch);
-      } else if (mayRefuse) {
+      } else if (mayRefuse && batch.events > MOST_EVENTS_NEVER_REFUSED) {
         batch.refuse.run();
       } else {
         charge(batch.assumedNanos, batch.events, now);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.FlowApi;
 import feedshift.core.FlowApi.Load;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PartedBatchesTest {
@@ -89,6 +91,18 @@ class PartedBatchesTest {
     assertThat(small.longestWaitMillis).isZero();
     isParted = false;
     assertThat(run(1, new Caller(100)).longestWaitMillis).isZero();
+  }
+
+  @Test
+  void aLongPostIsNotRefusedForASurge() {
+    run(20, new Caller(1));
+    isParted = true;
+    run(5, new Caller(6), new Caller(6));
+    List<String> fates = new ArrayList<>();
+    batches.admit(32 * POST, 1, now, () -> fates.add("taken"), () -> fates.add("refused"));
+    run(2, new Caller(6), new Caller(6));
+
+    assertThat(fates).containsExactly("taken");
   }
 
   @Test

@@ -73,7 +73,28 @@ What I would try next, by expected gain:
 
 ## One machine
 
-[The docs](../docs/performance.md#one-machine) have the runs of the release. These earlier ones had the list store's new limit and 0.3.0's pace, at ab07018, with `--baseline-s 40 --after-s 30`. None had a wrong answer or a failed call.
+The release's runs were `bench --scale box --seed N` on a 32-core AMD EPYC virtual machine, on default settings and not as root. None had a wrong answer or a failed call.
+These `standard` runs alternated, with `--baseline-s 30 --after-s 20`. Each release used its own generator.
+
+| release, seed | page p99, worst 10 s | move | ack p99 in the baseline and the move | their ratio |
+| --- | --- | --- | --- | --- |
+| 065056b, 48311 | 14.8 | **83 s** | 9.9, 20.2 | **2.05** |
+| 065056b, 48312 | 14.5 | **74 s** | 9.0, 16.1 | **1.79** |
+| 065056b, 48313 | 15.3 | **88 s** | 9.4, **58.9** | **6.26** |
+| 0.3.0, 48311 | 15.2 | 152 s | 9.3, 13.0 | 1.40 |
+| 0.3.0, 48312 | 15.0 | 116 s | 9.3, 12.4 | 1.33 |
+| 0.3.0, 48313 | 14.3 | 163 s | 8.9, 13.8 | 1.55 |
+| floor | 30 | 60 s | 25 | 1.25 |
+
+These ran at 6880532, with phases of 20 to 30 s. The last was on another machine, which had some other work.
+
+| shape, seed | page p99, worst 10 s | move | ack p99 in the baseline and the move | their ratio |
+| --- | --- | --- | --- | --- |
+| `stars`, 24391 | 19.6 | 99 s | 9.6, **51.2** | **5.33** |
+| `app`, 16405 | 15.0 | 78 s | 9.8, 21.0 | **2.14** |
+| `app`, 48401 | **47.6** | 117 s, where the plan gave 88 | 15.9, **37.1** | **2.33** |
+
+These earlier ones had the list store's new limit and 0.3.0's pace, at ab07018, with `--baseline-s 40 --after-s 30`. None had a wrong answer or a failed call.
 
 | shape, seed | move | page p99, worst 10 s | ack p99 against the baseline |
 | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ A **limit** is one that the docs state, and that no design avoids or the contrac
 | --- | --- | --- |
 | W1 | page p99 misses 30 ms | open: only the benchmark shows it |
 | W2 | the guards allow pages far slower than 30 ms | limit: they catch a harmful store, and do not set the target |
-| W3 | a move slows acks by 5 to 6 times | [fixed](bugs/move-slows-acknowledgements.md) |
+| W3 | a move slows acks by 5 to 6 times | [mostly fixed](bugs/move-slows-acknowledgements.md). The target of 1.25 times is still missed, which is open |
 | W4 | a full list store refuses writes in a move | open, though [no design avoids the end itself](bugs/full-list-store-refuses-writes-in-a-move.md) |
 | W5 | a cluster's first reads may take over a second | [fixed](bugs/first-reads-of-a-cluster-are-slow.md), and the exception is gone |
 | W6 | a starved list machine fails its side's reads | open: only the benchmark shows it |

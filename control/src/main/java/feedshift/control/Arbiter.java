@@ -92,9 +92,10 @@ final class Arbiter {
         : null;
   }
 
-  /** Whether a fresh replay has yet to be compared. */
-  boolean isAtWork(int number) {
-    return stages.getOrDefault(number, Stage.UNDECIDED) != Stage.UNDECIDED;
+  /** Whether a fresh replay has yet to be compared, or under a new leader has yet to begin. */
+  boolean isAtWork(int number, Shard shard) {
+    Stage stage = stages.get(number);
+    return stage == null ? shard.isListDisputed() : stage != Stage.UNDECIDED;
   }
 
   /** Whether the row copies have just proved wrong, and been replayed. */

@@ -35,7 +35,7 @@ final class Fleet {
   private static final long RECOVERY_MILLIS = 5000;
   private static final long STALLED_MILLIS = 10_000;
 
-  /** At full pace. A lower limit stretches it. */
+  /** At full pace. A lower limit stretches it for a fetch, which takes no steps. */
   private static final long FETCH_PATIENCE_MILLIS = 50_000;
 
   /** A copy's progress at the end of its fetch. */
@@ -328,7 +328,7 @@ final class Fleet {
 
   /** The copies whose node has a digest to make, and has done no background work for long. */
   long hungDigests(int shard) {
-    return where(shard, copy -> copy.member.heardAt - copy.member.workedAt > fetchPatienceMillis);
+    return where(shard, copy -> copy.member.heardAt - copy.member.workedAt > FETCH_PATIENCE_MILLIS);
   }
 
   /** The copies whose node has reported just now. */

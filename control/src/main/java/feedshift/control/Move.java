@@ -316,7 +316,7 @@ final class Move {
         (shard.holders() & fleet.placed(number) & ~fleet.stuck(number) & ~fleet.built(number)) != 0;
     NextStep upkeep = keepUp(number, shard);
     boolean isBlocked =
-        !isRebuilding && (absent != 0 || upkeep.isBlocked() || !arbiter.isAtWork(number));
+        !isRebuilding && (absent != 0 || upkeep.isBlocked() || !arbiter.isAtWork(number, shard));
     boolean mayChoose = isBlocked && shard.isListDisputed() && !fleet.hasLostListCopies(number);
     return new NextStep(
         upkeep.next(),

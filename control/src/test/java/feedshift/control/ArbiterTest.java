@@ -7,6 +7,7 @@ import static feedshift.control.Layouts.ROW_C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.ControlApi.Action;
+import feedshift.core.ControlApi.Command;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.ShardStatus;
 import java.util.Arrays;
@@ -107,6 +108,24 @@ class ArbiterTest {
     runSafelyUntil(() -> bench.allAre(ShardState.IDLE));
   }
 
+  /** The list node builds wrongly for a while, and the new leader has yet to replay anything. */
+  @Test
+  void aRollbackJustAfterAChangeOfLeaderChoosesNoListCopy() {
+    bench.store(LIST).spoiledShard = SHARD;
+    differ();
+    bench.command(Action.ROLLBACK);
+    runSafelyUntil(() -> !bench.store(LIST).holds(SHARD));
+    runSafelyUntil(() -> bench.store(LIST).serves(SHARD));
+    bench.stores.values().forEach(store -> store.holdsDigests = true);
+    bench.controller = bench.newLeader();
+    bench.run(1000);
+
+    bench.command(Action.ROLLBACK);
+    long end = bench.now + 3000;
+    runSafelyUntil(() -> bench.now >= end);
+    assertThat(shard().blocked()).as(shard().detail()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRollbackComparesARebuiltListCopy(boolean isFinished) {
@@ -145,6 +164,16 @@ class ArbiterTest {
     }
     bench.command(Action.ROLLBACK);
     assertThat(bench.runUntil(ShardState.IDLE)).isLessThan(12_000);
+  }
+
+  @Test
+  void digestsThatHangHoldARollbackForAMinuteAtAnyLimit() {
+    finish();
+    bench.commands(Command.limit(5, "test"));
+    ROW_NODES.forEach(node -> bench.store(node).holdsDigests = true);
+    ROW_NODES.forEach(node -> bench.store(node).pace = 0);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(() -> bench.allAre(ShardState.IDLE), 60_000);
   }
 
   @Test

@@ -165,6 +165,11 @@ final class Throttle {
   /** A pacer for one task on one thread, which uses only this node's processors and disk. */
   Pacer pacer(BooleanSupplier cancelled) {
     shared.pacedSteps.incrementAndGet();
+    return upkeepPacer(cancelled);
+  }
+
+  /** The same for a task whose start is no sign of progress, since flushes go on beside a hang. */
+  Pacer upkeepPacer(BooleanSupplier cancelled) {
     Pacer canceller = unpaced(cancelled);
     return new Pacer() {
       private long resumed = host.nanoTime();

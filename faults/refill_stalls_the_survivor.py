@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fs import T0, Cluster, checkin, launcher, until
 from loss_lib import CONTROL, EAST, WEST, detail, folder, need, run, say, start
 
-AUTHORS, FOLLOWERS, SECONDS, WRITERS, BATCH = 2000, 50, 40, 8, 50
+AUTHORS, FOLLOWERS, SECONDS, WRITERS, BATCH = 500, 200, 60, 8, 50
 
 
 def main() -> tuple[bool, str]:

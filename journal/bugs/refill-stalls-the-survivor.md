@@ -16,12 +16,27 @@ The carried events [enter in one cut](refill-reorders-actors-abroad.md), and the
 
 ## Fix
 
-None was built. These were considered:
+One was built and measured, and left out. These were considered first:
 
 - Smaller cuts need the order in which the lost side showed its partitions' events. Only its control had that, and it may be lost. Any other order is a wrong answer.
 - Leaving the write gate open during that cut would save the writes and not the reads, and would lengthen the reads' wait.
 - A fix is for each log entry to name control's newest cut, so that the old logs hold the order themselves. That is a new entry format, and the three replicas would have to carry over in step across partitions.
 
+### Tried: the log notes the cuts
+
+The order can be kept without a new entry format. Once the other side is 3 s late, each log replica asks control for the cuts that it has not shown, and keeps its partition's part of about 1,000 in a file, with the stream's checksums.
+After a refill, control collects the cuts that every partition can prove by checksum. Its own side still makes one cut, and that record gives the survivor the earlier ones as steps. Carried repeats of the survivor's events become twins, so that offsets stay.
+
+That took some 400 lines. It kept the order in the simulation, with and without such repeats. One run each of the script, with 186,000 posts to 200 followers, and two cores for each side:
+
+| | writes refused | reads refused |
+| --- | --- | --- |
+| one cut | 2, over 3 s | for 6 s |
+| the earlier cuts as steps | none | for 22 s |
+
+The steps turn the stall into an ordinary catch-up, in which reads get 503 once they may lack old events. They probably cost more in all, too, since one large step gives feeds references where small ones write every entry.
+The script does not count that 503, so it passed, but readers were worse off. A whole fix must also let the survivor answer with `Feedshift-Behind` until it has taken the steps, or send it no word that the refilled side serves before then.
+
 ## Test
 
-`faults/refill_stalls_the_survivor.py` fails.
+`faults/refill_stalls_the_survivor.py` fails. It had begun to pass once [a surge in a partition was slowed](heavy-live-writes-in-a-partition-fail-reads-abroad.md), since the west then took only 116,000 posts. It now writes for 60 s and not 40, to 200 followers and not 50.

@@ -139,15 +139,16 @@ final class Rejoin {
 
   /**
    * Even an election would commit an entry here, in the place of those that a newest disk may have
-   * missed. So it joins only to give the group a majority, and only as the fuller of two.
+   * missed. So it joins only to give the group a majority, and only as the fuller of two disks that
+   * have data.
    */
   private boolean keepsOutOfStoppedGroup(Status own) {
     List<Status> peers = answers.stream().map(Answer::status).toList();
     return own.standing() == RaftApi.Standing.RESTARTED
         && peers.stream().anyMatch(Status::hasStopped)
         && peers.stream()
-            .noneMatch(peer ->
-                peer.standing() == RaftApi.Standing.RESTARTED && !peer.last().isAfter(own.last()));
+            .filter(peer -> peer.standing() == RaftApi.Standing.RESTARTED && !peer.isBlank())
+            .allMatch(peer -> peer.last().isAfter(own.last()));
   }
 
   private void adopt(Adopt plan) {

@@ -95,19 +95,28 @@ class ReturnOrderTest {
   @ParameterizedTest
   @CsvSource({"2,0,1", "2,1,0", "0,2,1", "1,0,2"})
   void oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce(int a, int b, int c) {
-    runSeconds(3);
-    Disks old = Disks.of(cluster);
-    cluster.kill(logs[2]);
-    App.each(0, 3, id -> app.photo(AUTHOR, id)).forEach(photo -> app.save(WEST, photo));
-    runSeconds(2);
-    Disks newest = Disks.of(cluster);
-    old.putBack(logs);
-    stopFork();
+    Disks newest = stopWithOneDiskBehind();
 
     for (int place : List.of(a, b, c)) {
       newest.putBack(logs[place]);
       runSeconds(4);
     }
+
+    assertTheRightHistory();
+  }
+
+  /** The lost disk may have held what the first one had missed. */
+  @Test
+  void oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk() {
+    Disks newest = stopWithOneDiskBehind();
+
+    newest.putBack(logs[2]);
+    runSeconds(4);
+    cluster.kill(logs[0]);
+    world.disk(logs[0]).wipe();
+    cluster.start(logs[0]);
+    runSeconds(4);
+    newest.putBack(logs[1]);
 
     assertTheRightHistory();
   }
@@ -158,6 +167,18 @@ class ReturnOrderTest {
     assertThat(cluster.isReady(controls[0])).isTrue();
     assertThat(world.disk(controls[0]).list()).anyMatch(name -> name.startsWith("cut-off-control"));
     assertThat(cluster.diary.text()).containsPattern("Control cuts off a command.*: start");
+  }
+
+  private Disks stopWithOneDiskBehind() {
+    runSeconds(3);
+    Disks old = Disks.of(cluster);
+    cluster.kill(logs[2]);
+    App.each(0, 3, id -> app.photo(AUTHOR, id)).forEach(photo -> app.save(WEST, photo));
+    runSeconds(2);
+    Disks newest = Disks.of(cluster);
+    old.putBack(logs);
+    stopFork();
+    return newest;
   }
 
   private Disks fork(int forked) {

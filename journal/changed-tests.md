@@ -39,6 +39,7 @@ A model that wrote none of them read every change to an existing test or fault s
 | `parallel_import_over_a_slow_link_saves_nothing` | its link moved to a library | the same rate, rows and time |
 | the simulation's client | 8 s for each part of an export, and not for the whole | Longer exports counted as unanswered, and are now checked. Other calls keep their 8 s |
 | `Disaster`, `StoredCluster.copyFrom` | the operator decides on damaged old logs sooner; a copy leaves out a file with a bad sector | Both are set-up. The same decision is made, and the same events must survive |
+| `refill_stalls_the_survivor` | it writes for 60 s in place of 40, to 200 followers in place of 50 | It had begun to pass with no fix, since a surge in a partition is now slowed. Its verdict is the same, and it fails again |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
 | `SessionHistoryTest`, `BackgroundPaceTest`, `BatcherTokensTest`, `LongReadsTest`, `partition_lib`, the fakes | a token's version is named; set-up | no assertion changed |
@@ -56,3 +57,10 @@ A model that wrote none of them read every change to an existing test or fault s
 | the gentle start | 2 of `LatencyPaceTest`'s 18 cases |
 | the cap by latency | 13 of them |
 | the wait of batches in a partition | `PartedSurgeTest` |
+
+## The system tests on two cores
+
+One run at d59876d, on a machine whose load average reached 80, took 64 minutes. Of 131 tests one was skipped, and two failed:
+
+- `FullListStoreIT` met [the 503 after a heal](bugs/partition-overfills-list-store.md). Its two fills also take 350 s now, since a partition slows them.
+- `UpgradeIT`'s cluster of 0.5.0 did not have all its nodes answer within two minutes of its start, before any upgrade. That case had passed on four cores.

@@ -42,5 +42,6 @@ No design keeps all promises for those. Stores that spend the share `u` of their
 ## Test
 
 - `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `PartedBatchesTest` shows who waits and who is refused. It was rewritten, since it required that a surge is always taken.
-- `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass.
+- `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass, but the second took 10 s in both runs, where it allows 11.
+- That script's `control` **fails**, in its one run: with the link up, the 200 callers saved 1,041,200 follows, and the west refused reads as stale for 36 s. Live batches heed only their own side's lag, which is the likely cause. That is open too.
 - `faults/small_writes_outlast_a_partitions_catch_up.py` shows what is open, and fails.

@@ -1,4 +1,4 @@
-# An import that turned to authors with many followers stalled both sides
+# An import that turned to authors with many followers stalled both sides (partly fixed)
 
 ## Found by
 
@@ -26,7 +26,8 @@ If the stores do not answer in half a second, the last weights stand.
 ## Cost, and what remains
 
 A bulk write takes one more round trip, to the stores. Imports for users with followers start more slowly, and in a partition, where no price is learned, they stay slower by their weight.
-Follows from the import's last second are not in the counters yet. On this machine, which was busy, other users' posts still took up to 2.8 s, also far from the turn, so the script has little margin.
+Follows from the import's last second are not in the counters yet. 
+**Still open:** the script passed once, with 2.8 s and no stall at the turn, and then failed with 5.7 s. No call failed in either run. The machine was busy, and that delay was not diagnosed. Its control has not been run.
 
 ## Test
 

@@ -29,6 +29,9 @@ In that first minute, a new burst of batches gets 429 beyond the usual traffic p
 
 ## Still open
 
+An independent test of the gateway, by a model, found two more, which are not fixed. The refusals caused the first: since the smallest go first, a surge of smaller batches gives a steady caller of larger ones only 429.
+And a steady `Batcher` whose request grows into a bulk write gets no credit for its usual rate, and falls ever further behind.
+
 Small writes, and traffic that was as heavy before the partition. The [full-scale runs](../catching-up.md) were of the second kind, and were not repeated. A surge can also still outlast the catch-up of a partition of over a minute.
 
 No design keeps all promises for those. Stores that spend the share `u` of their time on the other side's events need `60 u` seconds for a minute of them, so past a sixth they miss the 10 s even with nothing else to do. What is left gives up a promise each:

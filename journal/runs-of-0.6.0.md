@@ -47,3 +47,24 @@ Each ran once, at fbe4953, with no other release beside it. **`stars` missed the
 - **They also came after the move,** when the worst 10 s had 54.3 and ack p99 was 24.1. So a backfill is not their only cause. The cause was not found.
 - One run cannot tell whether that is new. With other seeds, `stars` had given 41.0 at ab07018 and 19.6 at 6880532, [on the way to 0.4.0](runs-of-0.4.0.md#one-machine). It was not run with 0.5.0.
 - No heavy sender was refused. The import fell up to 12 s behind.
+
+## Against 0.5.0
+
+Release 0.5.0 (7803ca8) and 5306f7b took turns, with `standard` traffic. **5306f7b met the bar.** No run had a wrong answer, a failed call, a refused write or a lost node. Each checked 2.8M to 3.7M answers.
+The fixes after 5306f7b were not timed.
+
+| commit | seed | entries | load | move | ack p99: baseline, move | their ratio | page p99, worst 10 s | that window, from the move's start | withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7803ca8 | 840221 | 104.4M | 107 s | 96.5 s | 12.4, 22.8 | **1.84** | 16.3 | 95 to 105 s | 300 s |
+| 5306f7b | 840221 | 105.2M | 104 s | 127.8 s | 10.5, 14.9 | 1.42 | 22.4 | 92 to 102 s | 20 s |
+| 7803ca8 | 840222 | 104.0M | 99 s | 89.9 s | 9.9, 17.7 | **1.78** | 15.1 | 90 to 100 s | 9 s |
+| 5306f7b | 840222 | 105.8M | 107 s | 157.8 s | 9.3, 13.0 | 1.40 | 15.4 | 142 to 152 s | 83 s |
+| 7803ca8 | 840223 | 105.1M | 95 s | 131.1 s | 10.5, 15.2 | 1.45 | 14.4 | 131 to 141 s | 21 s |
+| 5306f7b | 840223 | 105.8M | 105 s | 141.1 s | 10.5, 13.1 | 1.24 | 13.7 | 129 to 139 s | 10 s |
+| 7803ca8 | median | 104.4M | 99 s | 96.5 s | 10.5, 17.7 | **1.78** | 15.1 | | |
+| 5306f7b | median | 105.8M | 105 s | 141.1 s | 10.5, 13.1 | 1.40 | 15.4 | | |
+
+- **The ack ratio was lower in each pair, and the move longer:** by 1.1 to 1.8 times. The ratios' ranges almost touch, and the moves' overlap. One run met the floor of 1.25.
+- **The worst page p99 shows no clear change.** The 22.4 held one second with a p99 of 40 in the west, and its slow pages spent most of their time outside the gateway's stages.
+- These moves were shorter than those of f6ea37f. The machine and the seeds differed, so that shows no gain.
+- A whole run's median CPU time rose from 6,163 to 6,734 s.

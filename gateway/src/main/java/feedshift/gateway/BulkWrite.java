@@ -5,6 +5,7 @@ import feedshift.core.FlowApi.Load;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +14,16 @@ final class BulkWrite {
   /** A live write may have to wait for one slice to be synced, so a slice is not large. */
   private static final int SLICE_BYTES = 1 << 20;
 
-  /** Some of the request's events, and their units of each {@link Load}. */
-  record Slice(List<EventBatch.Part> parts, long[] units) {}
+  /** Other bulk writes wait behind a slice, so at a slow pace an author's run is cut after all. */
+  private static final long LONGEST_RUN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Some of the request's events, their units of each {@link Load}, and their weighted cost. */
+  record Slice(List<EventBatch.Part> parts, long[] units, long nanos) {}
 
   final EventBatch batch;
   final Receipt receipt;
   final Runnable onDone;
-
-  /** For each {@link Load}, how many units one of its own counts for. */
-  final double[] weights;
-
+  final FanOutSampler.Weights weights;
   final long startNanos;
 
   /** When its last slice was saved, or it arrived. */
@@ -34,7 +35,8 @@ final class BulkWrite {
   private final ByteReader[] unread;
   private int next;
 
-  BulkWrite(EventBatch batch, double[] weights, Receipt receipt, Runnable onDone, long now) {
+  BulkWrite(
+      EventBatch batch, FanOutSampler.Weights weights, Receipt receipt, Runnable onDone, long now) {
     this.weights = weights;
     this.batch = batch;
     this.receipt = receipt;
@@ -56,13 +58,26 @@ final class BulkWrite {
     return partOf.length - next;
   }
 
-  /** Takes the next events: at least one, and as many as cost the given time. */
+  /**
+   * Takes the next events: at least one, and as many as cost the given time. A popular author's run
+   * of posts stays together, since stores limit it with references only if it comes in one step. In
+   * small parts it would take several times the work and the memory.
+   */
   Slice nextSlice(long[] nanosPerUnit, long nanos) {
     EventBatch.Part[] parts = new EventBatch.Part[unread.length];
     List<EventBatch.Part> used = new ArrayList<>();
     long[] units = new long[Load.COUNT];
     EventView event = new EventView();
-    for (int bytes = 0; nanos > 0 && bytes < SLICE_BYTES && next < partOf.length; next++) {
+    long cost = 0;
+    long author = 0;
+    int run = 0;
+    for (int bytes = 0; bytes < SLICE_BYTES && next < partOf.length; next++) {
+      if (cost >= nanos
+          && (cost >= LONGEST_RUN_NANOS
+              || run >= FanOutSampler.MOST_ENTRIES
+              || !isPopularPostNext(author))) {
+        break;
+      }
       int index = partOf[next];
       if (parts[index] == null) {
         int partition = batch.parts().get(index).partition();
@@ -74,9 +89,18 @@ final class BulkWrite {
       parts[index].positions().add(next);
       int load = Load.of(event.type()).ordinal();
       units[load] += Load.units(event.length());
-      nanos -= Load.units(event.length()) * nanosPerUnit[load];
+      cost += Load.units(event.length()) * (long) (nanosPerUnit[load] * weights.perLoad()[load]);
+      run = event.actor() == author ? run + 1 : 1;
+      author = event.actor();
       bytes += event.length();
     }
-    return new Slice(used, units);
+    return new Slice(used, units, cost);
+  }
+
+  private boolean isPopularPostNext(long author) {
+    ByteReader events = unread[partOf[next]];
+    EventView event = new EventView();
+    event.wrapNext(new ByteReader(events.array(), events.position(), events.remaining()));
+    return event.actor() == author && event.type().isPost() && weights.popular().contains(author);
   }
 }

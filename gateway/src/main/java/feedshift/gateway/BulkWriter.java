@@ -167,14 +167,8 @@ final class BulkWriter {
 
   private void send(BulkWrite write, long now) {
     waiting.remove(write);
-    long[] weighted = new long[Load.COUNT];
-    Arrays.setAll(weighted, load -> (long) (pace[load] * write.weights[load]));
-    BulkWrite.Slice slice = write.nextSlice(weighted, SLICE_NANOS);
-    long nanos = 0;
-    for (int load = 0; load < Load.COUNT; load++) {
-      nanos += slice.units()[load] * weighted[load];
-    }
-    long charged = nanos;
+    BulkWrite.Slice slice = write.nextSlice(pace, SLICE_NANOS);
+    long charged = slice.nanos();
     // A timer that rings late must not cost the import its time.
     nextSliceNanos = now - Math.min(now - nextSliceNanos, SLICE_NANOS / 2) + charged;
     int savedBefore = write.receipt.saved();
@@ -193,7 +187,9 @@ final class BulkWriter {
           nextSliceNanos -= (long) ((1 - savedPart) * charged);
           Arrays.setAll(
               unreported,
-              i -> unreported[i] + Math.round(savedPart * slice.units()[i] * write.weights[i]));
+              i ->
+                  unreported[i]
+                      + Math.round(savedPart * slice.units()[i] * write.weights.perLoad()[i]));
           if (write.eventsLeft() == 0 || write.receipt.hasFailed()) {
             write.onDone.run();
           } else if (write.receipt.saved() == 0

@@ -10,6 +10,8 @@ import feedshift.core.StoreApi;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Loop;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,12 +34,18 @@ final class FanOutSampler {
   private static final double ENTRIES_PER_UNIT = 32;
 
   /** Beyond about this, stores write references. */
-  private static final int MOST_ENTRIES = 256;
+  static final int MOST_ENTRIES = 256;
 
   private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final int SLOTS = Counters.Subject.USER.slots();
   private static final int FOLLOWED = Counters.Subject.USER.names().indexOf("followed");
   private static final int UNFOLLOWED = Counters.Subject.USER.names().indexOf("unfollowed");
+
+  /**
+   * @param perLoad for each {@link Load}, how many units one of the batch's counts for
+   * @param popular the sampled authors with so many followers that stores write references
+   */
+  record Weights(double[] perLoad, LongSet popular) {}
 
   /** A post goes to this user's followers, and a follow brings this user's posts. */
   private record Sample(Load load, long user) {
@@ -72,8 +80,7 @@ final class FanOutSampler {
     Arrays.fill(weights, 1);
   }
 
-  /** Gives, for each {@link Load}, how many units one of the batch's counts for. */
-  void weigh(EventBatch batch, Consumer<double[]> onWeights) {
+  void weigh(EventBatch batch, Consumer<Weights> onWeights) {
     Cut cut = cuts.get();
     StoreRoutes known = routes.get();
     Map<Integer, List<Sample>> byRoute = new TreeMap<>();
@@ -83,6 +90,7 @@ final class FanOutSampler {
     }
     long[] entries = new long[Load.COUNT];
     int[] answered = new int[Load.COUNT];
+    LongSet popular = new LongOpenHashSet();
     Runnable ended =
         new Countdown(
             byRoute.size() + 1,
@@ -93,7 +101,7 @@ final class FanOutSampler {
                       answered[i] == 0
                           ? weights[i]
                           : 1 + entries[i] / ENTRIES_PER_UNIT / answered[i]);
-              onWeights.accept(weights.clone());
+              onWeights.accept(new Weights(weights.clone(), popular));
             });
     turn++;
     byRoute.forEach((route, samples) -> {
@@ -106,9 +114,13 @@ final class FanOutSampler {
           TIMEOUT,
           gathered -> {
             for (int i = 0; i < users.length; i++) {
-              int load = samples.get(i).load.ordinal();
-              entries[load] += samples.get(i).entries(gathered.userCounters(), i * SLOTS);
-              answered[load]++;
+              Sample sample = samples.get(i);
+              long count = sample.entries(gathered.userCounters(), i * SLOTS);
+              entries[sample.load.ordinal()] += count;
+              answered[sample.load.ordinal()]++;
+              if (sample.load == Load.POST && count == MOST_ENTRIES) {
+                popular.add(sample.user);
+              }
             }
             ended.run();
           },

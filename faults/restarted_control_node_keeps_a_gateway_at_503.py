@@ -3,12 +3,14 @@
 One control node (e2) has a stray file that lacks the token `eve`. The west goes down. The two other control nodes restart in turn, and then the gateway.
 All nodes of the east are up. Right (P48, deploying.md "Older copies of the file"): the gateway serves, and eve still works.
 
-control: no control node is restarted. (One restart is enough for the bug, if e2 also answers the gateway first.).
+control: no control node is restarted. (One restart is enough for the bug, if e2 also answers the gateway first.)
+down: e4 is then stopped too, so the gateway hears only two control nodes.
 """
 
 import collections
 import json
 import signal
+import sys
 import time
 
 from fs import checkin, until
@@ -38,6 +40,9 @@ def body(bin, control):
             other.send_signal(signal.SIGCONT)
             c.await_ready([name])
         c.save([checkin(1, 1)], "e1")
+        is_down = "down" in sys.argv[2:]
+        if is_down:
+            c.stop("e4")
         c.stop("e1")
         c.start("e1")
         got, end = collections.Counter(), time.time() + 15
@@ -45,7 +50,8 @@ def body(bin, control):
             last = c.call("e1", "POST", "/v1/events", [checkin(1, 2)])
             got[last[0]] += 1
             time.sleep(0.2)
-        return bool(got[200]), "writes with the app token got %s, last %s" % (dict(got), last[1])
+        eve_works = until(lambda: c.get("e1", "/v1/admin/migration", token=token)[0] == 200, 10)
+        return bool(got[200] and eve_works), "writes with the app token got %s, last %s; eve works: %s" % (dict(got), last[1], bool(eve_works))
 
 
 main(body)

@@ -34,12 +34,14 @@ final class DroppedTokens {
         .toList();
   }
 
-  /** Whether no token of the file is in doubt: none has one vote and too few against that. */
-  boolean settles(ClusterConfig file) {
-    return reports.size() > NEEDED
-        || Token.acceptedBy(file).stream()
-            .mapToLong(token -> votesAgainst(token, file))
-            .allMatch(votes -> votes == 0 || votes >= NEEDED);
+  /**
+   * The file's tokens against which the only node that has answered votes. Any second one settles
+   * that, as it would have by answering first.
+   */
+  List<Token> inDoubt(ClusterConfig file) {
+    return reports.size() >= NEEDED
+        ? List.of()
+        : Token.acceptedBy(file).stream().filter(token -> votesAgainst(token, file) > 0).toList();
   }
 
   /** A file of a higher generation may bring a token back. */

@@ -86,7 +86,7 @@ public final class Fence {
     if (saved != null && saved.cluster().equals(roster.cluster())) {
       roster = saved;
     }
-    layout.setInformed(false);
+    layout.doubtAllTokens();
     isMovingBack = roster.isMovingBack(self, ownMachine);
     if (isReplaced()) {
       throw new ForeignData(whyReplaced());
@@ -147,7 +147,7 @@ public final class Fence {
                   roster.revocations(),
                   roster.generation(),
                   roster.dropped(),
-                  !layout.isInformed()));
+                  layout.doubtsAnyToken()));
         };
     if (greeting.process() == 0
         || !layout.knows(from)
@@ -188,7 +188,7 @@ public final class Fence {
           if (refusal.reason() != Refused.Reason.NOT_READY) {
             again.run();
           } else if (hasStarted) {
-            layout.setInformed(true);
+            layout.doubtOnly(List.of());
             met.add(peer);
           } else {
             loop.call(
@@ -274,8 +274,8 @@ public final class Fence {
             ? held.dropping(droppedElsewhere.outOf(config))
                 .dropping(droppedElsewhere.missingFrom(config))
             : held);
-    if (droppedElsewhere.settles(config)) {
-      layout.setInformed(true);
+    if (layout.doubtsAnyToken()) {
+      layout.doubtOnly(droppedElsewhere.inDoubt(config));
     }
   }
 

@@ -24,7 +24,9 @@ public final class Layout {
   private volatile ClusterConfig config;
   private volatile int[][][] nodesByDcAndRole;
   private volatile Revocations revocations = Revocations.NONE;
-  private volatile boolean isInformed = true;
+
+  /** The fingerprints of the tokens that may be out, or null while any may be. */
+  private volatile @Nullable List<String> doubted = List.of();
 
   public Layout(ClusterConfig config) {
     partitions = config.partitions();
@@ -81,11 +83,25 @@ public final class Layout {
 
   /** False from a start until control has told which tokens are out, since any disk may be old. */
   public boolean isInformed() {
-    return isInformed;
+    return doubted != null;
   }
 
-  void setInformed(boolean informed) {
-    isInformed = informed;
+  /** Whether it is not known yet if a token is out. */
+  public boolean doubts(Token token) {
+    List<String> held = doubted;
+    return held == null || (!held.isEmpty() && held.contains(token.fingerprint()));
+  }
+
+  boolean doubtsAnyToken() {
+    return !List.of().equals(doubted);
+  }
+
+  void doubtAllTokens() {
+    doubted = null;
+  }
+
+  void doubtOnly(List<Token> tokens) {
+    doubted = Token.fingerprints(tokens);
   }
 
   void revoke(Revocations all) {

@@ -7,6 +7,7 @@ import feedshift.core.Token;
 import feedshift.core.Token.Scope;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks bearer tokens. It looks up their hashes, so its timing tells nothing about a right token.
@@ -43,7 +44,6 @@ final class Access {
   }
 
   /** The request's token. It throws a {@link Problem} if the cluster has no such token. */
-  @SuppressWarnings("ReferenceEquality")
   Token identify(Request request) {
     String header = request.header("authorization");
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
@@ -52,12 +52,13 @@ final class Access {
     if (!node.layout().isInformed()) {
       throw new Problem(503, "this gateway has yet to hear from control which tokens were removed");
     }
-    if (accepted.config() != node.layout().config()
-        || accepted.revoked() != node.layout().revocations()) {
-      accepted = Accepted.by(node.layout());
-    }
     String hash = Token.hash(header.substring(SCHEME.length()).strip());
-    Token token = accepted.byHash().get(hash);
+    Token token = find(hash);
+    if (token != null && node.layout().doubts(token)) {
+      throw new Problem(
+          503, "one control node's file lacks this token, and no other has answered yet");
+    }
+    token = find(hash); // a doubt may just have ended against it
     if (token == null && node.isRehearsed(request)) {
       return ANONYMOUS;
     }
@@ -65,6 +66,15 @@ final class Access {
       throw new Problem(401, "the token is wrong");
     }
     return token;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Token find(String hash) {
+    if (accepted.config() != node.layout().config()
+        || accepted.revoked() != node.layout().revocations()) {
+      accepted = Accepted.by(node.layout());
+    }
+    return accepted.byHash().get(hash);
   }
 
   /** Throws a {@link Problem} unless the token's scope allows the call. */

@@ -13,12 +13,14 @@ import feedshift.core.Revocations;
 import feedshift.core.Role;
 import feedshift.core.Token;
 import feedshift.simhost.SimDisk;
+import feedshift.simhost.SimWorld;
 import feedshift.simhost.SimWorld.OldMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -290,9 +292,70 @@ class ReplacedMachineTest {
         });
   }
 
+  /** The node with the stray file answers first, and the west is down. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void oneVoteAgainstATokenKeepsNoGatewayFromServing(boolean restartsControl, boolean losesOne) {
+    SimWorld world = new SimWorld(7);
+    Cluster cluster = new Cluster(world, Shape.plain(HEAP), new Diary(world));
+    int gateway = cluster.nodes(EAST, Role.GATEWAY)[0];
+    int[] control = cluster.nodes(EAST, Role.CONTROL);
+    ClusterConfig plain = cluster.files.newest();
+    cluster.files.copy(plain.withTokenHashes(List.of(EVE)), cluster.all());
+    cluster.files.copy(plain, control[0]);
+    cluster.kill(cluster.nodes(WEST));
+    if (losesOne) {
+      cluster.kill(control[2]);
+    }
+
+    int[] restarted = restartsControl ? new int[] {control[1], control[2]} : new int[0];
+    for (int node : IntStream.concat(IntStream.of(restarted), IntStream.of(gateway)).toArray()) {
+      if (world.isUp(node)) {
+        cluster.kill(node);
+        world.cut(node, control[1]);
+        world.cut(node, control[2]);
+        cluster.start(node);
+        world.runFor(Duration.ofMillis(200));
+        world.heal();
+        world.runFor(Duration.ofSeconds(5));
+      }
+    }
+
+    assertThat(cluster.files.layoutOf(gateway).isInformed()).isTrue();
+    boolean isSettled = !restartsControl || !losesOne;
+    assertThat(obeysEve(cluster, gateway)).isEqualTo(isSettled);
+    cluster.start(control[2]);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(obeysEve(cluster, gateway)).isTrue();
+  }
+
+  /** The other control nodes take over the vote, since their files lack the token too. */
+  @Test
+  void oneVoteEndsNoTokenThatACommandIsStillAdding() {
+    Scenario.play(
+        7,
+        HEAP,
+        s -> {
+          Cluster cluster = s.cluster;
+          int gateway = s.east(Role.GATEWAY)[0];
+          int stray = s.east(Role.CONTROL)[0];
+          ClusterConfig next = cluster.files.newest().withGeneration(1);
+          ClusterConfig withEve = next.withTokenHashes(List.of(EVE));
+          cluster.files.copy(withEve, gateway, stray);
+          cluster.files.copy(next, stray);
+          s.runMillis(3000);
+          assertThat(obeysEve(cluster, gateway)).isTrue();
+          cluster.files.copy(withEve, cluster.all());
+          s.runMillis(3000);
+          for (Dc dc : Dc.values()) {
+            assertThat(obeysEve(cluster, cluster.nodes(dc, Role.GATEWAY)[0])).isTrue();
+          }
+        });
+  }
+
   private static boolean obeysEve(Cluster cluster, int gateway) {
     Layout layout = cluster.files.layoutOf(gateway);
-    return layout.isInformed() && !layout.revocations().hasToken(EVE);
+    return !layout.doubts(EVE) && !layout.revocations().hasToken(EVE);
   }
 
   /** The runbook's step. */

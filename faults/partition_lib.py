@@ -1,4 +1,4 @@
-"""The east takes requests of follows, which count as live, as fast as it can for 55 s apart from the west."""
+"""The east takes requests of follows, which count as live, as fast as it can for 55 s, apart from the west or connected to it."""
 
 import itertools
 import json
@@ -13,6 +13,10 @@ WEST = "west-gateway-1"
 
 
 def flood_in_a_partition(callers, follows=100):
+    flood(callers, follows, is_parted=not CONTROL)
+
+
+def flood(callers, follows=100, *, is_parted):
     with Cluster(launcher(), "--memory-gb", "9", "--shards", "4") as c:
         load(c, 4000, lambda i: json.dumps(checkin(1 + i % 200, i)))
         for action, state in ("start", "moved"), ("finish", "finished"):
@@ -21,7 +25,7 @@ def flood_in_a_partition(callers, follows=100):
             for dc in "east", "west":
                 reach(c, state, dc=dc)
         users = Traffic(c, write_gap=0.1, read_gap=0.1, gateway=WEST)
-        if not CONTROL:
+        if is_parted:
             c.run("local", "partition")
         starts, began = itertools.count(0, follows), time.time()
 

@@ -20,7 +20,8 @@ A model that wrote none of them read every change to an existing test or fault s
 | test | change | why it stays |
 | --- | --- | --- |
 | `LimitTest` | a raised limit gets 1,800 ms, where 0.3.0 got 700 for a third of the data | The product has been slower at this since 0.4.0, and [a try to mend that](bugs/move-slows-acknowledgements.md#test) failed. The bound is within the documented 2 s, and the test fails if the limit is not raised |
-| `PartedBatchesTest` | a surge may be refused in a partition's first minute, where it could only wait | That is the fix's stated cost. The usual batches and small writes still never wait, and the work that a surge leaves now has a bound |
+| `LiveBatchesTest` | a surge may be refused in a partition's first minute, where it could only wait | That is the fix's stated cost. The usual batches and small writes still never wait, and the work that a surge leaves now has a bound |
+| the same test's surge | its modest caller sends 300 posts a second, where it sent 600, and the last surge begins 15 s after the heal | At 600 it took four fifths of the allowance, and only [serving the smallest first](bugs/surge-shuts-out-a-steady-caller.md) gave it that. The limit now lasts through the catch-up. New cases bound a steady caller's wait beside surges of any size |
 | the checker's `Losses` | a 409 is also allowed after an answer from the 3 s before that side's refill | [That 409 is right](bugs/checker-refuses-a-true-409.md). Only the 409 is excused: those answers are still checked, and `CheckerTest` refuses one after a later answer |
 | `MoveTest` and `ParticipantsTest`, under heavy load | their bounds include the trial of 7.75 s | The trial is a feature. The cases beside them hold the old bounds under light load |
 

@@ -16,21 +16,18 @@ In a second run, 1,552,400 follows took 24 s, and the four cores were never unde
 
 ## Fix
 
-While the other side is away, `PartedBatches` gives a gateway's live batches the share of an import, besides twice their earlier rate and the other side's. Writes of up to five posts' work never wait.
+While the other side is away, `LiveBatches` gives a gateway's live batches the share of an import, besides twice their earlier rate and the other side's. Writes of up to five posts' work never wait.
 
 The first version let a batch past that wait for 1 s, and then took it. That slowed six callers, but on 0.5.0, 200 saved 1,612,200 follows, and the west needed 29 s. A wait bounds nothing if callers can add connections.
-So in a partition's first minute such a batch now gets 429, as any heavy caller may. The smallest go first, and one of up to five events is never refused, however long its texts. The 200 callers then saved 168,600.
+So in a partition's first minute such a batch now waits for [its turn](surge-shuts-out-a-steady-caller.md), or gets 429, as any heavy caller may. One of up to five events is never refused, however long its texts. The 200 callers then saved 168,600.
 
 A side cannot tell a cut link from the other's outage, and a failover must not be refused. So the other side's earlier rate counts too, a gateway that knows no earlier rate refuses nothing, and after a minute a batch only waits its second.
 
 ## Cost
 
-In that first minute, a new burst of batches gets 429 beyond the usual traffic plus 1,500 posts or 37,500 likes a second.
+In that first minute, a new burst of batches is slowed to the usual traffic plus 1,500 posts or 37,500 likes a second.
 
 ## Still open
-
-An independent test of the gateway, by a model, found two more, which are not fixed. The refusals caused the first: since the smallest go first, a surge of smaller batches gives a steady caller of larger ones only 429.
-And a steady `Batcher` whose request grows into a bulk write gets no credit for its usual rate, and falls ever further behind.
 
 Small writes, and traffic that was as heavy before the partition. The [full-scale runs](../catching-up.md) were of the second kind, and were not repeated. A surge can also still outlast the catch-up of a partition of over a minute.
 
@@ -44,7 +41,7 @@ No design keeps all promises for those. Stores that spend the share `u` of their
 
 ## Test
 
-- `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `PartedBatchesTest` shows who waits and who is refused. It was rewritten, since it required that a surge is always taken.
+- `PartedSurgeTest` sends batches in a simulated partition, and bounds the work that they leave. `LiveBatchesTest` shows who waits and who is refused. It was rewritten, since it required that a surge is always taken.
 - `faults/heavy_live_writes_in_a_partition_fail_reads_abroad.py` has six callers, and `many_live_writers_outlast_a_partitions_catch_up.py` 200. Both pass, but the second took 10 s in both runs, where it allows 11.
-- That script's `control` **fails**, in its one run: with the link up, the 200 callers saved 1,041,200 follows, and the west refused reads as stale for 36 s. Live batches heed only their own side's lag, which is the likely cause. That is open too.
+- That script's `control` failed, which was [another bug](live-batches-fail-reads-abroad.md).
 - `faults/small_writes_outlast_a_partitions_catch_up.py` shows what is open, and fails.

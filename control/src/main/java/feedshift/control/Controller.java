@@ -376,7 +376,8 @@ final class Controller {
         wallMillis,
         listUsage(),
         ledger.limitPercent(),
-        timeLeft.seconds());
+        timeLeft.seconds(),
+        flow.batchCutback());
   }
 
   private ControlApi.ListUsage listUsage() {

@@ -158,7 +158,7 @@ final class Leader {
   }
 
   void trailing(PeerApi.Trailing trailing) {
-    flow.heardRemoteLag(trailing.millis());
+    flow.heardRemoteLag(trailing.millis(), trailing.isMoving());
   }
 
   private void announceListMemory() {
@@ -254,7 +254,7 @@ final class Leader {
     Decision decision =
         controller.decide(commands, held == null ? -1 : held.number(), now(), host.wallMillis());
     if (flow.trailing() > 0) {
-      tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing()));
+      tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing(), flow.isMoving()));
     }
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
       forThisRecord.addAll(forNextRecord);

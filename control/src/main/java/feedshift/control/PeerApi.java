@@ -53,8 +53,12 @@ public final class PeerApi {
       @Nullable Eras eras,
       boolean readsEras) {}
 
-  /** About how long a cut of the callee's takes to become readable at the caller's. */
-  public record Trailing(long millis) {}
+  /**
+   * About how long a cut of the callee's takes to become readable at the caller's.
+   *
+   * @param isMoving whether the caller's stores work on, so that slower live batches would help it
+   */
+  public record Trailing(long millis, boolean isMoving) {}
 
   /** Tells the other data center's replicas whether this one has room. It has no answer. */
   static final Method<Room, Method.None> ROOM =

@@ -151,6 +151,21 @@ class FlowControlTest {
   }
 
   @Test
+  void liveBatchesGiveWayToTheOtherSidesBacklogButNotToItsStandstill() {
+    model.run(20_000, () -> east.save(Load.POST, 500, 40));
+    assertThat(east.flow.batchCutback()).isZero();
+
+    west.slowness = 3;
+    model.run(10_000, () -> east.save(Load.POST, 500, 40));
+    assertThat(east.flow.batchCutback()).isEqualTo(1);
+
+    west.slowness = 1000;
+    model.run(10_000, () -> east.save(Load.POST, 500, 40));
+    assertThat(west.flow.trailing()).isGreaterThan(1000);
+    assertThat(east.flow.batchCutback()).isZero();
+  }
+
+  @Test
   void anImportSlowsBeforeItOverfillsAListNode() {
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
     long free = east.flow.paceBulk(held).nanosPerUnit()[0];

@@ -100,8 +100,9 @@ final class FlowModel {
         cut(positions);
       }
       long trailing = flow.trailing();
+      boolean isMoving = flow.isMoving();
       if (trailing > 0) {
-        send(() -> other().flow.heardRemoteLag(trailing));
+        send(() -> other().flow.heardRemoteLag(trailing, isMoving));
       }
       steps.removeIf(step -> step.doneAt <= now);
       lag = steps.isEmpty() ? 0 : now - steps.getFirst().committedAt;

@@ -490,6 +490,8 @@ public final class ControlApi {
    * @param lists null from a release that does not tell it
    * @param limitPercent the operator's limit on the pace, or 0 from a release that has none
    * @param secondsLeft until the shards that are under way come to rest, or 0 if that is not known
+   * @param batchCutback the part of their rate that live batches are to give up, since the other
+   *     data center is behind
    */
   public record Status(
       long version,
@@ -507,7 +509,8 @@ public final class ControlApi {
       long wallMillis,
       @Nullable ListUsage lists,
       int limitPercent,
-      double secondsLeft) {}
+      double secondsLeft,
+      double batchCutback) {}
 
   /**
    * How full the fullest list node is, as a share of its room.

@@ -21,6 +21,7 @@ final class BulkWrite {
   record Slice(List<EventBatch.Part> parts, long[] units, long nanos) {}
 
   final EventBatch batch;
+  final String address;
   final Receipt receipt;
   final Runnable onDone;
   final FanOutSampler.Weights weights;
@@ -36,9 +37,15 @@ final class BulkWrite {
   private int next;
 
   BulkWrite(
-      EventBatch batch, FanOutSampler.Weights weights, Receipt receipt, Runnable onDone, long now) {
+      EventBatch batch,
+      String address,
+      FanOutSampler.Weights weights,
+      Receipt receipt,
+      Runnable onDone,
+      long now) {
     this.weights = weights;
     this.batch = batch;
+    this.address = address;
     this.receipt = receipt;
     this.onDone = onDone;
     startNanos = now;

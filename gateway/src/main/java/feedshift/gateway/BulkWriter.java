@@ -20,12 +20,23 @@ import org.jspecify.annotations.Nullable;
  * Lets a gateway's bulk writes into the log slice by slice, at the pace that control sets. Every
  * other turn goes to the request with the fewest events left, so a modest batch does not wait for
  * an import. The rest go to the one that has waited longest, so that none starves.
+ *
+ * <p>A steady caller's requests grow into bulk writes if it is held up. So while the other data
+ * center holds the pace down, an address may send besides it what it lacks of its usual writes.
  */
 final class BulkWriter {
   /** Saves some of a request's events, and then runs the task. */
   interface Log {
     void save(BulkWrite write, List<EventBatch.Part> parts, Runnable onSettled);
   }
+
+  /** See {@link LiveBatches#countSent}. */
+  interface UsualWrites {
+    long countSent(String address, long assumedNanos);
+  }
+
+  private static final long[] ASSUMED_NANOS =
+      Arrays.stream(Load.values()).mapToLong(load -> load.assumedNanos).toArray();
 
   private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MOST_IN_FLIGHT = 16;
@@ -41,6 +52,7 @@ final class BulkWriter {
   private final Host host;
   private final Loop loop;
   private final Log log;
+  private final UsualWrites usual;
   private final Duration slack;
   private final LeaderFinder control;
 
@@ -61,7 +73,8 @@ final class BulkWriter {
   private boolean isOldestsTurn;
   private Loop.@Nullable Timer timer;
 
-  BulkWriter(Host host, Loop loop, Layout layout, Log log) {
+  BulkWriter(Host host, Loop loop, Layout layout, Log log, UsualWrites usual) {
+    this.usual = usual;
     this.host = host;
     this.loop = loop;
     this.log = log;
@@ -69,8 +82,7 @@ final class BulkWriter {
     slack = Duration.ofMillis(layout.slackMillis());
     control = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
     int gateways = layout.nodes(dc, Role.GATEWAY).length;
-    assumedPace =
-        Arrays.stream(Load.values()).mapToLong(load -> load.assumedNanos * gateways).toArray();
+    assumedPace = Arrays.stream(ASSUMED_NANOS).map(nanos -> nanos * gateways).toArray();
     pace = assumedPace;
     nextSliceNanos = host.nanoTime();
   }
@@ -147,6 +159,9 @@ final class BulkWriter {
       long now = host.nanoTime();
       if (nextSliceNanos - now > 0) {
         wasHeld = true;
+        if (sendAsUsual()) {
+          continue;
+        }
         timer =
             loop.schedule(
                 Duration.ofNanos(nextSliceNanos - now),
@@ -165,12 +180,33 @@ final class BulkWriter {
     }
   }
 
+  /** Sends a slice besides the pace, if any write's address lacks enough of its usual writes. */
+  private boolean sendAsUsual() {
+    for (BulkWrite write : waiting) {
+      long unsent = usual.countSent(write.address, 0);
+      if (unsent > FlowApi.SMALL_WRITE_NANOS) {
+        // The usual writes were counted without weights.
+        long[] prices = new long[Load.COUNT];
+        Arrays.setAll(prices, i -> (long) (ASSUMED_NANOS[i] / write.weights.perLoad()[i]));
+        BulkWrite.Slice slice = write.nextSlice(prices, Math.min(unsent, SLICE_NANOS));
+        usual.countSent(write.address, slice.nanos());
+        save(write, slice, 0);
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void send(BulkWrite write, long now) {
-    waiting.remove(write);
     BulkWrite.Slice slice = write.nextSlice(pace, SLICE_NANOS);
     long charged = slice.nanos();
     // A timer that rings late must not cost the import its time.
     nextSliceNanos = now - Math.min(now - nextSliceNanos, SLICE_NANOS / 2) + charged;
+    save(write, slice, charged);
+  }
+
+  private void save(BulkWrite write, BulkWrite.Slice slice, long charged) {
+    waiting.remove(write);
     int savedBefore = write.receipt.saved();
     int events = slice.parts().stream().mapToInt(part -> part.positions().size()).sum();
     int bytes = slice.parts().stream().mapToInt(part -> part.events().size()).sum();

@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import feedshift.core.ControlApi.Status;
 import feedshift.core.Cut;
 import feedshift.core.Dc;
 import feedshift.core.FlowApi;
@@ -45,7 +46,8 @@ final class LogWriter {
   private final StatusBoard status;
   private final BulkWriter bulk;
   private final FanOutSampler fanOut;
-  private final PartedBatches partedBatches;
+  private final LiveBatches batches;
+  private final BooleanSupplier isParted;
   private final long gateHeededNanos;
   private List<Held> held = new ArrayList<>();
   private volatile boolean reachedAll;
@@ -75,16 +77,26 @@ final class LogWriter {
                     host, loop, p, layout.logReplicas(dc, p), detour, link, metrics))
             .toList();
     gateHeededNanos = GATE_HEEDED_NANOS + Duration.ofMillis(layout.slackMillis()).toNanos();
-    partedBatches =
-        new PartedBatches(
-            isParted, mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
+    this.isParted = isParted;
+    batches =
+        new LiveBatches(mirroredEvents, layout.nodes(dc, Role.GATEWAY).length, host.nanoTime());
     fanOut = new FanOutSampler(loop, layout, status::routes, safeCut);
     bulk =
         new BulkWriter(
             host,
             loop,
             layout,
-            (write, parts, onSettled) -> enqueue(write.batch, parts, write.receipt, onSettled));
+            (write, parts, onSettled) -> enqueue(write.batch, parts, write.receipt, onSettled),
+            this::countSent);
+  }
+
+  /** What is sent in place of live batches also waits at their gate. */
+  private long countSent(String address, long assumedNanos) {
+    long unsent = batches.countSent(address, assumedNanos, host.nanoTime());
+    Status word = recentStatus();
+    return word == null || word.gate().largestLiveNanos() >= FlowApi.LARGEST_LIVE_NANOS
+        ? unsent
+        : 0;
   }
 
   /** Call on the shared loop. */
@@ -96,7 +108,9 @@ final class LogWriter {
           List<Held> again = held;
           held = new ArrayList<>();
           again.forEach(this::pass);
-          partedBatches.tick(host.nanoTime());
+          Status word = recentStatus();
+          batches.tick(
+              host.nanoTime(), isParted.getAsBoolean(), word == null ? 0 : word.batchCutback());
           partitions.forEach(PartitionWriter::tick);
           reachedAll = partitions.stream().allMatch(PartitionWriter::hasAnswered);
         });
@@ -108,7 +122,7 @@ final class LogWriter {
   }
 
   /** Saves a batch, and hands its receipt over on the caller's loop. Thread-safe. */
-  void append(EventBatch batch, Executor caller, Consumer<Receipt> onDone) {
+  void append(EventBatch batch, String address, Executor caller, Consumer<Receipt> onDone) {
     Receipt receipt = new Receipt(batch, partitions.size());
     long bytes = batch.bytes();
     Problem noRoom = noRoomFor(batch);
@@ -127,6 +141,7 @@ final class LogWriter {
       handover.execute(() ->
           admit(
               batch,
+              address,
               receipt,
               () -> {
                 giveBack.accept(bytes);
@@ -156,31 +171,39 @@ final class LogWriter {
     return batch.assumedNanos() > FlowApi.LARGEST_LIVE_NANOS;
   }
 
-  private void admit(EventBatch batch, Receipt receipt, Runnable onDone) {
+  private void admit(EventBatch batch, String address, Receipt receipt, Runnable onDone) {
     if (isBulk(batch)) {
       long now = host.nanoTime();
-      fanOut.weigh(batch, weights -> bulk.add(new BulkWrite(batch, weights, receipt, onDone, now)));
+      fanOut.weigh(
+          batch, weights -> bulk.add(new BulkWrite(batch, address, weights, receipt, onDone, now)));
     } else {
-      partedBatches.admit(
-          batch.assumedNanos(),
-          batch.size(),
-          host.nanoTime(),
-          () -> pass(new Held(batch, receipt, onDone, host.nanoTime())),
+      Runnable pass = () -> pass(new Held(batch, receipt, onDone, host.nanoTime()));
+      Runnable refuse =
           () -> {
             receipt.fail(
                 new Problem(
-                    429, "batches are slowed while the other data center is away: send it again"));
+                    429,
+                    "batches are slowed to what the other data center can take: send it again"));
             onDone.run();
-          });
+          };
+      batches.admit(
+          new LiveBatches.Batch(address, batch.assumedNanos(), batch.size(), pass, refuse),
+          host.nanoTime());
     }
+  }
+
+  /** Control's word on lag, unless it is too old to count. */
+  private @Nullable Status recentStatus() {
+    StatusBoard.Seen seen = status.latest();
+    return seen == null || host.nanoTime() - seen.atNanos() > gateHeededNanos
+        ? null
+        : seen.status();
   }
 
   private void pass(Held write) {
     long now = host.nanoTime();
-    StatusBoard.Seen seen = status.latest();
-    if (seen == null
-        || now - seen.atNanos() > gateHeededNanos
-        || write.batch.assumedNanos() <= seen.status().gate().largestLiveNanos()) {
+    Status word = recentStatus();
+    if (word == null || write.batch.assumedNanos() <= word.gate().largestLiveNanos()) {
       enqueue(write.batch, write.batch.parts(), write.receipt, write.onDone);
     } else if (now - write.sinceNanos < LONGEST_HOLD_NANOS) {
       held.add(write);
@@ -189,7 +212,7 @@ final class LogWriter {
           new Problem(
               429,
               "the stores are %d ms behind the log: send the request again"
-                  .formatted(seen.status().lagMillis())));
+                  .formatted(word.lagMillis())));
       write.onDone.run();
     }
   }

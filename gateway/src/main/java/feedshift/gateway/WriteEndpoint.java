@@ -94,6 +94,7 @@ final class WriteEndpoint {
     node.log()
         .append(
             batch,
+            exchange.request().client(),
             receipts,
             receipt -> {
               node.heardOfRefills(receipt.refills());

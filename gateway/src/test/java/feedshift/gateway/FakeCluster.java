@@ -60,6 +60,7 @@ final class FakeCluster {
   int costlyReads;
   int oldestCut;
   FlowApi.WriteGate gate = FlowApi.WriteGate.OPEN;
+  double batchCutback;
   long bulkNanosPerUnit = 1;
   boolean answersStatus = true;
   boolean keepsTimeBehind = true;
@@ -242,7 +243,8 @@ final class FakeCluster {
         0,
         null,
         100,
-        0);
+        0,
+        batchCutback);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -105,6 +105,34 @@ class WriteFlowTest {
     assertThat(repeat).isNotDone();
   }
 
+  @Test
+  void aSurgeOfBatchesIsSlowedWhileTheOtherSideIsBehind() {
+    sim.world.runFor(Duration.ofSeconds(10));
+    cluster.batchCutback = 1;
+    sim.world.runFor(Duration.ofSeconds(1));
+    long millis = 0;
+    for (int actor = 0; actor < 100; actor++) {
+      millis += sim.await(start(actor, 100)).millis();
+    }
+
+    assertThat(millis).as("10,000 posts at 1,500 a second, less a burst").isGreaterThan(4000);
+  }
+
+  @Test
+  void aSteadyCallerWhoseRequestsGrowIntoBulkWritesKeepsItsUsualRate() {
+    cluster.show();
+    for (int actor = 100; actor < 600; actor++) {
+      var _ = start(actor, 60);
+      sim.world.runFor(Duration.ofMillis(20));
+    }
+    cluster.batchCutback = 1;
+    cluster.bulkNanosPerUnit = 2 * MILLI;
+    sim.world.runFor(Duration.ofMillis(300));
+
+    assertThat(sim.await(start(1, 3000)).millis()).isBetween(500L, 1100L);
+    assertThat(savedBy(1)).isSorted().hasSize(3000);
+  }
+
   private void keepLoading(long actor) {
     var _ = start(actor, 150).thenRun(() -> keepLoading(actor + 1));
   }

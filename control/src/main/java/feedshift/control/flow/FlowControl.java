@@ -21,12 +21,13 @@ import java.util.TreeMap;
  *   <caption>The lag in milliseconds at which traffic begins to slow, and at which it stops</caption>
  *   <tr><td>bulk writes<td>120 to 320, in either data center, the mirror's backlog included
  *   <tr><td>the mirror's backlog<td>120 to 350
+ *   <tr><td>live batches beyond the usual<td>350 to 700 in the other data center, counted likewise
  *   <tr><td>live batches<td>800
  *   <tr><td>small live writes<td>1,500
  * </table>
  *
- * <p>The first two count only lag beyond what a slow machine has anyway. Times are in milliseconds
- * unless their names say otherwise.
+ * <p>The first three count only lag beyond what a slow machine has anyway. Times are in
+ * milliseconds unless their names say otherwise.
  */
 public final class FlowControl {
   /** The added lag at which the stores are just kept busy. */
@@ -43,6 +44,12 @@ public final class FlowControl {
 
   /** While nobody reads pages, the stores may trail further, and take larger steps. */
   private static final long UNREAD_LAG_FACTOR = 3;
+
+  private static final long SURGE_SLOW_LAG = 350;
+  private static final long SURGE_STOP_LAG = 700;
+
+  /** Stores that trail further stand still, and slower writes abroad would not help them. */
+  private static final long STUCK_LAG = 5000;
 
   private static final long BATCH_STOP_LAG = 800;
   private static final long WRITE_STOP_LAG = 1500;
@@ -104,6 +111,7 @@ public final class FlowControl {
   private long mirrorWait;
   private long remoteLag;
   private long remoteLagAt;
+  private boolean isRemoteMoving;
   private long remoteHeardAt;
   private boolean hasHeardRemote;
   private long bulkHeldAt;
@@ -217,6 +225,14 @@ public final class FlowControl {
         largest, listMemory.noRoom(now), listMemory.isOverfull(), !listMemory.isKnown());
   }
 
+  /** The part of their rate that live batches are to give up for the other side's sake. */
+  public double batchCutback() {
+    // A busy leader may miss a report, which would let a surge loose.
+    boolean isHeeded = isRemoteMoving && now - remoteLagAt < 2 * HEEDED + slack;
+    double beyond = (double) (remoteLag - SURGE_SLOW_LAG) / (SURGE_STOP_LAG - SURGE_SLOW_LAG);
+    return isHeeded ? Math.clamp(beyond, 0, 1) : 0;
+  }
+
   /** Whether the other side's events are arriving about as they are saved. */
   public boolean isInTouch() {
     return !hasRemote
@@ -242,14 +258,20 @@ public final class FlowControl {
     return localPressure() < TARGET_LAG / 4 ? 0 : localPressure();
   }
 
+  /** Whether the stores work on, however far behind the other side's events they are. */
+  public boolean isMoving() {
+    return lag < STUCK_LAG;
+  }
+
   /** The other side has answered a call, so the link is up. */
   public void heardRemote() {
     hasHeardRemote = true;
     remoteHeardAt = now;
   }
 
-  /** Takes the other side's {@link #trailing}. */
-  public void heardRemoteLag(long millis) {
+  /** Takes the other side's {@link #trailing} and {@link #isMoving}. */
+  public void heardRemoteLag(long millis, boolean isMoving) {
+    isRemoteMoving = isMoving;
     remoteLag = millis;
     remoteLagAt = now;
   }

@@ -92,6 +92,7 @@ class HistoryTest {
               0,
               null,
               100,
+              0,
               0),
           now);
     }

@@ -1,0 +1,147 @@
+package feedshift.gateway;
+
+import feedshift.core.FlowApi;
+import feedshift.gateway.UsualTraffic.Caller;
+import feedshift.gateway.UsualTraffic.Rates;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How fast a gateway's live batches may go, from the moment that the other data center is away or
+ * behind until it keeps up with all of them again. Rates are the nanoseconds of the stores' time
+ * that a second's batches are assumed to take.
+ *
+ * <p>The least is an import's share and the usual rate. A partition adds the usual rate again and
+ * the other side's, which is what a failover brings. While the two are connected, the rate also
+ * rises for as long as the other side keeps up.
+ */
+final class BatchAllowance {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  /** For how long the least rate is kept if it is not used. */
+  private static final long BURST_NANOS = 2 * SECOND;
+
+  /** Any rate is kept for this long, since turns are given only now and then. */
+  private static final long LEAST_BURST_NANOS = SECOND / 10;
+
+  /** A longer partition may be the other side's outage, which must not cap this one for days. */
+  private static final long SHORT_PARTITION_NANOS = 60 * SECOND;
+
+  /** It takes the other side some seconds to show that it is behind. */
+  private static final long CALM_NANOS = 5 * SECOND;
+
+  /** The fall of the rate's natural logarithm in a second. */
+  private static final double FALL = 0.5;
+
+  /** Its rise, for each second since the last trouble: slow near a limit, and fast past it. */
+  private static final double RISE = 0.04;
+
+  private static final double FAILOVER_FACTOR = 2;
+
+  /** About so many callers fit one address, and together they weigh as much as the share. */
+  private static final int SIZES = 18;
+
+  /** What an address has sent less than it usually does, up to the time given. */
+  private static final class Unsent {
+    double usual;
+    double nanos;
+    long at;
+  }
+
+  private final Rates usual;
+  private final double share;
+  private final Map<String, Unsent> unsent = new HashMap<>();
+  private double rate;
+  private double cutback;
+  private long now;
+  private long nextAt;
+  private long troubleAt;
+  private long partedNanos;
+
+  /** Takes the rate at which batches have just been going. */
+  BatchAllowance(Rates usual, int gateways, double rate, long now) {
+    this.usual = usual;
+    this.rate = rate;
+    this.now = now;
+    share = FlowApi.PARTED_SHARE * SECOND / gateways;
+    nextAt = now - BURST_NANOS;
+    troubleAt = now;
+    usual
+        .byCaller()
+        .forEach((caller, nanos) -> {
+          Unsent ofAddress = unsent.computeIfAbsent(caller.address(), _ -> new Unsent());
+          ofAddress.usual += nanos;
+          ofAddress.at = now;
+        });
+  }
+
+  /**
+   * Moves on in time.
+   *
+   * @param cutback the part of their rate that control wants batches to give up
+   * @param recentRate at which batches have just been going
+   */
+  void tick(long now, boolean isParted, double cutback, double recentRate) {
+    long elapsed = Math.min(now - this.now, SECOND);
+    this.now = now;
+    this.cutback = isParted ? 1 : cutback;
+    troubleAt = this.cutback > 0 ? now : troubleAt;
+    partedNanos = isCalm() ? 0 : partedNanos + (isParted ? elapsed : 0);
+    // A full cutback says nothing about the rate, which is then not in use.
+    double change =
+        this.cutback == 0 ? RISE * (now - troubleAt) / SECOND : this.cutback < 1 ? -FALL : 0;
+    rate = isParted ? 0 : rate * StrictMath.exp(change * elapsed / SECOND);
+    // Callers that have failed over may stay.
+    rate = Math.max(Math.max(rate, least()), hasBeenParted() ? recentRate : 0);
+  }
+
+  /** Whether the other side has kept up for some time, and batches at this rate are not held. */
+  boolean isNeedless(double recentRate) {
+    return isCalm() && rate > 2 * recentRate;
+  }
+
+  boolean hasBeenParted() {
+    return partedNanos > 0;
+  }
+
+  boolean hasBeenPartedForLong() {
+    return partedNanos >= SHORT_PARTITION_NANOS;
+  }
+
+  double weightOf(Caller caller) {
+    return share / SIZES + usual.byCaller().getOrDefault(caller, 0.0);
+  }
+
+  boolean hasRoom(long now) {
+    return nextAt - now <= 0;
+  }
+
+  void charge(long assumedNanos, int events, long now) {
+    double least = least() + (hasBeenParted() ? usual.mirrored() * assumedNanos / events : 0);
+    double allowed = Math.max(least, rate * (1 - cutback));
+    long burst = Math.max(LEAST_BURST_NANOS, (long) (BURST_NANOS * least / allowed));
+    nextAt = now + Math.max(nextAt - now, -burst) + (long) (assumedNanos / allowed * SECOND);
+  }
+
+  /** Counts what an address has sent, and returns how much it now lacks of its usual rate. */
+  long countSent(String address, long assumedNanos, long now) {
+    Unsent left = unsent.get(address);
+    if (left == null) {
+      return 0;
+    }
+    double most = left.usual * BURST_NANOS / SECOND;
+    double before = Math.min(most, left.nanos + left.usual * (now - left.at) / SECOND);
+    left.nanos = Math.max(-most, before - assumedNanos);
+    left.at = now;
+    return (long) Math.max(0, left.nanos);
+  }
+
+  private double least() {
+    return share + usual.batches() * (hasBeenParted() ? FAILOVER_FACTOR : 1);
+  }
+
+  private boolean isCalm() {
+    return now - troubleAt > CALM_NANOS;
+  }
+}

@@ -1,0 +1,126 @@
+package feedshift.gateway;
+
+import feedshift.gateway.UsualTraffic.Caller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds live batches to a {@link BatchAllowance} while the other data center is away or behind,
+ * since that side must apply them too. Callers take turns, so a surge waits behind itself. Small
+ * writes never wait. Use it on one loop.
+ */
+final class LiveBatches {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  /** With a wait at control's gate, a batch is still answered before its client gives up. */
+  private static final long LONGEST_WAIT_NANOS = 6 * SECOND;
+
+  /** A batch that may not be refused is taken after this time, beyond the allowance. */
+  private static final long SHORT_WAIT_NANOS = SECOND;
+
+  /** So few are one user's action, however long their texts. */
+  private static final int MOST_EVENTS_NEVER_REFUSED = 5;
+
+  /** A live write, and its two possible ends. */
+  record Batch(String address, long assumedNanos, int events, Runnable pass, Runnable refuse) {}
+
+  private record Waiting(Batch batch, long since) {}
+
+  private final int gateways;
+  private final UsualTraffic usual;
+  private final FairQueue<Caller, Waiting> waiting = new FairQueue<>();
+
+  /** Null while there is no limit. */
+  private @Nullable BatchAllowance allowance;
+
+  /** The stores' time for the batches of about the last second. */
+  private double recentNanos;
+
+  private long tickedAt;
+
+  /** Takes how many of the other side's events this one shows, which is -1 until that is known. */
+  LiveBatches(LongSupplier mirroredEvents, int gateways, long now) {
+    this.gateways = gateways;
+    usual = new UsualTraffic(mirroredEvents, gateways, now);
+    tickedAt = now;
+  }
+
+  /** Passes or refuses the batch, now or later. */
+  void admit(Batch batch, long now) {
+    Caller caller = Caller.of(batch.address, batch.assumedNanos);
+    BatchAllowance limit = allowance;
+    if (limit == null) {
+      usual.add(caller, batch.assumedNanos);
+    }
+    if (!caller.sendsBatches()) {
+      countSent(batch.address, batch.assumedNanos, now);
+      batch.pass.run();
+    } else if (limit == null) {
+      pass(batch, now);
+    } else {
+      waiting.add(caller, new Waiting(batch, now), batch.assumedNanos / limit.weightOf(caller));
+      giveTurns(limit, now);
+    }
+  }
+
+  /**
+   * Counts what an address has sent, and returns how much it may send as bulk writes besides their
+   * pace. Under a limit that is what it lacks of its usual rate, and otherwise nothing.
+   */
+  long countSent(String address, long assumedNanos, long now) {
+    return allowance == null ? 0 : allowance.countSent(address, assumedNanos, now);
+  }
+
+  /** Takes the part of their rate that control wants batches to give up. */
+  void tick(long now, boolean isParted, double cutback) {
+    recentNanos *= StrictMath.exp((double) (tickedAt - now) / SECOND);
+    tickedAt = now;
+    if (allowance == null && (isParted || cutback > 0)) {
+      allowance = new BatchAllowance(usual.beforeTrouble(isParted), gateways, recentNanos, now);
+    }
+    BatchAllowance limit = allowance;
+    if (limit == null) {
+      usual.tick(now);
+      return;
+    }
+    limit.tick(now, isParted, cutback, recentNanos);
+    giveTurns(limit, now);
+    endWaits(limit, now);
+    if (waiting.isEmpty() && limit.isNeedless(recentNanos)) {
+      allowance = null;
+    }
+  }
+
+  private void giveTurns(BatchAllowance limit, long now) {
+    while (!waiting.isEmpty() && limit.hasRoom(now)) {
+      Batch batch = waiting.remove().batch;
+      limit.charge(batch.assumedNanos, batch.events, now);
+      pass(batch, now);
+    }
+  }
+
+  private void endWaits(BatchAllowance limit, long now) {
+    // Without a usual rate, nothing says that the batches of a partition are a surge.
+    boolean mayRefuse =
+        !limit.hasBeenPartedForLong() && (usual.isKnown() || !limit.hasBeenParted());
+    List<Runnable> ends = new ArrayList<>();
+    waiting.removeIf(each -> {
+      boolean isRefused = mayRefuse && each.batch.events > MOST_EVENTS_NEVER_REFUSED;
+      boolean isOver = now - each.since >= (isRefused ? LONGEST_WAIT_NANOS : SHORT_WAIT_NANOS);
+      if (isOver) {
+        ends.add(isRefused ? each.batch.refuse : () -> pass(each.batch, now));
+      }
+      return isOver;
+    });
+    ends.forEach(Runnable::run);
+  }
+
+  private void pass(Batch batch, long now) {
+    recentNanos += (double) batch.assumedNanos;
+    countSent(batch.address, batch.assumedNanos, now);
+    batch.pass.run();
+  }
+}

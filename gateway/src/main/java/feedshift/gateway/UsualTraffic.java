@@ -1,0 +1,131 @@
+package feedshift.gateway;
+
+import feedshift.core.FlowApi;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/** A gateway's live writes in the last minute in which the other data center kept up. */
+final class UsualTraffic {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+  private static final int USUAL_SECONDS = 60;
+  private static final int LATE_SECONDS = 5;
+
+  /** Trouble is noticed this late, so the last seconds before that are not usual ones. */
+  private static final int UNNOTICED_SECONDS = 3;
+
+  /** Further callers in a second count as one address. */
+  private static final int MOST_CALLERS = 1024;
+
+  /** A caller, as far as a gateway can tell: writes of about one size from one address. */
+  record Caller(String address, int size) {
+    private static final int SIZES_PER_DOUBLING = 4;
+
+    private static final int SMALL = 0;
+
+    static Caller of(String address, long assumedNanos) {
+      if (assumedNanos <= FlowApi.SMALL_WRITE_NANOS) {
+        return new Caller(address, SMALL);
+      }
+      double doublings = StrictMath.log((double) assumedNanos) / StrictMath.log(2);
+      return new Caller(address, (int) (SIZES_PER_DOUBLING * doublings));
+    }
+
+    boolean sendsBatches() {
+      return size != SMALL;
+    }
+  }
+
+  /**
+   * What comes in a second.
+   *
+   * @param byCaller the stores' time that writes are assumed to take, in nanoseconds
+   * @param batches the sum of those, without the small writes
+   * @param mirrored this gateway's part of the other side's events
+   */
+  record Rates(Map<Caller, Double> byCaller, double batches, double mirrored) {}
+
+  private record Second(Map<Caller, Long> nanos, double mirrored, long length) {}
+
+  private final LongSupplier mirroredEvents;
+  private final int gateways;
+  private final ArrayDeque<Second> known = new ArrayDeque<>();
+  private final ArrayDeque<Second> unproven = new ArrayDeque<>();
+  private Map<Caller, Long> nanos = new LinkedHashMap<>();
+  private long secondBegan;
+  private long mirroredBefore = -1;
+
+  /** Takes how many of the other side's events this one shows, which is -1 until that is known. */
+  UsualTraffic(LongSupplier mirroredEvents, int gateways, long now) {
+    this.mirroredEvents = mirroredEvents;
+    this.gateways = gateways;
+    secondBegan = now;
+  }
+
+  void add(Caller caller, long assumedNanos) {
+    boolean fits = nanos.size() < MOST_CALLERS || nanos.containsKey(caller);
+    nanos.merge(fits ? caller : new Caller("", caller.size), assumedNanos, Long::sum);
+  }
+
+  /** Call often while the other side keeps up. */
+  void tick(long now) {
+    if (now - secondBegan < SECOND) {
+      return;
+    }
+    long mirrored = mirroredEvents.getAsLong();
+    if (mirroredBefore >= 0) {
+      unproven.add(
+          new Second(nanos, (double) (mirrored - mirroredBefore) / gateways, now - secondBegan));
+    }
+    if (unproven.size() > UNNOTICED_SECONDS) {
+      known.add(unproven.remove());
+    }
+    if (known.size() > USUAL_SECONDS) {
+      known.remove();
+    }
+    nanos = new LinkedHashMap<>();
+    secondBegan = now;
+    mirroredBefore = mirrored;
+  }
+
+  boolean isKnown() {
+    return !known.isEmpty();
+  }
+
+  /**
+   * Forgets the seconds that may have brought the trouble on, and averages those before them. No
+   * traffic causes a partition, so then callers that began only lately count in full.
+   */
+  Rates beforeTrouble(boolean isParted) {
+    unproven.clear();
+    mirroredBefore = -1;
+    Rates minute = averageOf(List.copyOf(known));
+    Rates lately = averageOf(known.reversed().stream().limit(LATE_SECONDS).toList());
+    return isParted && sum(lately.byCaller, _ -> true) > sum(minute.byCaller, _ -> true)
+        ? new Rates(lately.byCaller, Math.max(lately.batches, minute.batches), minute.mirrored)
+        : minute;
+  }
+
+  private static Rates averageOf(List<Second> all) {
+    double seconds = (double) all.stream().mapToLong(Second::length).sum() / SECOND;
+    Map<Caller, Double> byCaller = new LinkedHashMap<>();
+    for (Second second : all) {
+      second.nanos.forEach((caller, sum) -> byCaller.merge(caller, sum / seconds, Double::sum));
+    }
+    return new Rates(
+        byCaller,
+        sum(byCaller, Caller::sendsBatches),
+        all.stream().mapToDouble(second -> second.mirrored / seconds).sum());
+  }
+
+  private static double sum(Map<Caller, Double> rates, Predicate<Caller> counts) {
+    return rates.entrySet().stream()
+        .filter(rate -> counts.test(rate.getKey()))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
+  }
+}

@@ -1,0 +1,34 @@
+# With the link up, a surge of live batches failed the other side's reads
+
+## Found by
+
+The control run of [a partition's script](heavy-live-writes-in-a-partition-fail-reads-abroad.md), by a model.
+
+## How it showed
+
+On four cores, 200 callers sent the east batches of 100 follows as fast as they were answered. The west refused reads as stale for 36 s in one run, and for 48 s in another.
+
+## Cause
+
+Live batches heeded only their own side's lag, and only from 800 ms. The other side holds mirrored events back from 120 ms, to keep its own fresh. So the east took more than the west applied.
+
+## Fix
+
+Control turns the other side's lag into a cutback for batches, from none at 350 ms to all at 700. A gateway then limits them as it does in a partition, with [turns for callers](surge-shuts-out-a-steady-caller.md).
+The usual rate and an import's share are never cut. The rate above that falls while there is a cutback, and rises ever faster while there is none (`BatchAllowance`).
+
+| not taken | why |
+| --- | --- |
+| shut the gate for all batches while the other side lags | it would refuse steady callers, also in each catch-up |
+| heed any lag abroad | stores that stand still would cap this side for hours, just as their users fail over to it |
+
+## Cost, and what remains
+
+The 200 callers saved 380,900 follows, where they saved 880,800, and the west refused no read. Two messages gained a last field, which an older node skips, so the limit acts once both sides' control is upgraded.
+
+Small writes are still held only for their own side's lag, and so is traffic that has become usual.
+
+## Test
+
+`LiveBatchesTest.aSurgeGetsWhatTheOtherSideCanApplyAndTheUsualBatchesGoOn`, `WriteFlowTest.aSurgeOfBatchesIsSlowedWhileTheOtherSideIsBehind`,
+`FlowControlTest.liveBatchesGiveWayToTheOtherSidesBacklogButNotToItsStandstill`, and `faults/live_batches_fail_reads_abroad.py`.

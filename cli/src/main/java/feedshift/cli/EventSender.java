@@ -20,7 +20,12 @@ final class EventSender {
    * @param events those that the request held
    * @param savedEarlier how many the attempts before it said that they had saved
    */
-  record Reply(List<InputEvent> events, int status, JsonNode json, long savedEarlier) {}
+  record Reply(List<InputEvent> events, int status, JsonNode json, long savedEarlier) {
+    /** Those that were saved earlier and are not in this request, which may have shrunk since. */
+    long savedBeyond() {
+      return Math.max(0, savedEarlier - json.path("duplicates").asLong(0));
+    }
+  }
 
   private final Gateways gateways;
   private volatile long mostBytes = FIRST_BYTES;
@@ -29,9 +34,14 @@ final class EventSender {
     this.gateways = gateways;
   }
 
-  /** Sends the first of the events, and as many more as fit. Thread-safe. */
-  Reply sendFirst(String path, List<InputEvent> events) throws InterruptedException {
-    Call call = new Call(events);
+  /**
+   * Sends the first of the events, and as many more as fit. Thread-safe.
+   *
+   * @param savedEarlier how many of them an earlier request has said that it saved
+   */
+  Reply sendFirst(String path, List<InputEvent> events, long savedEarlier)
+      throws InterruptedException {
+    Call call = new Call(events, savedEarlier);
     return gateways.post(path, "application/x-ndjson", call, call);
   }
 
@@ -42,7 +52,8 @@ final class EventSender {
     private long beganNanos;
     private long savedEarlier;
 
-    Call(List<InputEvent> events) {
+    Call(List<InputEvent> events, long savedEarlier) {
+      this.savedEarlier = savedEarlier;
       this.events = events;
     }
 

@@ -162,8 +162,10 @@ final class Importer {
   /** Sends a batch in order, in as many requests as the link needs. */
   private static void send(EventSender sender, String path, List<InputEvent> batch, OnReply onReply)
       throws InterruptedException {
+    long savedEarlier = 0;
     for (int sent = 0; sent < batch.size(); ) {
-      Reply reply = sender.sendFirst(path, batch.subList(sent, batch.size()));
+      Reply reply = sender.sendFirst(path, batch.subList(sent, batch.size()), savedEarlier);
+      savedEarlier = reply.savedBeyond();
       sent += reply.events().size();
       onReply.take(reply);
     }

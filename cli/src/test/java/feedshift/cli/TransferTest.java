@@ -91,6 +91,25 @@ class TransferTest {
   }
 
   @Test
+  void norIsItIfTheRequestShrinksAfterwards() throws Exception {
+    AtomicInteger requests = new AtomicInteger();
+    Gateways gateways =
+        gateways(exchange -> {
+          switch (requests.incrementAndGet()) {
+            case 1 -> {
+              exchange.getRequestBody().readAllBytes();
+              lines(0, 2000).lines().forEach(saved::add);
+              exchange.getResponseHeaders().add("Retry-After", "0");
+              answer(exchange, 429, "{\"saved\":2000}");
+            }
+            case 2 -> exchange.close();
+            default -> ingest(exchange);
+          }
+        });
+    assertThat(run(gateways, bytes(lines(0, 3000)))).isEqualTo("3,000 saved, 0 duplicates");
+  }
+
+  @Test
   void namesTheLineOfABadEvent() throws IOException {
     Gateways gateways = gateways(this::ingest);
     assertThatThrownBy(() -> run(gateways, bytes("\n\n" + lines(0, 6000) + "\n{bad}\n")))

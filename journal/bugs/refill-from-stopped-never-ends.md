@@ -22,6 +22,8 @@ Refilling each side from the other in turn was considered, but copies the log tw
 
 Cost: a record's `advance` can be negative. The source must run this release.
 
+A later run showed that [the restarts came late](refill-from-stopped-waits-for-late-restarts.md).
+
 ## Test
 
 `PutBackTest.aSourceWhoseControlIsNewerThanItsLogStillFillsTheOther`, which fails on 199fe28. `faults/refill_from_stopped_never_ends.py` passes.

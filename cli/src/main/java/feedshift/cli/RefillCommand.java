@@ -82,6 +82,10 @@ final class RefillCommand implements Callable<Integer> {
       }
       List<Node> running = requireRunning(probe, nodes);
       DcState source = requireSource(probe);
+      List<Node> sourceNodes =
+          fromStopped
+              ? answering(probe, config.nodes().stream().filter(node -> node.dc() != lost).toList())
+              : List.of();
       DcState before = stateOfLost(probe, running);
       long lineage;
       if (before != null && isUnderWay(probe, before, running) && !again) {
@@ -91,16 +95,19 @@ final class RefillCommand implements Callable<Integer> {
         lineage = DcApi.RefillOrder.draw(new SecureRandom(), source).lineage();
         restartEmpty(probe, running, lineage);
       }
-      report(awaitRefilled(probe, running, lineage));
+      DcState refilled = awaitRefilled(probe, running, lineage);
+      // A source that had stopped may have taken cuts back, and its nodes then restart too.
+      Deadline.after(START_WAIT)
+          .await(() ->
+              probe.check(sourceNodes).values().stream().allMatch(Probe.Health.READY::equals));
+      report(refilled);
     }
     return 0;
   }
 
   /** The nodes that answer. Any other stops by itself when it hears of the refill. */
   private List<Node> requireRunning(Probe probe, List<Node> nodes) {
-    Map<String, Probe.Health> health = probe.check(nodes);
-    List<Node> running =
-        nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.SILENT).toList();
+    List<Node> running = answering(probe, nodes);
     List<Node> missing =
         nodes.stream().filter(node -> hasRaftLog(node) && !running.contains(node)).toList();
     if (!missing.isEmpty()) {
@@ -110,6 +117,11 @@ final class RefillCommand implements Callable<Integer> {
               .formatted(lost, names(missing)));
     }
     return running;
+  }
+
+  private static List<Node> answering(Probe probe, List<Node> nodes) {
+    Map<String, Probe.Health> health = probe.check(nodes);
+    return nodes.stream().filter(node -> health.get(node.name()) != Probe.Health.SILENT).toList();
   }
 
   private DcState requireSource(Probe probe) {

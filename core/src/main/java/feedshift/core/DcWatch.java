@@ -19,6 +19,7 @@ public final class DcWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DcWatch.class);
   private static final Duration TIMEOUT = Duration.ofMillis(400);
   private static final Duration RETRY = Duration.ofMillis(40);
+  private static final String LACKS_RECORDS = "control lacks records that this node has seen";
 
   /** That takes six seconds, by which time a deposed leader has stepped down even on slow disks. */
   private static final int MOST_DOUBTFUL_ANSWERS = 75;
@@ -143,6 +144,9 @@ public final class DcWatch {
           verdict -> {
             if (verdict.isTrue()) {
               take(heard);
+            } else if (heard.version() > before.version()) {
+              // A deposed leader has no later state, so there is nothing to wait for.
+              restart(heard, LACKS_RECORDS);
             } else {
               doubt(heard);
             }
@@ -167,12 +171,11 @@ public final class DcWatch {
   }
 
   private void doubt(DcState heard) {
-    String why = "control lacks records that this node has seen";
     if (++doubtfulAnswers < MOST_DOUBTFUL_ANSWERS) {
-      state = stopped(heard, why);
+      state = stopped(heard, LACKS_RECORDS);
       pollAgain(false);
     } else {
-      restart(heard, why);
+      restart(heard, LACKS_RECORDS);
     }
   }
 

@@ -289,6 +289,30 @@ class PutBackTest {
   /** Control's cuts name events that neither log has. */
   @Test
   void aSourceWhoseControlIsNewerThanItsLogStillFillsTheOther() {
+    stopBothOnOldLogs();
+
+    cluster.refill(WEST);
+
+    assertPhotosInBoth(0, 1);
+    savePhotos(EAST, 4, 1);
+    savePhotos(WEST, 5, 1);
+    assertPhotosInBoth(0, 1, 4, 5);
+  }
+
+  /** Control has said that it took cuts back, so its nodes need not wait for a later leader. */
+  @Test
+  void theNodesOfSuchASourceRestartAsSoonAsTheyHearOfIt() {
+    stopBothOnOldLogs();
+
+    cluster.refill(WEST);
+    world.runUntil(() -> cluster.diary.text().contains("gives up cuts"), Duration.ofSeconds(30));
+    runSeconds(2);
+
+    assertThat(cluster.diary.text()).contains("restarting, because control lacks records");
+    assertPhotosInBoth(0, 1);
+  }
+
+  private void stopBothOnOldLogs() {
     savePhotos(EAST, 0, 1);
     savePhotos(WEST, 1, 1);
     Disks old = Disks.of(cluster);
@@ -299,13 +323,6 @@ class PutBackTest {
     old.putBack(cluster.nodes(EAST, Role.LOG));
     cluster.start(cluster.all());
     assertWestStops();
-
-    cluster.refill(WEST);
-
-    assertPhotosInBoth(0, 1);
-    savePhotos(EAST, 4, 1);
-    savePhotos(WEST, 5, 1);
-    assertPhotosInBoth(0, 1, 4, 5);
   }
 
   /**

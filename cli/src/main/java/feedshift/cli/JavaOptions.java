@@ -2,6 +2,7 @@ package feedshift.cli;
 
 import feedshift.core.ClusterConfig;
 import feedshift.core.ClusterConfig.Node;
+import feedshift.core.Layout;
 import feedshift.core.ListBudget;
 import feedshift.core.Role;
 import java.util.ArrayList;
@@ -24,17 +25,26 @@ final class JavaOptions implements Runnable {
   /** A replay holds a few copies of two chunks of the log, however small the node is. */
   private static final int LEAST_LIST_HEAP_MB = 64;
 
+  /** A replica has fixed tables, and holds a few whole entries however small its share is. */
+  private static final int LEAST_HEAP_MB_PER_PARTITION = 6;
+
   @Mixin NodeCommand.Flags flags = new NodeCommand.Flags();
 
-  static List<String> of(Node node) {
+  static List<String> of(ClusterConfig config, Node node) {
+    int partitions =
+        node.roles().contains(Role.LOG) ? new Layout(config).replicasPerLogNode(node.dc()) : 0;
+    int logHeapMb = partitions * LEAST_HEAP_MB_PER_PARTITION;
     if (node.roles().contains(Role.LIST)) {
       int heapMb = (int) (ListBudget.of(node).heapBytes() >> 20);
       return of(
-          Math.max(heapMb, LEAST_LIST_HEAP_MB), node.heapMb() - heapMb, node.cores(), node.roles());
+          Math.max(heapMb, Math.max(logHeapMb, LEAST_LIST_HEAP_MB)),
+          node.heapMb() - heapMb,
+          node.cores(),
+          node.roles());
     }
     // A cache that is sized by the machine is about as large as the heap, or larger.
     int cacheMb = node.hasCache() ? Objects.requireNonNullElse(node.cacheMb(), node.heapMb()) : 0;
-    return of(node.heapMb(), cacheMb, node.cores(), node.roles());
+    return of(Math.max(node.heapMb(), logHeapMb), cacheMb, node.cores(), node.roles());
   }
 
   static List<String> of(int heapMb, int cacheMb, int cores, List<Role> roles) {
@@ -83,6 +93,6 @@ final class JavaOptions implements Runnable {
   public void run() {
     ClusterConfig config = flags.target.read();
     Node node = config.nodes().get(Target.nodeNumber(config, flags.name));
-    System.out.println(String.join(" ", of(node)));
+    System.out.println(String.join(" ", of(config, node)));
   }
 }

@@ -147,7 +147,7 @@ final class LocalCluster {
         running.put(RELAY, processes.startRelay(config));
       }
       if (!running.containsKey(name)) {
-        running.put(name, startNode(node));
+        running.put(name, startNode(config, node));
       }
       ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
     }
@@ -169,7 +169,7 @@ final class LocalCluster {
       }
       List<Node> down = nodes.stream().filter(node -> !running.containsKey(node.name())).toList();
       for (Node node : down) {
-        running.put(node.name(), startNode(node));
+        running.put(node.name(), startNode(config, node));
       }
       ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
       return down;
@@ -276,13 +276,13 @@ final class LocalCluster {
     }
     for (Node node : config.nodes()) {
       if (!running.containsKey(node.name())) {
-        running.put(node.name(), startup.launch(() -> startNode(node)));
+        running.put(node.name(), startup.launch(() -> startNode(config, node)));
       }
     }
     ClusterFile.write(folder.clusterFile(), LocalPlan.withPids(config, running));
   }
 
-  private ProcessHandle startNode(Node node) throws IOException {
+  private ProcessHandle startNode(ClusterConfig config, Node node) throws IOException {
     if (!Deadline.after(Duration.ofSeconds(5)).await(() -> LocalPorts.isFree(node.port()))) {
       throw Failure.failed(
           "port "
@@ -291,7 +291,7 @@ final class LocalCluster {
               + node.name()
               + " is taken; local down and then local up picks new ports");
     }
-    return processes.startNode(node);
+    return processes.startNode(config, node);
   }
 
   /**

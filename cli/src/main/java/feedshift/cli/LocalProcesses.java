@@ -59,10 +59,10 @@ final class LocalProcesses {
     return nameOf(process).isPresent();
   }
 
-  ProcessHandle startNode(Node node) throws IOException {
+  ProcessHandle startNode(ClusterConfig config, Node node) throws IOException {
     return start(
         node.name(),
-        JavaOptions.of(node),
+        JavaOptions.of(config, node),
         List.of("node", "--config", folder.clusterFile().toString(), "--name", node.name()));
   }
 

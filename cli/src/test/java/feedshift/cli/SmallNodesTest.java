@@ -16,7 +16,15 @@ class SmallNodesTest {
   void theSmallestListNodeHasAHeapThatHoldsTheLogsChunks() {
     Node node = Node.unplaced("list", Dc.EAST, List.of(Role.LIST), 1, 64);
 
-    assertThat(JavaOptions.of(node)).contains("-Xmx64m");
+    assertThat(JavaOptions.of(LocalPlan.create(4, 4, 4.5), node)).contains("-Xmx64m");
+  }
+
+  @Test
+  void aLogNodeHasAHeapThatHoldsItsPartitions() {
+    Node node = Node.unplaced("log", Dc.EAST, List.of(Role.LOG, Role.CONTROL), 1, 192);
+
+    assertThat(JavaOptions.of(LocalPlan.create(4, 32, 4.5), node)).contains("-Xmx192m");
+    assertThat(JavaOptions.of(LocalPlan.create(4, 128, 4.5), node)).contains("-Xmx768m");
   }
 
   @Test

@@ -196,6 +196,11 @@ public final class Layout {
     return nodesByDcAndRole[dc.ordinal()][role.ordinal()];
   }
 
+  /** How many partitions a log node holds, on average and rounded up. */
+  public int replicasPerLogNode(Dc dc) {
+    return Math.ceilDiv(partitions() * RAFT_REPLICAS, nodes(dc, Role.LOG).length);
+  }
+
   /** A partition's replicas, the preferred leader first. */
   public int[] logReplicas(Dc dc, int partition) {
     int[] nodes = nodes(dc, Role.LOG);

@@ -3,7 +3,6 @@ package feedshift.log;
 import feedshift.core.Dc;
 import feedshift.core.Layout;
 import feedshift.core.LogApi.Place;
-import feedshift.core.Role;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
@@ -63,10 +62,7 @@ record Partition(
 
   /** This replica's part of something that the node's replicas share. */
   long share(long whole) {
-    int replicas =
-        Math.ceilDiv(
-            layout.partitions() * Layout.RAFT_REPLICAS, layout.nodes(home, Role.LOG).length);
-    return whole / replicas;
+    return whole / layout.replicasPerLogNode(home);
   }
 
   /** Reads the log or the old identities on these threads, or on the archive's if it needs them. */

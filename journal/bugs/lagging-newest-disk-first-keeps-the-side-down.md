@@ -23,11 +23,8 @@ An independent test of that fix, by a model, found that an empty disk counted as
 
 Cost: on a stopped side, any restarted replica stays out until it is needed or the stop ends.
 
-## What is left
-
-The same test found one more way, which is open. If both members on old disks restart together while the lagging disk waits, they no longer say that they have run as a stopped group, and it joins them.
-The side then needs a refill. A mark on disk, kept from the stop until the group serves again, should close this. It was not built.
+The same test found [one more way](old-disks-that-restart-take-in-a-newest-one.md).
 
 ## Test
 
-`ReturnOrderTest.oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce`, of whose four orders three fail without the fix, and `oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk`. `faults/lagging_newest_disk_first_keeps_the_side_down.py` passes, and `faults/old_disks_that_restart_take_in_a_newest_one.py` fails.
+`ReturnOrderTest.oneThatHadFallenBehindTakesNothingFromAGroupThatStoppedAtOnce`, of whose four orders three fail without the fix, and `oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk`. `faults/lagging_newest_disk_first_keeps_the_side_down.py` passes.

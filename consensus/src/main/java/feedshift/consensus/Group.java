@@ -4,11 +4,25 @@ import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 
-/** A group's members, preferred leader first, and the node and loop that one replica runs on. */
-record Group(int id, int[] members, Host host, Loop loop, IntPredicate hasMet) {
+/**
+ * A group's members, preferred leader first, and the node and loop that one replica runs on.
+ *
+ * @param groupsOnNode how many groups share the node's heap
+ */
+record Group(
+    int id, int[] members, Host host, Loop loop, IntPredicate hasMet, IntSupplier groupsOnNode) {
+  /** So many groups of a node get a buffer's whole size. More of them share as much. */
+  private static final int WHOLE_BUFFERS = 8;
+
   Group(int id, int[] members, Host host, Loop loop) {
-    this(id, members, host, loop, _ -> true);
+    this(id, members, host, loop, _ -> true, () -> 1);
+  }
+
+  /** This group's size for a buffer that every group of the node has. */
+  long shareOf(long wholeBytes) {
+    return wholeBytes * WHOLE_BUFFERS / Math.max(WHOLE_BUFFERS, groupsOnNode.getAsInt());
   }
 
   /**

@@ -94,6 +94,7 @@ final class RaftApi {
    * @param isInDoubt see {@link ReplicatedLog.Listener#isInDoubt}
    * @param hasStopped see {@link ReplicatedLog.Listener#hasStopped}
    * @param givenUp see {@link FoundEntries#givenUp}
+   * @param wasInStoppedGroup see {@link StoppedGroupMark}
    */
   record Status(
       Standing standing,
@@ -106,9 +107,11 @@ final class RaftApi {
       long lineage,
       boolean isInDoubt,
       boolean hasStopped,
-      @Nullable Position givenUp) {
+      @Nullable Position givenUp,
+      boolean wasInStoppedGroup) {
     static final Status OF_EMPTY_DISK =
-        new Status(Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0, false, false, null);
+        new Status(
+            Standing.RESTARTED, 0, 1, Position.START, 0, true, false, 0, false, false, null, false);
 
     boolean isOfOtherLineageThan(long other) {
       return lineage != other && lineage != 0 && other != 0;

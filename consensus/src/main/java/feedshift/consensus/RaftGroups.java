@@ -138,7 +138,7 @@ public final class RaftGroups {
       Retention retention,
       long deliveredIndex,
       ReplicatedLog.Listener listener) {
-    Group group = new Group(groupId, members.clone(), host, loop, hasMet);
+    Group group = new Group(groupId, members.clone(), host, loop, hasMet, replicas::size);
     if (Arrays.stream(members).distinct().count() != MEMBERS
         || group.peers().length != MEMBERS - 1) {
       throw new IllegalArgumentException(

@@ -18,21 +18,21 @@ final class RecentEntries implements StateMachine {
 
   private static final int MOST_ENTRIES = 4096;
 
+  private final Group group;
   private final SegmentLog log;
   private final RaftModels models;
   private final Supplier<RaftState> raft;
   private final Consumer<Entry> onCommit;
-  private final long mostBytes;
   private final ArrayDeque<Entry> kept = new ArrayDeque<>();
   private long keptBytes;
 
   RecentEntries(
       ReplicaState state, RaftModels models, Supplier<RaftState> raft, Consumer<Entry> onCommit) {
+    this.group = state.group();
     this.log = state.log();
     this.models = models;
     this.raft = raft;
     this.onCommit = onCommit;
-    mostBytes = Math.min(state.group().host().heapBytes() / 32, 32 << 20);
   }
 
   @Override
@@ -41,6 +41,7 @@ final class RecentEntries implements StateMachine {
     onCommit.accept(entry);
     kept.add(entry);
     keptBytes += entry.size();
+    long mostBytes = Math.min(group.shareOf(group.host().heapBytes() / 32), 32 << 20);
     while (kept.size() > MOST_ENTRIES || keptBytes > mostBytes) {
       keptBytes -= kept.remove().size();
     }

@@ -140,15 +140,33 @@ final class Rejoin {
   /**
    * Even an election would commit an entry here, in the place of those that a newest disk may have
    * missed. So it joins only to give the group a majority, and only as the fuller of two disks that
-   * have data.
+   * have data and may be newest ones. A disk that has been in that group has nothing to lose.
    */
   private boolean keepsOutOfStoppedGroup(Status own) {
     List<Status> peers = answers.stream().map(Answer::status).toList();
     return own.standing() == RaftApi.Standing.RESTARTED
-        && peers.stream().anyMatch(Status::hasStopped)
+        && !own.wasInStoppedGroup()
+        && peers.stream().anyMatch(this::isOfStoppedGroup)
         && peers.stream()
             .filter(peer -> peer.standing() == RaftApi.Standing.RESTARTED && !peer.isBlank())
+            .filter(peer -> !peer.wasInStoppedGroup())
             .allMatch(peer -> peer.last().isAfter(own.last()));
+  }
+
+  /**
+   * A peer that has restarted still counts, by its mark. But the stop may have ended while it was
+   * down, so the mark says nothing once a member without one is in Raft.
+   */
+  private boolean isOfStoppedGroup(Status peer) {
+    Status own = owner.status();
+    return peer.hasStopped()
+        || (peer.wasInStoppedGroup()
+            && !own.wasInStoppedGroup()
+            && !peer.isOfOtherLineageThan(own.lineage())
+            && answers.stream()
+                .map(Answer::status)
+                .allMatch(any ->
+                    any.wasInStoppedGroup() || any.standing() == RaftApi.Standing.RESTARTED));
   }
 
   private void adopt(Adopt plan) {
@@ -190,7 +208,7 @@ final class Rejoin {
       mustWait("it cannot read its own log, and no member that answers has a snapshot for it");
       return;
     }
-    if (isRestarted() && sources.stream().anyMatch(peer -> peer.status().hasStopped())) {
+    if (isRestarted() && sources.stream().anyMatch(peer -> isOfStoppedGroup(peer.status()))) {
       mustWait(STOPPED);
       return;
     }
@@ -320,7 +338,7 @@ final class Rejoin {
     }
     // A newest disk that had fallen behind would take an abandoned history, and keep the others
     // out.
-    if (source.hasStopped()
+    if (isOfStoppedGroup(source)
         && isRestarted()
         && missing.stream()
             .anyMatch(entry -> !entry.internal() && entry.index() <= source.committed())) {

@@ -38,6 +38,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   private final ReplicaState state;
   private final Repair repair;
   private final Upkeep upkeep;
+  private final StoppedGroupMark stoppedMark;
   private final boolean takesSnapshots;
   private final boolean mayFound;
   private @Nullable Rejoin rejoin;
@@ -80,6 +81,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
             new RouteWatch(group));
     repair = new Repair(group, log, ballot, this::dropDamagedTail);
     upkeep = new Upkeep(group, log, folder, retention, repair::suspect);
+    stoppedMark = new StoppedGroupMark(folder);
     complainAt = group.millis() + 1000;
   }
 
@@ -167,7 +169,7 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         state,
         fromIndex,
         log.committed(),
-        RaftApi.BATCH_BYTES,
+        Math.min(shareOfBatch(), RaftApi.BATCH_BYTES),
         entries -> {
           for (Entry entry : entries) {
             if (!entry.internal()
@@ -229,7 +231,10 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
     RaftMembership inRaft = membership;
     if (inRaft != null) {
       inRaft.receive(from, message);
-      hasFollowedOrLed |= inRaft.leader() != Refused.NO_LEADER;
+      if (inRaft.leader() != Refused.NO_LEADER) {
+        hasFollowedOrLed = true;
+        stoppedMark.follow(state.delivery());
+      }
     }
   }
 
@@ -253,7 +258,8 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
         lineage(),
         state.delivery().isInDoubt(),
         hasFollowedOrLed && state.delivery().hasStopped(),
-        state.found().givenUp());
+        state.found().givenUp(),
+        stoppedMark.isSet());
   }
 
   RaftApi.Surveyed serveSurvey(RaftApi.Survey survey) {
@@ -308,10 +314,14 @@ final class Replica implements ReplicatedLog, Rejoin.Owner, RaftMembership.Exit 
   }
 
   /** What comes from the archive goes in small batches, since the peer must archive it in turn. */
-  private int copyBytes(long from) {
-    return from < log.firstLocalIndex()
-        ? RaftApi.BATCH_BYTES
-        : Math.clamp(group.host().heapBytes() / 32, RaftApi.BATCH_BYTES, MOST_COPY_BYTES);
+  private long copyBytes(long from) {
+    return Math.min(
+        shareOfBatch(), from < log.firstLocalIndex() ? RaftApi.BATCH_BYTES : MOST_COPY_BYTES);
+  }
+
+  /** All groups of a node may read a batch at once, as when it or a peer has restarted. */
+  private long shareOfBatch() {
+    return group.shareOf(Math.max(group.host().heapBytes() / 32, RaftApi.BATCH_BYTES));
   }
 
   RaftApi.Snapshot serveSnapshot() {

@@ -105,6 +105,59 @@ class ReturnOrderTest {
     assertTheRightHistory();
   }
 
+  /** A restart does not make them look like newest disks, whether the first is there yet or not. */
+  @ParameterizedTest
+  @CsvSource({"false,0,1", "false,1,0", "true,0,1", "true,1,0"})
+  void norFromOneWhoseMembersRestartTogether(boolean restartFirst, int second, int third) {
+    Disks newest = stopWithOneDiskBehind();
+
+    if (restartFirst) {
+      cluster.kill(logs);
+    }
+    newest.putBack(logs[2]);
+    runSeconds(4);
+    cluster.kill(logs[0], logs[1]);
+    cluster.start(logs[0], logs[1]);
+    runSeconds(4);
+    newest.putBack(logs[second]);
+    runSeconds(4);
+    newest.putBack(logs[third]);
+
+    assertTheRightHistory();
+  }
+
+  /** Restarts of any members, on whatever disks they have, come between the steps of the repair. */
+  @ParameterizedTest
+  @MethodSource("restarts")
+  void theSideGoesOnWhateverRestartsInBetween(boolean isOfLog, int first, int restarted) {
+    int[] group = isOfLog ? logs : controls;
+    int[] some =
+        IntStream.range(0, 3)
+            .filter(at -> (restarted >> at & 1) == 1)
+            .map(at -> group[at])
+            .toArray();
+    cluster.kill(group[2]);
+    Disks newest = fork(5);
+
+    for (int step = 0; step < 3; step++) {
+      newest.putBack(group[(first + step) % 3]);
+      runSeconds(2);
+      cluster.kill(some);
+      cluster.start(some);
+      runSeconds(3);
+    }
+    newest.putBack(isOfLog ? controls : logs);
+
+    assertTheRightHistory();
+  }
+
+  static Stream<Object[]> restarts() {
+    return IntStream.of(0b001, 0b011, 0b101, 0b110, 0b111)
+        .boxed()
+        .flatMap(restarted ->
+            IntStream.range(0, 6).mapToObj(n -> new Object[] {n < 3, n % 3, restarted}));
+  }
+
   /** The lost disk may have held what the first one had missed. */
   @Test
   void oneThatHadFallenBehindIsNotTheFullerOfTwoBesideAnEmptyDisk() {

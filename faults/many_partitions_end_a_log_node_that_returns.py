@@ -27,7 +27,14 @@ def run():
             saved += 60
         returns = not ended() and c.start(AWAY).returncode == 0
         shown = until(lambda: ended() or c.checkins() == saved, 30) and not ended()
-        saw = "%d of %d posts were saved; all are shown: %s; %s is back: %s; ended with OutOfMemoryError: %s" % (saved, 60 * REQUESTS, bool(shown), AWAY, returns, ended())
+        saw = "%d of %d posts were saved; all are shown: %s; %s is back: %s; ended with OutOfMemoryError: %s" % (
+            saved,
+            60 * REQUESTS,
+            bool(shown),
+            AWAY,
+            returns,
+            ended(),
+        )
     verdict(saved == 60 * REQUESTS and returns and shown, saw)
 
 

@@ -18,4 +18,4 @@ The rest passes to the batch's next request. What an attempt saves without any a
 
 ## Test
 
-`TransferTest.norIsItIfTheRequestShrinksAfterwards`.
+`TransferTest.norIsItIfTheRequestShrinksAfterwards`, which fails without the fix. Its second gateway is dead. A single gateway that closed one connection showed nothing, probably because Java repeats such a request by itself.

@@ -92,20 +92,20 @@ class TransferTest {
 
   @Test
   void norIsItIfTheRequestShrinksAfterwards() throws Exception {
-    AtomicInteger requests = new AtomicInteger();
+    AtomicBoolean isFirst = new AtomicBoolean(true);
     Gateways gateways =
-        gateways(exchange -> {
-          switch (requests.incrementAndGet()) {
-            case 1 -> {
-              exchange.getRequestBody().readAllBytes();
-              lines(0, 2000).lines().forEach(saved::add);
-              exchange.getResponseHeaders().add("Retry-After", "0");
-              answer(exchange, 429, "{\"saved\":2000}");
-            }
-            case 2 -> exchange.close();
-            default -> ingest(exchange);
-          }
-        });
+        gateways(
+            exchange -> {
+              if (isFirst.getAndSet(false)) {
+                exchange.getRequestBody().readAllBytes();
+                lines(0, 2000).lines().forEach(saved::add);
+                exchange.getResponseHeaders().add("Retry-After", "0");
+                answer(exchange, 429, "{\"saved\":2000}");
+              } else {
+                ingest(exchange);
+              }
+            },
+            HttpExchange::close);
     assertThat(run(gateways, bytes(lines(0, 3000)))).isEqualTo("3,000 saved, 0 duplicates");
   }
 

@@ -6,6 +6,7 @@ import feedshift.core.ClusterConfig.Tls;
 import feedshift.core.ClusterFile;
 import feedshift.core.PrivateFiles;
 import feedshift.host.Authority;
+import feedshift.host.CertificateCheck;
 import feedshift.host.Pem;
 import java.io.IOException;
 import java.net.URI;
@@ -74,10 +75,7 @@ final class Certificates {
     return Optional.ofNullable(config.gatewayTls())
         .filter(tls ->
             node.servesHttps()
-                && Pem.certificate(tls.certificate())
-                    .getNotAfter()
-                    .toInstant()
-                    .isBefore(Instant.now()))
+                && new CertificateCheck("gateway_tls", tls).chainEnd().isBefore(Instant.now()))
         .map(tls -> "the certificate for apps has ended; " + Authority.howToRenew(tls));
   }
 

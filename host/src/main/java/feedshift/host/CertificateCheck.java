@@ -11,11 +11,13 @@ import java.security.cert.CertStore;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathBuilderResult;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 
@@ -25,21 +27,44 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
  *
  * @param field the certificate's name in the cluster file
  */
-record CertificateCheck(String field, Tls tls) {
+public record CertificateCheck(String field, Tls tls) {
   /** Throws {@link ClusterFile.Invalid} unless it is valid now, and has its key and its issuer. */
   void requireUsable() {
-    List<X509Certificate> chain = Pem.certificates(tls.certificate());
-    X509Certificate own = chain.getFirst();
+    X509Certificate own = Pem.certificate(tls.certificate());
     Instant start = own.getNotBefore().toInstant();
-    Instant end = own.getNotAfter().toInstant();
+    Instant end = endOf(own);
     Instant now = Instant.now();
     require(
         !now.isAfter(end), "the certificate ended at " + end + "; " + Authority.howToRenew(tls));
     require(!now.isBefore(start), "the certificate starts only at " + start + "; check the clock");
     require(hasKeyOf(own), "the key does not belong to the certificate");
     require(
-        leadsToAuthority(chain),
+        pathToAuthority().isPresent(),
         "the certificate was not issued by the authority, or one that issued it has ended");
+  }
+
+  /** When the certificate ends, or an intermediate that it needs. No node starts with it then. */
+  public Instant chainEnd() {
+    return pathToAuthority()
+        .map(path -> path.getCertPath().getCertificates().stream().map(X509Certificate.class::cast))
+        .orElseGet(() -> Pem.certificates(tls.certificate()).stream())
+        .map(CertificateCheck::endOf)
+        .reduce(endOf(Pem.certificate(tls.certificate())), CertificateCheck::earlier);
+  }
+
+  /** The same, or when its root ends if that is sooner. Java ignores that, but most apps do not. */
+  Instant firstEnd() {
+    return pathToAuthority().stream()
+        .map(path -> endOf(path.getTrustAnchor().getTrustedCert()))
+        .reduce(chainEnd(), CertificateCheck::earlier);
+  }
+
+  private static Instant endOf(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  private static Instant earlier(Instant one, Instant other) {
+    return one.isBefore(other) ? one : other;
   }
 
   /** A node presents its certificate both as a server and as a client. */
@@ -75,7 +100,8 @@ record CertificateCheck(String field, Tls tls) {
     }
   }
 
-  private boolean leadsToAuthority(List<X509Certificate> chain) {
+  private Optional<PKIXCertPathBuilderResult> pathToAuthority() {
+    List<X509Certificate> chain = Pem.certificates(tls.certificate());
     X509CertSelector target = new X509CertSelector();
     target.setCertificate(chain.getFirst());
     try {
@@ -88,10 +114,10 @@ record CertificateCheck(String field, Tls tls) {
       path.setRevocationEnabled(false);
       path.addCertStore(
           CertStore.getInstance("Collection", new CollectionCertStoreParameters(chain)));
-      CertPathBuilder.getInstance("PKIX").build(path);
-      return true;
+      return Optional.of(
+          (PKIXCertPathBuilderResult) CertPathBuilder.getInstance("PKIX").build(path));
     } catch (GeneralSecurityException e) {
-      return false;
+      return Optional.empty();
     }
   }
 

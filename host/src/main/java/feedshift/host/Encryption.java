@@ -87,10 +87,12 @@ final class Encryption {
         .name("feedshift_certificate_expiry_seconds")
         .help("When the first of the certificates ends, as Unix time")
         .callback(out ->
-            Stream.of(contexts.config().tls(), contexts.config().gatewayTls())
-                .filter(Objects::nonNull)
-                .mapToLong(tls ->
-                    Pem.certificate(tls.certificate()).getNotAfter().toInstant().getEpochSecond())
+            Stream.concat(
+                    Stream.ofNullable(contexts.config().tls())
+                        .map(tls -> new CertificateCheck("tls", tls)),
+                    Stream.ofNullable(contexts.config().gatewayTls())
+                        .map(tls -> new CertificateCheck("gateway_tls", tls)))
+                .mapToLong(check -> check.firstEnd().getEpochSecond())
                 .min()
                 .ifPresent(end -> out.call((double) end)))
         .register(metrics);

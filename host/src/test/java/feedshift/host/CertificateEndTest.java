@@ -1,0 +1,78 @@
+package feedshift.host;
+
+import static java.time.temporal.ChronoUnit.DAYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.ClusterConfig.Tls;
+import java.math.BigInteger;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateEndTest {
+  private final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+
+  private record Issued(X500Principal name, KeyPair keys, String pem) {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "900, 300, 90, 90, 90",
+    "900, 5, 90, 5, 5",
+    "900, -1, 90, -1, -1",
+    "5, 300, 90, 90, 5"
+  })
+  void aCertificateEndsWithTheFirstOneThatItNeeds(
+      int rootDays, int middleDays, int leafDays, int chainEnd, int firstEnd) throws Exception {
+    Issued root = selfSigned("root", rootDays);
+    Issued middle = issue("middle", root, middleDays);
+    Issued leaf = issue("leaf", middle, leafDays);
+    String unneeded = selfSigned("other", 1).pem();
+
+    var check =
+        new CertificateCheck(
+            "gateway_tls",
+            new Tls(unneeded + root.pem(), leaf.pem() + middle.pem() + unneeded, ""));
+
+    assertThat(check.chainEnd()).isEqualTo(now.plus(chainEnd, DAYS));
+    assertThat(check.firstEnd()).isEqualTo(now.plus(firstEnd, DAYS));
+  }
+
+  private Issued selfSigned(String name, int days) throws Exception {
+    Issued self = unsigned(name);
+    return sign(self, self, days);
+  }
+
+  private Issued issue(String name, Issued issuer, int days) throws Exception {
+    return sign(unsigned(name), issuer, days);
+  }
+
+  private static Issued unsigned(String name) throws Exception {
+    return new Issued(
+        new X500Principal("CN=" + name), KeyPairGenerator.getInstance("EC").generateKeyPair(), "");
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  private Issued sign(Issued subject, Issued issuer, int days) throws Exception {
+    byte[] encoded =
+        new JcaX509v3CertificateBuilder(
+                issuer.name(),
+                BigInteger.ONE,
+                Date.from(now.minus(30, DAYS)),
+                Date.from(now.plus(days, DAYS)),
+                subject.name(),
+                subject.keys().getPublic())
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(true))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuer.keys().getPrivate()))
+            .getEncoded();
+    return new Issued(subject.name(), subject.keys(), Pem.encode("CERTIFICATE", encoded));
+  }
+}

@@ -24,13 +24,14 @@ public record Checkpoint(
     @Nullable Probation probation,
     int limitPercent,
     List<StoredShard.Addendum> addenda,
-    @Nullable Eras eras) {
+    @Nullable Eras eras,
+    @Nullable PeerEras peerEras) {
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
    * and 0.5.0 before the eras.
    */
-  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(5);
+  static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(6);
 
   static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -44,6 +45,7 @@ public record Checkpoint(
         null,
         0,
         List.of(),
+        null,
         null);
   }
 

@@ -83,9 +83,7 @@ public final class ControlRole {
     HomeHistory history = ledger.history();
     remoteLeaders =
         new LongPolls<>(
-            0,
-            query -> !history.after(query.afterEvents(), 1).isEmpty(),
-            query -> new HomeCuts(history.after(query.afterEvents(), HOME_CUTS_PER_ANSWER)));
+            0, query -> !history.after(query.afterEvents(), 1).isEmpty(), this::homeCutsFor);
     metrics = new ControlMetrics(host.metrics());
     loop = host.newLoop("control");
     checkpoints = new Checkpoints(host, loop, checkpointFile, checkpoint.index());
@@ -140,7 +138,8 @@ public final class ControlRole {
         (_, query) -> {
           warden.requireServing();
           int refills = Objects.requireNonNull(ledger.origin()).refills().size();
-          return CompletableFuture.completedFuture(register.answer(query, refills, ledger::era));
+          return CompletableFuture.completedFuture(
+              register.answer(query, refills, ledger::era, ledger::peerRecords));
         });
     onLoop(
         DcApi.STATE,
@@ -290,6 +289,14 @@ public final class ControlRole {
     remoteLeaders.add(from, query, answer, millis(host));
   }
 
+  private HomeCuts homeCutsFor(HomeCutsQuery query) {
+    Eras eras = ledger.eras();
+    return new HomeCuts(
+        ledger.history().after(query.afterEvents(), HOME_CUTS_PER_ANSWER),
+        warden.lineage(),
+        eras == null || query.hasAllOf(eras) ? null : eras);
+  }
+
   /** Cuts are made only while the data center serves, and start afresh after a change of origin. */
   private void leadIfAllowed() {
     if (leader != null && !warden.mayMakeCuts()) {
@@ -298,7 +305,7 @@ public final class ControlRole {
     } else if (leader == null && warden.mayMakeCuts()) {
       LOG.info("Leading control from cut {}", ledger.newest().number());
       eraKeeper.lead(register.get() == null);
-      leader = new Leader(host, layout, loop, log, ledger, register);
+      leader = new Leader(host, layout, loop, log, ledger, register, eraKeeper);
       leader.begin();
     }
   }
@@ -332,6 +339,10 @@ public final class ControlRole {
           warden().committed();
         } else {
           ledger.apply(eras);
+          PeerEras peerEras = Origin.peerErasIn(entry);
+          if (peerEras != null) {
+            ledger.apply(peerEras);
+          }
         }
         return;
       }

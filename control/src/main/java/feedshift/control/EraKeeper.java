@@ -35,6 +35,7 @@ final class EraKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(EraKeeper.class);
   private static final long WARNING_GAP_MILLIS = 600_000;
   private static final Duration ASKING_GAP = Duration.ofMillis(500);
+  private static final long MOST_ID_STEP = 1 << 24;
 
   private final Host host;
   private final Layout layout;
@@ -54,6 +55,9 @@ final class EraKeeper {
 
   /** On the leader, the newest list in its log, committed or not. */
   private @Nullable Eras proposed;
+
+  /** The same for the other side's. */
+  private @Nullable PeerEras proposedOfPeer;
 
   EraKeeper(Host host, Layout layout, Loop loop, ReplicatedLog log, Ledger ledger) {
     this.loop = loop;
@@ -86,12 +90,7 @@ final class EraKeeper {
   /** What to tell the other side. After a restart, that ends in an era which is yet to begin. */
   @Nullable Eras expected(boolean hasRestarted) {
     Eras eras = ledger.eras();
-    if (eras == null || !hasRestarted) {
-      return eras;
-    }
-    long[] kept = new long[layout.streams()];
-    Arrays.fill(kept, Era.UNKNOWN);
-    return eras.with(new Era(eras.newest() + 1, kept));
+    return eras == null || !hasRestarted ? eras : eras.withUnknown();
   }
 
   /**
@@ -101,14 +100,51 @@ final class EraKeeper {
    */
   void lead(boolean hasRestarted) {
     proposed = ledger.eras();
+    proposedOfPeer = ledger.peerEras();
     if (proposed == null && ledger.version() == 0) {
       beginFirst();
     } else if (proposed != null && hasRestarted) {
       long[] kept = ledger.newest().positions().clone();
       Arrays.fill(
           kept, layout.stream(dc, 0), layout.stream(dc, 0) + layout.partitions(), Era.UNKNOWN);
-      record(proposed.with(new Era(Math.max(host.wallMillis(), proposed.newest() + 1), kept)));
+      record(proposed.with(new Era(idAfter(proposed.newest()), kept)));
     }
+  }
+
+  /** A fixed step would give a lost era's id again, on disks that were put back. */
+  private long idAfter(long newest) {
+    long now = host.wallMillis();
+    return now > newest ? now : newest + loop.random().nextLong(2, MOST_ID_STEP);
+  }
+
+  /** Call on the leader. */
+  PeerApi.HomeCutsQuery queryAfter(long events) {
+    Eras held = peerErasOnRecord();
+    return held == null
+        ? new PeerApi.HomeCutsQuery(events, 0, 0)
+        : new PeerApi.HomeCutsQuery(events, held.newest(), held.unknownStreams());
+  }
+
+  /** Call on the leader, before any of its cuts can take the answer's events. */
+  void heard(PeerApi.HomeCuts answer) {
+    Origin origin = Objects.requireNonNull(ledger.origin());
+    Eras eras = answer.eras();
+    Eras held = peerErasOnRecord();
+    if (proposed != null
+        && eras != null
+        && answer.lineage() == origin.peer()
+        && (held == null || eras.addsTo(held))) {
+      long number = proposedOfPeer == null ? 1 : proposedOfPeer.number() + 1;
+      proposedOfPeer = new PeerEras(number, origin.peer(), eras);
+      log.append(origin.encodeWith(proposed, proposedOfPeer));
+    }
+  }
+
+  private @Nullable Eras peerErasOnRecord() {
+    long peer = Objects.requireNonNull(ledger.origin()).peer();
+    return proposedOfPeer == null || proposedOfPeer.lineage() != peer
+        ? null
+        : proposedOfPeer.eras();
   }
 
   /** Call on the leader, now and then. */
@@ -185,6 +221,6 @@ final class EraKeeper {
 
   private void record(Eras next) {
     proposed = next;
-    log.append(Objects.requireNonNull(ledger.origin()).encodeWith(next));
+    log.append(Objects.requireNonNull(ledger.origin()).encodeWith(next, null));
   }
 }

@@ -75,7 +75,8 @@ final class Leader {
       Loop loop,
       ReplicatedLog log,
       Ledger ledger,
-      VisibleRegister register) {
+      VisibleRegister register,
+      EraKeeper eraKeeper) {
     this.host = host;
     this.loop = loop;
     this.log = log;
@@ -90,7 +91,7 @@ final class Leader {
             .filter(node -> node != host.node())
             .toArray();
     publisher = new VisiblePublisher(loop, register, peers);
-    remoteCuts = new RemoteCuts(host, loop, layout, controller.planner());
+    remoteCuts = new RemoteCuts(host, loop, layout, controller.planner(), eraKeeper);
     remoteReplicas = ControlRole.replicas(layout, dc.other());
     flow = controller.flow();
   }

@@ -29,6 +29,7 @@ final class Ledger {
   private long planVersion;
   private volatile @Nullable Origin origin;
   private volatile @Nullable Eras eras;
+  private volatile @Nullable PeerEras peerEras;
 
   Ledger(Layout layout, Dc dc, Checkpoint from) {
     this.layout = layout;
@@ -48,6 +49,7 @@ final class Ledger {
     version = from.version();
     origin = from.origin();
     eras = from.eras();
+    peerEras = from.peerEras();
     probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
     limitPercent = from.limitPercent() > 0 ? from.limitPercent() : 100;
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
@@ -99,6 +101,20 @@ final class Ledger {
     return held == null ? 0 : held.newest();
   }
 
+  void apply(PeerEras next) {
+    peerEras = next;
+  }
+
+  @Nullable PeerEras peerEras() {
+    return peerEras;
+  }
+
+  /** Safe on any thread. */
+  long peerRecords() {
+    PeerEras held = peerEras;
+    return held == null ? 0 : held.number();
+  }
+
   Checkpoint checkpoint(long index) {
     return new Checkpoint(
         index,
@@ -111,7 +127,8 @@ final class Ledger {
         probation,
         limitPercent,
         Arrays.stream(shards).map(StoredShard.Addendum::of).toList(),
-        eras);
+        eras,
+        peerEras);
   }
 
   long version() {

@@ -23,6 +23,7 @@ public record Origin(
 
   private static final Codec<Origin> CODEC = Codec.of(Origin.class);
   private static final Codec<Eras> ERAS = Codec.of(Eras.class);
+  private static final Codec<PeerEras> PEER_ERAS = Codec.of(PeerEras.class);
 
   /** The log stores ordinals, so add only at the end. */
   public enum Cause {
@@ -68,11 +69,22 @@ public record Origin(
     return in.hasRemaining() ? ERAS.read(in) : null;
   }
 
+  /** What follows the eras in an entry that has some, if anything does. */
+  static @Nullable PeerEras peerErasIn(byte[] entry) {
+    ByteReader in = new ByteReader(entry, 1, entry.length - 1);
+    CODEC.read(in);
+    ERAS.read(in);
+    return in.hasRemaining() ? PEER_ERAS.read(in) : null;
+  }
+
   /** Releases before 0.6.0 skip the eras, so for them the entry changes nothing. */
-  byte[] encodeWith(Eras eras) {
+  byte[] encodeWith(Eras eras, @Nullable PeerEras peerEras) {
     ByteWriter out = new ByteWriter().putByte(KIND);
     CODEC.write(this, out);
     ERAS.write(eras, out);
+    if (peerEras != null) {
+      PEER_ERAS.write(peerEras, out);
+    }
     return out.toArray();
   }
 

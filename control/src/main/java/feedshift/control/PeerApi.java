@@ -67,11 +67,24 @@ public final class PeerApi {
   /** Why the caller's list store can take no more posts, or empty. */
   public record Room(String noRoom) {}
 
-  /** Asks for the cuts that hold more than this many home events. */
-  public record HomeCutsQuery(long afterEvents) {}
+  /**
+   * Asks for the cuts that hold more than this many home events.
+   *
+   * @param era the callee's newest that the caller has on record, or 0
+   * @param unknownStreams of that era, in that record
+   */
+  public record HomeCutsQuery(long afterEvents, long era, long unknownStreams) {
+    boolean hasAllOf(Eras eras) {
+      return era == eras.newest() && unknownStreams == eras.unknownStreams();
+    }
+  }
 
-  /** Some committed cuts, oldest first. */
-  public record HomeCuts(List<HomeCut> cuts) {}
+  /**
+   * Some committed cuts, oldest first.
+   *
+   * @param eras the callee's, unless the caller has them
+   */
+  public record HomeCuts(List<HomeCut> cuts, long lineage, @Nullable Eras eras) {}
 
   /** A committed cut's position in each partition's home stream. */
   public record HomeCut(long[] positions) {

@@ -14,14 +14,16 @@ final class RemoteCuts {
   private final Loop loop;
   private final int[] replicas;
   private final CutPlanner planner;
+  private final EraKeeper eraKeeper;
   private final PullWatch watch;
   private int replica;
   private boolean stopped;
 
-  RemoteCuts(Host host, Loop loop, Layout layout, CutPlanner planner) {
+  RemoteCuts(Host host, Loop loop, Layout layout, CutPlanner planner, EraKeeper eraKeeper) {
     this.loop = loop;
     replicas = ControlRole.replicas(layout, layout.node(host.node()).dc().other());
     this.planner = planner;
+    this.eraKeeper = eraKeeper;
     watch = new PullWatch(host, loop, layout, () -> replicas.length > 0 && planner.hasRoom());
   }
 
@@ -41,9 +43,12 @@ final class RemoteCuts {
     loop.call(
         replicas[replica],
         PeerApi.HOME_CUTS,
-        new PeerApi.HomeCutsQuery(planner.knownRemoteEvents()),
+        eraKeeper.queryAfter(planner.knownRemoteEvents()),
         TIMEOUT,
         answer -> {
+          if (!stopped) {
+            eraKeeper.heard(answer);
+          }
           planner.offer(answer.cuts());
           // A control that answers but makes no cuts keeps its side's events away too.
           if (!answer.cuts().isEmpty() || !planner.lacksRemoteCut()) {
@@ -70,7 +75,7 @@ final class RemoteCuts {
     loop.call(
         replicas[other],
         PeerApi.HOME_CUTS,
-        new PeerApi.HomeCutsQuery(planner.knownRemoteEvents()),
+        eraKeeper.queryAfter(planner.knownRemoteEvents()),
         TIMEOUT,
         answer -> replica = answer.cuts().isEmpty() ? replica : other,
         _ -> {});

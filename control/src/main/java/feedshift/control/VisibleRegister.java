@@ -41,14 +41,18 @@ final class VisibleRegister {
     return visible.updateAndGet(held -> held != null && held.number() < cut.number() ? cut : held);
   }
 
-  /** The era is read after the cut, so it is at least the cut's. */
-  Visible answer(VisibleQuery query, int refills, LongSupplier era) {
+  /** The eras are read after the cut, so they are at least the cut's. */
+  Visible answer(VisibleQuery query, int refills, LongSupplier era, LongSupplier peerRecords) {
     DcState.requireLineage(query.lineage(), lineage());
     Cut cut = query.raiseTo() == null ? get() : raise(query.raiseTo());
     if (cut == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     return new Visible(
-        cut.number(), cut.number() > query.known() ? cut : null, refills, era.getAsLong());
+        cut.number(),
+        cut.number() > query.known() ? cut : null,
+        refills,
+        era.getAsLong(),
+        peerRecords.getAsLong());
   }
 }

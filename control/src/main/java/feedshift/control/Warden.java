@@ -50,6 +50,7 @@ final class Warden {
   private final Dc dc;
   private final int[] others;
   private final int[] replicas;
+  private final PeerEraWatch peerEras;
   private long leadsSince;
   private long complainAt;
   private int turn;
@@ -88,6 +89,7 @@ final class Warden {
     dc = layout.node(host.node()).dc();
     others = ControlRole.replicas(layout, dc.other());
     replicas = ControlRole.replicas(layout, dc);
+    peerEras = new PeerEraWatch(ledger);
     complainAt = now() + QUIET_MILLIS;
     isChecked = others.length == 0;
     wasForked = isForked(ledger.origin());
@@ -221,7 +223,9 @@ final class Warden {
         origin.refills(),
         point(),
         ledger.eras(),
-        peer == null || peer.origin().lineage() != origin.peer() ? null : peer.eras());
+        peerEras.eras(),
+        ledger.peerRecords(),
+        peerEras.ageMillis(now()));
   }
 
   boolean otherSideReadsEras() {
@@ -300,12 +304,15 @@ final class Warden {
     if (leads && !isChecked) {
       askOwnReplicas();
     }
+    int replica = others[turn++ % others.length];
+    long askedAt = now();
     loop.call(
-        others[turn++ % others.length],
+        replica,
         PeerApi.INTRODUCE,
         Method.NONE,
         TIMEOUT,
         other -> {
+          peerEras.heard(replica, askedAt, other);
           heard(other);
           loop.schedule(isSettled(other) ? PERIOD : RETRY, this::poll);
         },

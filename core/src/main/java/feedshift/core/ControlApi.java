@@ -37,10 +37,11 @@ public final class ControlApi {
    * @param cut left out unless it is above the caller's
    * @param refills how many the replica knows of. Any majority knows of all that precede the cut
    * @param era the newest that the replica knows of, likewise
+   * @param peerRecords how many records of the other side's eras it has, likewise
    */
-  public record Visible(long number, @Nullable Cut cut, int refills, long era) {
+  public record Visible(long number, @Nullable Cut cut, int refills, long era, long peerRecords) {
     public Visible(long number, @Nullable Cut cut, int refills) {
-      this(number, cut, refills, 0);
+      this(number, cut, refills, 0, 0);
     }
 
     public Visible(long number, @Nullable Cut cut) {

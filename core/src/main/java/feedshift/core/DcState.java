@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param point how far control's log reaches; null from a release before 0.5.0
  * @param eras this data center's, or null while it has none
  * @param peerEras the other one's as last heard, or null
+ * @param peerRecords how many times control has recorded those
+ * @param peerErasAgeMillis how long ago they are known to have been complete, or 0
  */
 public record DcState(
     long version,
@@ -30,7 +32,23 @@ public record DcState(
     List<Refill> refills,
     @Nullable Point point,
     @Nullable Eras eras,
-    @Nullable Eras peerEras) {
+    @Nullable Eras peerEras,
+    long peerRecords,
+    long peerErasAgeMillis) {
+
+  public DcState(
+      long version,
+      long lineage,
+      Phase phase,
+      String why,
+      long peerLineage,
+      boolean isLinked,
+      List<Refill> refills,
+      @Nullable Point point,
+      @Nullable Eras eras,
+      @Nullable Eras peerEras) {
+    this(version, lineage, phase, why, peerLineage, isLinked, refills, point, eras, peerEras, 0, 0);
+  }
 
   public DcState(
       long version,
@@ -131,7 +149,18 @@ public record DcState(
 
   private DcState with(@Nullable Eras own, @Nullable Eras peers) {
     return new DcState(
-        version, lineage, phase, why, peerLineage, isLinked, refills, point, own, peers);
+        version,
+        lineage,
+        phase,
+        why,
+        peerLineage,
+        isLinked,
+        refills,
+        point,
+        own,
+        peers,
+        peerRecords,
+        peerErasAgeMillis);
   }
 
   public boolean isServing() {

@@ -30,6 +30,9 @@ public final class DcWatch {
   private final LeaderFinder control;
   private volatile @Nullable DcState state;
 
+  private volatile long askedNanos;
+  private long pollNanos;
+
   /** The last state in which the node served. Its memory is of the history that led there. */
   private @Nullable DcState served;
 
@@ -56,6 +59,7 @@ public final class DcWatch {
     this.host = host;
     this.loop = loop;
     this.layout = layout;
+    askedNanos = host.nanoTime();
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
   }
 
@@ -67,6 +71,11 @@ public final class DcWatch {
   /** The state, or null until control has answered. Safe on any thread. */
   public @Nullable DcState state() {
     return state;
+  }
+
+  /** A time before control gave any {@link #state} that is read afterwards. Safe on any thread. */
+  public long askedNanos() {
+    return askedNanos;
   }
 
   /**
@@ -84,6 +93,7 @@ public final class DcWatch {
   }
 
   private void poll() {
+    pollNanos = host.nanoTime();
     int node = control.leader();
     ask(node, DcApi.STATE, Method.NONE, heard -> addEras(node, heard));
   }
@@ -167,6 +177,7 @@ public final class DcWatch {
     doubtfulAnswers = 0;
     served = heard.isServing() ? heard : served;
     state = heard;
+    askedNanos = pollNanos;
     pollAgain(heard.isServing() ? heard.isLinked() : heard.phase() == DcState.Phase.STOPPED);
   }
 

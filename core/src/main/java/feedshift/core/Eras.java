@@ -36,7 +36,24 @@ public record Eras(List<Era> all) {
 
   /** Whether it is known of every stream what was kept. */
   public boolean isSettled() {
-    return Arrays.stream(all.getLast().kept()).noneMatch(kept -> kept == Era.UNKNOWN);
+    return unknownStreams() == 0;
+  }
+
+  public long unknownStreams() {
+    return Arrays.stream(all.getLast().kept()).filter(kept -> kept == Era.UNKNOWN).count();
+  }
+
+  /** False for the same list, and for an earlier state of it. Ids order only one history's eras. */
+  public boolean addsTo(Eras known) {
+    return known.lack(newest())
+        || (newest() == known.newest() && unknownStreams() < known.unknownStreams());
+  }
+
+  /** With a stand-in for an era that is yet to begin. */
+  public Eras withUnknown() {
+    long[] kept = new long[all.getLast().kept().length];
+    Arrays.fill(kept, Era.UNKNOWN);
+    return with(new Era(newest() + 1, kept));
   }
 
   public Eras with(Era next) {

@@ -70,12 +70,17 @@ final class CutBatcher {
     long lowest = answers.stream().mapToLong(Visible::number).min().orElseThrow();
     int refills = VisibleCuts.refills(answers);
     long era = VisibleCuts.era(answers);
+    long peerRecords = VisibleCuts.peerRecords(answers);
     for (Caller caller : callers) {
       caller
           .answer()
           .complete(
               new Visible(
-                  lowest, highest.number() > caller.known() ? highest : null, refills, era));
+                  lowest,
+                  highest.number() > caller.known() ? highest : null,
+                  refills,
+                  era,
+                  peerRecords));
     }
   }
 }

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class EraStamps {
   static final long NONE = 0;
 
+  /** A question about an era of a data center. */
+  interface Test {
+    boolean holds(Dc holder, long era);
+  }
+
   private static final Dc[] SIDES = Dc.values();
 
   private final long[] byHome = new long[SIDES.length];
@@ -62,8 +67,12 @@ final class EraStamps {
 
   /** Whether a stamp is of an earlier era of that data center. */
   boolean predate(Dc holder, long era) {
+    return any((side, own) -> side == holder && own < era);
+  }
+
+  boolean any(Test test) {
     for (long stamp : byHome) {
-      if (stamp != NONE && holder(stamp) == holder && stamp / 2 < era) {
+      if (stamp != NONE && test.holds(holder(stamp), stamp / 2)) {
         return true;
       }
     }

@@ -44,6 +44,8 @@ public final class GatewayNode {
   private final AtomicReference<Cut> safeCut;
   private final AtomicInteger refillsHeardOf = new AtomicInteger();
   private final AtomicLong eraHeardOf = new AtomicLong();
+  private final AtomicLong peerRecordsHeardOf = new AtomicLong();
+  private final UnknownEras unknownEras = new UnknownEras();
   private volatile @Nullable String rehearsalsHash;
   private volatile long cutReadNanos;
   private volatile int checksWithoutFreshCut;
@@ -204,10 +206,48 @@ public final class GatewayNode {
     return eras == null || (eras.isSettled() && eras.newest() >= eraHeardOf.get());
   }
 
-  /** Whether the other side is coming back from a restart, and will soon say what it kept. */
+  /** Control counts its records of the other side's eras with the cuts that it gives. */
+  void heardOfPeerRecords(long count) {
+    if (count > peerRecordsHeardOf.get()) {
+      peerRecordsHeardOf.accumulateAndGet(count, Math::max);
+    }
+  }
+
+  /** Whether news of what the other side kept in a restart is on its way. */
   boolean awaitsPeersEra() {
-    Eras eras = erasOf(dc.other());
+    DcState state = dcState();
+    if (state == null || state.peerRecords() < peerRecordsHeardOf.get()) {
+      return true;
+    }
+    Eras eras = state.peerEras();
     return eras != null && !eras.isSettled() && !freshness.isCutOff();
+  }
+
+  /** Whether an era is above all that the gateway has heard of, as far as that side has eras. */
+  boolean isUnheardOf(Dc side, long era) {
+    DcState state = dcState();
+    if (side == dc) {
+      return (state == null || state.eras() != null) && era > era();
+    }
+    Eras eras = state == null ? null : state.peerEras();
+    return eras != null && era > eras.newest();
+  }
+
+  /** Whether it has stayed so, although that side has been asked since a session named it. */
+  boolean isOfLostHistory(Dc side, long era) {
+    if (!isUnheardOf(side, era)) {
+      return false;
+    }
+    long seen = unknownEras.firstSeen(EraStamps.stamp(side, era), host.nanoTime());
+    long asked = watch.askedNanos();
+    DcState state = dcState();
+    long age = state == null ? 0 : state.peerErasAgeMillis();
+    // A deposed leader may still give a state, so a majority must have answered too.
+    boolean hasAsked =
+        side == dc
+            ? asked - seen > 0 && cutReadNanos - seen > 0
+            : age > 0 && asked - seen > Duration.ofMillis(age).toNanos();
+    return hasAsked && isUnheardOf(side, era);
   }
 
   @Nullable Eras erasOf(Dc side) {

@@ -171,8 +171,10 @@ final class Session {
 
   /** Call before {@link #follow}, which makes this side the issuer. */
   boolean wasIssuedIn(Dc dc) {
+    // A gateway that has not heard from control names no issuer, but the log's era tells too.
     return issuer == NO_ISSUER
-        ? joined.stream().anyMatch(other -> other.wasIssuedIn(dc))
+        ? stamps.any((holder, _) -> holder == dc)
+            || joined.stream().anyMatch(other -> other.wasIssuedIn(dc))
         : HOMES[(int) (issuer & 1)] == dc;
   }
 
@@ -238,11 +240,13 @@ final class Session {
   }
 
   private void dropIfErasLostAnything(GatewayNode node) {
+    boolean isLost = !isEmpty() && stamps.any(node::isOfLostHistory);
     for (Dc home : HOMES) {
-      if (stamps.showLoss(home, layout, partition -> position(partition, home), node::erasOf)) {
-        clear();
-        loss = hasLoss() ? loss : Loss.FOREIGN;
-      }
+      isLost |= stamps.showLoss(home, layout, partition -> position(partition, home), node::erasOf);
+    }
+    if (isLost) {
+      clear();
+      loss = hasLoss() ? loss : Loss.FOREIGN;
     }
   }
 
@@ -296,10 +300,11 @@ final class Session {
         && (node == null || issuer == NO_ISSUER || issuer == node.issuer());
   }
 
-  /** Whether a side has restarted since, and the gateway has yet to hear what it kept. */
+  /** Whether the gateway has yet to hear of a stamp's era, or of what a later one kept. */
   boolean awaitsEra() {
     return node != null
-        && ((stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
+        && (stamps.any(node::isUnheardOf)
+            || (stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
             || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra()));
   }
 

@@ -83,6 +83,27 @@ class JoinedSessionsTest {
     assertThat(api.write(checkin(2, 3)).headers()).containsEntry(Chains.HEADER, "continued");
   }
 
+  @Test
+  void aChainOfAGatewayThatHadNotHeardFromControlIsContinuedOnlyByItsSide() {
+    api.headers.put("feedshift-chains", withoutIssuer(Dc.WEST) + "," + withoutIssuer(Dc.EAST));
+    assertThat(api.write(checkin(2, 2)).headers()).containsEntry(Chains.HEADER, "open,continued");
+  }
+
+  private static String withoutIssuer(Dc home) {
+    EraStamps stamps = new EraStamps();
+    stamps.set(home, EraStamps.stamp(home, 100));
+    return TokenFormat.SESSION.seal(
+        3,
+        out -> {
+          out.putSignedVarLong(0).putByte(0);
+          stamps.write(out);
+          out.putVarLong(4);
+          for (int stream = 0; stream < 4; stream++) {
+            out.putVarLong(stream == Fixtures.LAYOUT.stream(home, 0) ? 1 : 0);
+          }
+        });
+  }
+
   private static Eras.Era era(long id, long kept) {
     return new Eras.Era(id, new long[] {kept, kept, kept, kept});
   }

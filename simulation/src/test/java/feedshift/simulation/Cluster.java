@@ -227,7 +227,7 @@ final class Cluster {
     askControl(dc, DcApi.VOUCH);
   }
 
-  private <R> R askControl(Dc dc, Method<Method.None, R> method) {
+  <R> R askControl(Dc dc, Method<Method.None, R> method) {
     List<R> answers = new ArrayList<>();
     await(
         () -> {

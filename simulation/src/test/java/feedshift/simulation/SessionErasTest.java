@@ -7,9 +7,14 @@ import static feedshift.simulation.Scenario.OF_AUTHOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Dc;
+import feedshift.core.DcApi;
+import feedshift.core.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +124,118 @@ class SessionErasTest {
     }
   }
 
+  /** The lost era then has a higher id than the new one, or would have had the same. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatIsBehindHidesNoLoss(boolean wasBehindBefore) {
+    String untouched = write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    moveClocks(wasBehindBefore ? -1 : 1);
+    restart(cluster.all());
+    List<String> lost = List.of(write(EAST, 2, null), write(WEST, 3, null));
+
+    moveClocks(-1);
+    old.putBack(cluster.all());
+    writeFarOn();
+
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      for (String session : lost) {
+        assertToldOnce(dc, write(dc, 4, session));
+        assertToldOnce(dc, session);
+      }
+    }
+  }
+
+  @Test
+  void norDoesItInAPartition() {
+    write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    moveClocks(1);
+    restart(cluster.all());
+    String lost = write(WEST, 2, null);
+    moveClocks(-1);
+    old.putBack(cluster.all());
+    writeFarOn();
+
+    cluster.cutLink();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.once(EAST, readCall(lost)).status()).isEqualTo(503);
+    world.heal();
+    assertToldOnce(EAST, lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 260, 390, 520, 650})
+  void theMirrorDoesNotOutrunTheNewsOfALoss(int delayMillis) {
+    String lost = loseAWriteOfTheWestInAPartition();
+    world.runFor(Duration.ofMillis(delayMillis));
+    world.heal();
+    assertToldOnce(EAST, lost);
+  }
+
+  @Test
+  void aRestartInAPartitionForgetsNoLossOfTheOtherSide() {
+    String lost = loseAWriteOfTheWestInAPartition();
+    world.heal();
+    world.runFor(Duration.ofSeconds(5));
+    cluster.cutLink();
+    restart(cluster.nodes(EAST));
+    cluster.vouch(EAST);
+    read(EAST, null);
+    assertThat(app.answer(EAST, readCall(lost)).status()).isEqualTo(409);
+  }
+
+  /** A replica that leads before it has seen a leader serve begins an era, though none is due. */
+  @Test
+  void anEraThatBeginsEarlySpoilsNoSession() {
+    int[] control = cluster.nodes(EAST, Role.CONTROL);
+    int before = eras();
+    List<String> sessions = new ArrayList<>();
+    sessions.add(read(EAST, write(WEST, 1, write(EAST, 2, null))));
+    // The preferred leader gets the lead back before it has had the newest cut from another.
+    world.setLoss((from, to, method) -> from != to && method.equals("newest_cut"));
+    restart(control[0]);
+    for (int id = 3; id < 60; id++) {
+      sessions.add(write(Dc.values()[id % 2], id, sessions.getLast()));
+      sessions.add(read(Dc.values()[id / 2 % 2], sessions.getLast()));
+      world.runFor(Duration.ofMillis(100));
+    }
+    for (Dc dc : Dc.values()) {
+      sessions.forEach(session -> read(dc, session));
+    }
+    assertThat(eras()).isGreaterThan(before);
+  }
+
+  private int eras() {
+    cluster.awaitReady(Duration.ofSeconds(30));
+    return Objects.requireNonNull(cluster.askControl(EAST, DcApi.WHOLE_STATE).eras()).all().size();
+  }
+
+  /** The west then serves again, and has used the lost position. */
+  private String loseAWriteOfTheWestInAPartition() {
+    write(WEST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    cluster.cutLink();
+    String lost = write(WEST, 2, null);
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    app.save(WEST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(1));
+    return lost;
+  }
+
+  private void moveClocks(int hours) {
+    Arrays.stream(cluster.all()).forEach(node -> world.jumpClock(node, Duration.ofHours(hours)));
+  }
+
+  private static Http.Call readCall(@Nullable String session) {
+    return new Http.Call("GET", FEED, "app", session, new byte[0]);
+  }
+
   private void restart(int... nodes) {
     cluster.kill(nodes);
     cluster.start(nodes);
@@ -133,7 +250,7 @@ class SessionErasTest {
   }
 
   private void assertToldOnce(Dc dc, String session) {
-    Http.Reply told = app.answer(dc, new Http.Call("GET", FEED, "app", session, new byte[0]));
+    Http.Reply told = app.answer(dc, readCall(session));
     assertThat(told.status()).as(told::text).isEqualTo(409);
     read(dc.other(), told.headerMap().get("Feedshift-Session"));
   }
@@ -144,7 +261,7 @@ class SessionErasTest {
   }
 
   private String read(Dc dc, @Nullable String session) {
-    return succeed(dc, new Http.Call("GET", FEED, "app", session, new byte[0]));
+    return succeed(dc, readCall(session));
   }
 
   private String succeed(Dc dc, Http.Call call) {

@@ -1,0 +1,12 @@
+package feedshift.control;
+
+import feedshift.core.Eras;
+
+/**
+ * The other data center's eras, as control's log has them. They are recorded before any cut takes
+ * events of theirs, so no position that was used again is shown without the news of its loss.
+ *
+ * @param number counts these records
+ * @param lineage the other data center's
+ */
+public record PeerEras(long number, long lineage, Eras eras) {}

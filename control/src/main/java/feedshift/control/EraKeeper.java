@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,9 @@ final class EraKeeper {
 
   /** The same for the other side's. */
   private @Nullable PeerEras proposedOfPeer;
+
+  /** A list of the other side's that may be of a fork, whose sessions this side must not serve. */
+  private @Nullable Eras withheld;
 
   EraKeeper(Host host, Layout layout, Loop loop, ReplicatedLog log, Ledger ledger) {
     this.loop = loop;
@@ -101,6 +105,7 @@ final class EraKeeper {
   void lead(boolean hasRestarted) {
     proposed = ledger.eras();
     proposedOfPeer = ledger.peerEras();
+    withheld = null;
     if (proposed == null && ledger.version() == 0) {
       beginFirst();
     } else if (proposed != null && hasRestarted) {
@@ -119,7 +124,7 @@ final class EraKeeper {
 
   /** Call on the leader. */
   PeerApi.HomeCutsQuery queryAfter(long events) {
-    Eras held = peerErasOnRecord();
+    Eras held = proposedOfPeer == null ? null : proposedOfPeer.eras();
     return held == null
         ? new PeerApi.HomeCutsQuery(events, 0, 0)
         : new PeerApi.HomeCutsQuery(events, held.newest(), held.unknownStreams());
@@ -127,24 +132,53 @@ final class EraKeeper {
 
   /** Call on the leader, before any of its cuts can take the answer's events. */
   void heard(PeerApi.HomeCuts answer) {
-    Origin origin = Objects.requireNonNull(ledger.origin());
     Eras eras = answer.eras();
-    Eras held = peerErasOnRecord();
-    if (proposed != null
-        && eras != null
-        && answer.lineage() == origin.peer()
-        && (held == null || eras.addsTo(held))) {
-      long number = proposedOfPeer == null ? 1 : proposedOfPeer.number() + 1;
-      proposedOfPeer = new PeerEras(number, origin.peer(), eras);
-      log.append(origin.encodeWith(proposed, proposedOfPeer));
+    Eras held = proposedOfPeer == null ? null : proposedOfPeer.eras();
+    if (eras == null
+        || answer.lineage() != Objects.requireNonNull(ledger.origin()).peer()
+        || (held != null && !eras.addsTo(held))
+        || (withheld != null && !eras.addsTo(withheld))) {
+      return;
+    }
+    if (held != null && mayBeFork(eras, held)) {
+      withheld = eras;
+    } else {
+      recordOfPeer(eras);
     }
   }
 
-  private @Nullable Eras peerErasOnRecord() {
-    long peer = Objects.requireNonNull(ledger.origin()).peer();
-    return proposedOfPeer == null || proposedOfPeer.lineage() != peer
-        ? null
-        : proposedOfPeer.eras();
+  /**
+   * Call on the leader before it records a decision. The mirror goes on only from a log that agrees
+   * with it, so a list that was withheld is no fork's any more.
+   */
+  void deciding(Decision decision) {
+    if (withheld != null
+        && decision.makesCut()
+        && peersStreams().anyMatch(stream -> decision.advance().get(stream) > 0)) {
+      recordOfPeer(withheld);
+    }
+  }
+
+  /** Whether a new era may use positions again for which this side's cuts have other events. */
+  private boolean mayBeFork(Eras eras, Eras held) {
+    long[] shown = ledger.newest().positions();
+    return eras.all().reversed().stream()
+        .takeWhile(era -> held.lack(era.id()))
+        .map(Era::kept)
+        .anyMatch(
+            kept -> peersStreams().anyMatch(s -> kept[s] == Era.UNKNOWN || kept[s] < shown[s]));
+  }
+
+  private IntStream peersStreams() {
+    return IntStream.range(0, layout.partitions()).map(p -> layout.stream(dc.other(), p));
+  }
+
+  private void recordOfPeer(Eras eras) {
+    withheld = null;
+    if (proposed != null) {
+      proposedOfPeer = new PeerEras(proposedOfPeer == null ? 1 : proposedOfPeer.number() + 1, eras);
+      log.append(Objects.requireNonNull(ledger.origin()).encodeWith(proposed, proposedOfPeer));
+    }
   }
 
   /** Call on the leader, now and then. */

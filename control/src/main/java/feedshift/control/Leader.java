@@ -53,6 +53,7 @@ final class Leader {
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final VisibleRegister register;
+  private final EraKeeper eraKeeper;
   private final Duration cutInterval;
   private final Controller controller;
   private final VisiblePublisher publisher;
@@ -82,6 +83,7 @@ final class Leader {
     this.log = log;
     this.ledger = ledger;
     this.register = register;
+    this.eraKeeper = eraKeeper;
     followers = new LongPolls<>(layout.slackMillis(), this::hasNews, this::orders);
     Dc dc = layout.node(host.node()).dc();
     cutInterval = Duration.ofMillis(Math.max(1, layout.config().cutIntervalMs()));
@@ -261,6 +263,7 @@ final class Leader {
       forThisRecord.addAll(forNextRecord);
       forNextRecord.clear();
       inFlight = true;
+      eraKeeper.deciding(decision);
       log.append(decision.encode(host.wallMillis()));
     }
   }

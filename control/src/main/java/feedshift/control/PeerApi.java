@@ -44,6 +44,7 @@ public final class PeerApi {
    * @param positions those of its newest cut
    * @param epochs those of its newest cut
    * @param readsEras whether all its gateways do
+   * @param callersEras the caller's side's, as it has them on record
    */
   public record Introduction(
       Origin origin,
@@ -51,7 +52,8 @@ public final class PeerApi {
       long[] positions,
       int[] epochs,
       @Nullable Eras eras,
-      boolean readsEras) {}
+      boolean readsEras,
+      @Nullable Eras callersEras) {}
 
   /**
    * About how long a cut of the callee's takes to become readable at the caller's.

@@ -7,6 +7,5 @@ import feedshift.core.Eras;
  * events of theirs, so no position that was used again is shown without the news of its loss.
  *
  * @param number counts these records
- * @param lineage the other data center's
  */
-public record PeerEras(long number, long lineage, Eras eras) {}
+public record PeerEras(long number, Eras eras) {}

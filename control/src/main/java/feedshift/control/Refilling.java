@@ -6,6 +6,7 @@ import feedshift.core.Dc;
 import feedshift.core.DcApi.LogState;
 import feedshift.core.DcState.Refill;
 import feedshift.core.DcWatch;
+import feedshift.core.Eras;
 import feedshift.core.Layout;
 import feedshift.core.Role;
 import java.util.Arrays;
@@ -94,6 +95,14 @@ final class Refilling {
                     number, firstState(number, other.epochs()[number], refills).changedIn(version)))
             .toList(),
         List.of());
+  }
+
+  /**
+   * This side's eras as far as the survivor had them. The list goes on, so that a session is still
+   * told of an earlier loss, or of a fork.
+   */
+  @Nullable Eras earlierEras() {
+    return survivor == null ? null : survivor.callersEras();
   }
 
   /** A shard that the survivor has moved starts on the row store, and needs no list node. */

@@ -202,6 +202,10 @@ final class Warden {
       if (firstCut != null) {
         LOG.info("The {} has the log again, and rebuilds its stores", dc);
         log.append(firstCut.encode());
+        Eras earlier = refilling.earlierEras();
+        if (earlier != null) {
+          log.append(origin.encodeWith(earlier, null));
+        }
         record(origin.in(Phase.SERVING));
       }
     }
@@ -266,8 +270,15 @@ final class Warden {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     Cut newest = ledger.newest();
+    PeerEras callers = ledger.peerEras();
     return new Introduction(
-        origin, isConfirmed, newest.positions(), newest.epochs(), eras, readsEras);
+        origin,
+        isConfirmed,
+        newest.positions(),
+        newest.epochs(),
+        eras,
+        readsEras,
+        callers == null ? null : callers.eras());
   }
 
   void heard(LogState state) {

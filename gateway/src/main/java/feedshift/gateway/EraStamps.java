@@ -60,11 +60,6 @@ final class EraStamps {
     return of(home) != NONE && stamp != NONE && holder(of(home)) != holder(stamp);
   }
 
-  /** A refilled data center begins a new list. */
-  void forget(Dc holder) {
-    Arrays.setAll(byHome, home -> holder(byHome[home]) == holder ? NONE : byHome[home]);
-  }
-
   /** Whether a stamp is of an earlier era of that data center. */
   boolean predate(Dc holder, long era) {
     return any((side, own) -> side == holder && own < era);

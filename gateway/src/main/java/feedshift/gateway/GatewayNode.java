@@ -220,7 +220,10 @@ public final class GatewayNode {
       return true;
     }
     Eras eras = state.peerEras();
-    return eras != null && !eras.isSettled() && !freshness.isCutOff();
+    // If this side has restarted too, its own disks may have gone back with the other's.
+    return eras != null
+        && !eras.isSettled()
+        && (!freshness.isCutOff() || state.peerErasAgeMillis() == 0);
   }
 
   /** Whether an era is above all that the gateway has heard of, as far as that side has eras. */

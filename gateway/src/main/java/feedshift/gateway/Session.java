@@ -227,7 +227,6 @@ final class Session {
   private void dropWhatRefillsLost(List<Refill> all) {
     for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
       Refill refill = all.get(next);
-      stamps.forget(refill.dc());
       for (int partition = 0; partition < layout.partitions(); partition++) {
         long kept = refill.kept()[partition];
         lower(required, layout.stream(refill.dc(), partition), kept);
@@ -447,12 +446,12 @@ final class Session {
     if (position <= position(partition, home)) {
       return;
     }
+    if (clashes(home, stampOfNow())) {
+      setAside();
+    }
     if (node != null && home == node.dc()) {
       stamps.set(home, stampOfNow());
       return;
-    }
-    if (clashes(home, stampOfNow())) {
-      setAside();
     }
     addStamp(home, stampOfNow());
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.Dc;
 import feedshift.core.DcApi;
 import feedshift.core.Role;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,6 +187,82 @@ class SessionErasTest {
     cluster.vouch(EAST);
     read(EAST, null);
     assertThat(app.answer(EAST, readCall(lost)).status()).isEqualTo(409);
+  }
+
+  @Test
+  void norDoesARefill() {
+    String untouched = read(WEST, write(WEST, 100, null));
+    String lost = loseAWriteOfTheWestInAPartition();
+    world.heal();
+    world.runFor(Duration.ofSeconds(5));
+    refillTheWestOnEmptyDisks();
+    for (Dc dc : Dc.values()) {
+      assertToldOnce(dc, lost);
+      read(dc, untouched);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void theSoundSideServesNoSessionOfAFork(int laterEventsOfTheFork) {
+    write(WEST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    app.save(WEST, App.each(10, 10, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(1));
+    String sound = read(WEST, null);
+    cluster.cutLink();
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    String forked = write(WEST, 2, null);
+    for (int id = 0; id < laterEventsOfTheFork; id++) {
+      write(WEST, 100 + id, null);
+    }
+
+    world.heal();
+    for (long end = world.nanoTime() + 8_000_000_000L; world.nanoTime() < end; ) {
+      assertThat(app.once(EAST, readCall(forked)).status()).isEqualTo(503);
+    }
+    read(EAST, sound);
+
+    refillTheWestOnEmptyDisks();
+    for (Dc dc : Dc.values()) {
+      assertToldOnce(dc, forked);
+      read(dc, sound);
+    }
+  }
+
+  /** The session has the west's stamp on its position in the east's log. */
+  @Test
+  void aSideThatIsBackFirstHidesNoLossThatOnlyTheOtherCanTell() {
+    write(EAST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String lost = read(WEST, write(EAST, 2, null));
+    world.setLoss((from, _, method) ->
+        method.equals("log_report")
+            ? cluster.layout.node(from).dc() == WEST
+            : method.equals("mirror_pull"));
+    old.putBack(cluster.all());
+    app.save(EAST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    read(EAST, null);
+    String wroteOn = write(EAST, 3, lost);
+    assertThat(app.once(EAST, readCall(lost)).status()).isEqualTo(503);
+
+    world.setLoss((_, _, _) -> false);
+    assertToldOnce(EAST, lost);
+    assertToldOnce(EAST, wroteOn);
+  }
+
+  private void refillTheWestOnEmptyDisks() {
+    cluster.kill(cluster.nodes(WEST));
+    for (int node : cluster.nodes(WEST)) {
+      world.disk(node).restore(new SimDisk().snapshot());
+    }
+    cluster.start(cluster.nodes(WEST));
+    world.runFor(Duration.ofSeconds(1));
+    cluster.refill(WEST);
+    cluster.awaitReady(Duration.ofSeconds(60));
   }
 
   /** A replica that leads before it has seen a leader serve begins an era, though none is due. */

@@ -16,8 +16,9 @@ A session has one [stamp](../../docs/formats/tokens.md) for each home. The dupli
 
 Positions with the other side's stamp stay apart, as a joined session, until a read stamps them all anew. The format is the same, and such a token is twice as long until then.
 
-A read that gets 503 also joins them, and so leaves them without a stamp until one succeeds. So does a session's sixteenth such write with no read in between.
+At first a read that got 503 also joined them, and left them without a stamp. It now gives back the token that it came with.
+A token joins at most 16 sessions, and a further one would lose its stamp. Resent writes do not get there, since parts with the same side's stamps become one again.
 
 ## Test
 
-`ResentWriteTest` fails without it. `faults/resent_write_unstamps_a_session.py` shows it on real processes.
+`ResentWriteTest` fails without it, and its `aRefusedReadLeavesItsStamps` without the second fix. `faults/resent_write_unstamps_a_session.py` shows it on real processes.

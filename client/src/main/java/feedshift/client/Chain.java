@@ -64,6 +64,15 @@ final class Chain {
     }
   }
 
+  /** Takes over the actors of a chain that began during a restart. The token includes both. */
+  void absorb(Chain other, String token) {
+    other.tokens.forEach((actor, last) -> add(actor, token, last.given()));
+    if (other.ofForgotten != null) {
+      tokens.replaceAll((actor, last) -> new Last(token, last.given()));
+      ofForgotten = token;
+    }
+  }
+
   /** A token that includes the actor's writes, or null if there are none left to vouch for. */
   @Nullable String tokenOf(long actor, RefusedTokens refused, long nanos) {
     Last last = tokens.get(actor);

@@ -37,7 +37,7 @@ final class Chains {
    */
   Map<Long, String> saved(Answer answer, Collection<Long> actors, long nanos) {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
-    Chain continued = follow(fatesIn(answer));
+    Chain continued = follow(fatesIn(answer), token);
     Map<Long, String> tokens = new HashMap<>();
     Set<Long> distinct = new LinkedHashSet<>(actors);
     for (long actor : distinct) {
@@ -64,13 +64,16 @@ final class Chains {
                 null));
   }
 
-  private Chain follow(String header) {
+  private Chain follow(String header, String token) {
     List<Chain> sent = open();
     String[] fates = header.split(",", -1);
     Chain continued = null;
     for (int i = 0; i < Math.min(sent.size(), fates.length); i++) {
-      if (fates[i].equals("continued")) {
+      if (fates[i].equals("continued") && continued == null) {
         continued = sent.get(i);
+      } else if (fates[i].equals("continued") && continued != null) {
+        continued.absorb(sent.get(i), token);
+        chains.remove(sent.get(i));
       } else if (fates[i].equals("lost")) {
         sent.get(i).markLost();
       }

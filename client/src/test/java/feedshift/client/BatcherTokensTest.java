@@ -34,6 +34,21 @@ class BatcherTokensTest {
   }
 
   @Test
+  void chainsThatAreContinuedTogetherBecomeOne() throws Exception {
+    try (var gateway = new ScriptedGateway();
+        Batcher batcher = client(gateway).batcher()) {
+      save(batcher, 1);
+      gateway.chainFates = "open";
+      save(batcher, 2);
+      gateway.chainFates = "continued,continued";
+      assertThat(save(batcher, 1)).isEqualTo("after-3");
+      gateway.chainFates = "open";
+      assertThat(save(batcher, 2)).isEqualTo("after-4.after-3");
+      assertThat(gateway.seen.get(3).chains()).isEqualTo("after-3");
+    }
+  }
+
+  @Test
   void anAnswerThatLacksTheChainsGivesNoToken() throws Exception {
     try (var gateway = new ScriptedGateway();
         Batcher batcher = client(gateway).batcher()) {

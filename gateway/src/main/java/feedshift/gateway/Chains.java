@@ -15,16 +15,17 @@ final class Chains {
 
   private Chains() {}
 
-  /** Adds this side's chain to the session, and returns what became of each. */
+  /** Adds this side's chains to the session, and returns what became of each. */
   static String continueIn(Session session, String heads, GatewayNode node) {
     List<String> fates = new ArrayList<>();
-    for (String head : heads.split(",", MOST)) {
-      fates.add(fate(session, head.strip(), !fates.contains("continued"), node));
+    String[] all = heads.split(",", MOST + 1);
+    for (int i = 0; i < Math.min(all.length, MOST); i++) {
+      fates.add(fate(session, all[i].strip(), node));
     }
     return String.join(",", fates);
   }
 
-  private static String fate(Session session, String head, boolean mayContinue, GatewayNode node) {
+  private static String fate(Session session, String head, GatewayNode node) {
     Session chain;
     try {
       chain = Session.decode(node.layout(), head);
@@ -37,7 +38,7 @@ final class Chains {
       return "lost";
     }
     // One that may yet turn out lost would hand that loss to every actor of this write.
-    if (!isOwn || !mayContinue || chain.awaitsEra()) {
+    if (!isOwn || chain.awaitsEra()) {
       return "open";
     }
     session.join(chain);

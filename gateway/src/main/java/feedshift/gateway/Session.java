@@ -71,6 +71,9 @@ final class Session {
   /** The sessions that came joined to this one, until they have been added to it. */
   private final List<Session> joined = new ArrayList<>(0);
 
+  /** The token from before a read mixed its stamps. Only a read that succeeds gives new ones. */
+  private @Nullable String unmixed;
+
   Session(Layout layout) {
     this.layout = layout;
     required = new long[layout.streams()];
@@ -127,6 +130,9 @@ final class Session {
   }
 
   String encode() {
+    if (unmixed != null) {
+      return unmixed;
+    }
     takeJoinedThatKeepStamps();
     String token = encodeAlone();
     for (Session other : joined) {
@@ -330,6 +336,7 @@ final class Session {
       saw(cut);
     }
     loss = Loss.NONE;
+    unmixed = null;
     return new Problem(
         409,
         "events that this session has written or seen %s: send its recent writes again, and go on with this answer's %s"
@@ -339,6 +346,7 @@ final class Session {
   }
 
   void saw(Cut cut) {
+    unmixed = null;
     dropWhatWasLost();
     for (int stream = 0; stream < required.length; stream++) {
       required[stream] = Math.max(required[stream], cut.positions()[stream]);
@@ -489,6 +497,9 @@ final class Session {
    * enough.
    */
   boolean isMetBy(Cut cut, Dc here, long viewer) {
+    if (!joined.isEmpty() || ofCursor != null) {
+      unmixed = encode();
+    }
     if (!isChecked() || !takeJoined() || !takeCursorsSession() || loss != Loss.NONE) {
       return false;
     }

@@ -48,6 +48,20 @@ class JoinedSessionsTest {
   }
 
   @Test
+  void aWriteContinuesAllItsSidesChains() {
+    String first = sessionOf(api.write(checkin(1, 1)));
+    api.headers.put("feedshift-chains", first + "," + sessionOf(api.write(checkin(2, 2))));
+    assertThat(api.write(checkin(3, 3)).headers())
+        .containsEntry(Chains.HEADER, "continued,continued");
+  }
+
+  @Test
+  void tooManyChainsAreNotCalledLost() {
+    api.headers.put("feedshift-chains", (unmirroredWrite() + ",").repeat(9) + unmirroredWrite());
+    assertThat(api.write(checkin(1, 1)).headers().get(Chains.HEADER)).doesNotContain("lost");
+  }
+
+  @Test
   void aChainsTokenIncludesItsEarlierWrites() {
     api.headers.put("feedshift-chains", sessionOf(api.write(checkin(1, 1))));
     api.keepSessionOf(api.write(checkin(2, 2)));

@@ -50,6 +50,36 @@ class ResentWriteTest {
     }
   }
 
+  @Test
+  void aRefusedReadLeavesItsStamps() {
+    call(WEST, post(1, null), 200);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String resent = resend();
+    cluster.cutLink();
+    Http.Reply refused = app.once(EAST, read(call(WEST, post(3, resent), 200)));
+    assertThat(refused.status()).isEqualTo(503);
+    world.heal();
+
+    old.putBack(cluster.all());
+    app.save(WEST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    cluster.awaitReady(Duration.ofSeconds(30));
+    world.runFor(Duration.ofSeconds(1));
+    call(WEST, read(refused.headerMap().get("Feedshift-Session")), 409);
+  }
+
+  @Test
+  void manyResendsWithNoReadStayFarFromTheMostThatATokenJoins() {
+    String session = call(WEST, read(null), 200);
+    for (int id = 1; id < 80; id++) {
+      Dc first = Dc.values()[id / 20 % 2];
+      session = call(first, post(id, session), 200);
+      world.runFor(Duration.ofMillis(500));
+      session = call(first.other(), post(id, session), 200);
+      assertThat(session.chars().filter(c -> c == '.').count()).isLessThan(4);
+    }
+  }
+
   private String resend() {
     Http.Call post = post(2, call(WEST, read(null), 200));
     call(WEST, post, 200);

@@ -71,7 +71,9 @@ def one_round(c, n):
         print(time.strftime("%T"), "the west takes writes", flush=True)
         for t in starts + tasks:
             t.result()
-    later = {u: [c.get("/v1/users/%d/posts/1" % u, g, headers={H: s})[0] for g in ("east-gateway-1", "west-gateway-1")] for u, (st, s) in got.items() if st != 409}
+    later = {
+        u: [c.get("/v1/users/%d/posts/1" % u, g, headers={H: s})[0] for g in ("east-gateway-1", "west-gateway-1")] for u, (st, s) in got.items() if st != 409
+    }
     seen = collections.Counter(st for st, _ in got.values())
     print(time.strftime("%T"), "round %d: first answers %s; later reads of those not told: %s" % (n, dict(seen), later), flush=True)
     warm(c)

@@ -50,7 +50,10 @@ def main():
         need(c.run("refill", "--dc", "west").returncode == 0, "the refill fails")
         time.sleep(4)
         refilled = read(EAST), read(WEST)
-    return (200, 0) not in (stopped, *refilled), f"(status, own posts): the east gives {stopped} while the west has stopped, and the two give {refilled} after the refill"
+    return (200, 0) not in (
+        stopped,
+        *refilled,
+    ), f"(status, own posts): the east gives {stopped} while the west has stopped, and the two give {refilled} after the refill"
 
 
 run(main)

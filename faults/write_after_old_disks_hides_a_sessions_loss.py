@@ -44,9 +44,7 @@ def one_round(c, n):
     over.set()
     for t in threads:
         t.join()
-    seen = collections.Counter(
-        until(lambda: (s := c.get("/v1/users/%d/posts/1" % u, headers={H: sessions[u]})[0]) not in (0, 503) and s, 20) for u in users
-    )
+    seen = collections.Counter(until(lambda: (s := c.get("/v1/users/%d/posts/1" % u, headers={H: sessions[u]})[0]) not in (0, 503) and s, 20) for u in users)
     print(time.strftime("%T"), "round %d: %s" % (n, dict(seen)), flush=True)
     return seen
 

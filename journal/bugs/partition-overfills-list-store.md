@@ -1,26 +1,45 @@
-# Reads get 503 after both sides have filled while parted (open)
+# Reads got 503 in the catch-up after both sides had filled while parted
 
 ## Found by
 
-The known issues of 0.4.0, from runs on a very busy machine.
+The known issues of 0.4.0, from runs on a very busy machine. It repeated once in `FullListStoreIT`, on two cores.
 
 ## How it showed
 
-Each data center had filled its half of the list store's room in a partition. When the link came back, a few reads got 503. `FullListStoreIT` repeated those reads until they passed, and
-the script's first read came 10 s after the heal, so neither could show it.
+Each data center had filled its half of the list store's room in a partition. Seven seconds after the heal the east's list node was not ready for 2.5 s, and two reads got 503 with
+`no replica could serve the posts and counters`. The node logged no shortage.
 
 ## Cause
 
-Not found, since at first it did not repeat. The heal brings each node to the end of its room at the mirror's full pace, so it may have been the [starved builds](deletes-stall-a-full-list-store.md) of a full store.
+The first guess, [starved builds](deletes-stall-a-full-list-store.md) in a full store, was not needed. The simulation gives the same refusals with plenty of room, on a list node that is short of processor time.
 
-It did repeat later, in `FullListStoreIT` on two cores of a busy machine. Seven seconds after the heal the east's list node was not ready for 2.5 s, and two reads got 503 with `no replica could serve the posts and counters`.
-The node logged no shortage.
+- The backlog outran the node. At any lag it keeps a tenth of the stores' assumed time, and one of the other side's cuts every half second. A node that is silent for 600 ms counts as having no lag at all.
+- At a lag of 2 s, or 1 s if the node was silent, control passed over the shard and showed a cut that its only copy lacked. The cut before could still have been read.
 
 ## Fix
 
-None of its own. The pages that are now kept for builds serve every kind of event.
+Both parts apply only in a catch-up.
+
+- The backlog waits while a shard that still applies cuts trails by 800 ms, whether or not its node reports in time. It keeps its 1.25 events for each home event.
+- Such a shard is passed over only once it has applied nothing for 3 s, or home events have waited for it as long.
+
+Failed reads in the simulation, with a backlog of 45 MB and a list node that runs for a 200th of the time:
+
+| its pauses | home writes | before | after | catch-up before | after |
+| --- | --- | --- | --- | --- | --- |
+| 100 ms | none | 1 | 0 | 12 s | 11 s |
+| 200 ms | none | 2 | 0 | 13 s | 16 s |
+| 700 ms | none | 14 | 0 | 11 s | 20 s |
+| 100 ms | 5 a second | 2 | 0 | 16 s | 23 s |
+| 200 ms | 5 a second | 4 | 0 | 17 s | 24 s |
+| 700 ms | 5 a second | 46 | 76 | 13 s | 17 s |
+
+Never passing over a working shard gave 681 in the last row, since a copy skips only cuts that have been shown. Holding the backlog by the visible cut's lag gave 30 in the fifth, since passing over then let it loose.
+
+## Cost, and what remains
+
+A starved node's catch-up takes longer. In the last row the node takes fewer steps than the home writes make cuts, and its reads fail somewhat more often than before.
 
 ## Test
 
-`FullListStoreIT` now reads on both sides from the heal on, and takes only 200 or 404. It repeats no read after a 503, and has passed once and failed once on two cores.
-`faults/partition_overfills_list_store.py` reads from the heal on too, and no read failed in its 40 s.
+`SlowCatchUpTest` has the first, third and fourth row. `FullListStoreIT` and `faults/partition_overfills_list_store.py` read from the heal on, and take no 503.

@@ -64,7 +64,7 @@ final class Controller {
     fleet = new Fleet(layout, dc, times, now);
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
-    target = new VisibleTarget(ledger, fleet, times);
+    target = new VisibleTarget(ledger, fleet, times, planner);
     stageLog = new StageLog(ledger.shards(), now);
     trial = new Trial(fleet, layout.shards());
     FinalChecks finalChecks = new FinalChecks(fleet);

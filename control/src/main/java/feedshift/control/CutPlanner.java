@@ -18,6 +18,17 @@ final class CutPlanner {
   /** A mirror that brings nothing for this long is broken, and says nothing about load. */
   private static final long STUCK_MILLIS = 2000;
 
+  /**
+   * A catch-up begins after so long a silence of the other side, and outlasts its backlog by it.
+   */
+  private static final long PARTED_MILLIS = 2000;
+
+  /**
+   * In a catch-up the backlog waits while a shard trails further. Its least share alone can be more
+   * than a starved store applies, and more events would not be shown any sooner.
+   */
+  private static final long MOST_STORE_LAG = 800;
+
   private static final int MOST_WAITING = 1024;
 
   /** {@code since} is the first step at which the cut could have been admitted. */
@@ -33,6 +44,11 @@ final class CutPlanner {
   private long now;
   private long admittedAt;
   private long homeEvents;
+  private long homeGrewAt;
+  private long offeredAt;
+  private long backlogAt;
+  private long storeLag;
+  private boolean isCatchingUp;
 
   /** The partitions that have yet to save again what a refill found in their old logs. */
   private final BitSet carrying = new BitSet();
@@ -48,6 +64,8 @@ final class CutPlanner {
     admitted = HomeCut.of(reported, layout, dc.other());
     this.now = now;
     admittedAt = now;
+    homeGrewAt = now;
+    offeredAt = now - PARTED_MILLIS;
     firstHome = HomeCut.of(reported, layout, dc);
     homeEvents = firstHome.events();
   }
@@ -119,11 +137,31 @@ final class CutPlanner {
    */
   void offer(List<HomeCut> cuts) {
     flow.heardRemote();
+    if (now - offeredAt >= PARTED_MILLIS && !cuts.isEmpty()) {
+      isCatchingUp = true;
+      backlogAt = now;
+    }
+    offeredAt = now;
     for (HomeCut remote : cuts) {
       if (remote.events() > knownRemoteEvents() && remote.holds(knownRemoteCut())) {
         waiting.addLast(new Waiting(remote, now + layout.config().cutIntervalMs()));
       }
     }
+  }
+
+  /** Whether the backlog of a partition is still to be admitted, or the stores still trail it. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  /** When a cut last took in new home events. */
+  long homeGrewAt() {
+    return homeGrewAt;
+  }
+
+  /** Takes the lag of the slowest shard that works on, even if its node is too busy to report. */
+  void noteStoreLag(long millis) {
+    storeLag = millis - layout.slackMillis();
   }
 
   /** The other side may come back on other disks, which never had the events that are awaited. */
@@ -137,7 +175,9 @@ final class CutPlanner {
     long homeBefore = homeEvents;
     HomeCut home = carrying.isEmpty() ? HomeCut.of(reported, layout, dc) : firstHome;
     homeEvents = home.events();
+    homeGrewAt = homeEvents > homeBefore ? now : homeGrewAt;
     flow.step(now, lagMillis, waitedMillis(), homeEvents - homeBefore);
+    followCatchUp();
     while (!waiting.isEmpty()
         && hasArrived(waiting.getFirst().cut())
         && flow.admitMirrored(admitted.positions(), waiting.getFirst().cut().positions())) {
@@ -149,6 +189,15 @@ final class CutPlanner {
     System.arraycopy(
         admitted.positions(), 0, positions, layout.stream(dc.other(), 0), layout.partitions());
     return positions;
+  }
+
+  private void followCatchUp() {
+    boolean doStoresTrail = storeLag > MOST_STORE_LAG;
+    backlogAt = doStoresTrail || waitedMillis() > MOST_STORE_LAG ? now : backlogAt;
+    isCatchingUp &= now - backlogAt < PARTED_MILLIS;
+    if (isCatchingUp && doStoresTrail) {
+      flow.holdBacklog();
+    }
   }
 
   private boolean hasArrived(HomeCut remote) {

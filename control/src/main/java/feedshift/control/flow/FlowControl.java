@@ -182,6 +182,11 @@ public final class FlowControl {
     mirrored.add(partition, ranges);
   }
 
+  /** Leaves this step only the mirrored events that the home events entitle it to. */
+  public void holdBacklog() {
+    roomInCut = 0;
+  }
+
   /** Whether the other side's events between two of its cuts may join the next cut here. */
   public boolean admitMirrored(long[] from, long[] to) {
     isMirrorHeld = mirrorNanos <= 0;

@@ -1,0 +1,79 @@
+package feedshift.simulation;
+
+import static feedshift.core.Dc.EAST;
+import static feedshift.core.Dc.WEST;
+import static feedshift.simulation.Scenario.CROWD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A list node that is short of processor time makes a catch-up longer, and fails no read in it. */
+class SlowCatchUpTest {
+  private static final String TEXT = "x".repeat(30_000);
+  private static final int POSTS = 1500;
+  private static final int AUTHORS = 50;
+  private static final String AUTHOR = "/v1/users/" + CROWD;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Cluster cluster = start(world);
+  private final App app = new App(cluster);
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "700, false", "100, true"})
+  void noReadFails(int pauseMillis, boolean hasHomeWrites) {
+    world.runFor(Duration.ofSeconds(1));
+    cluster.cutLink();
+    for (int id = 0; id < POSTS; id += 3) {
+      app.save(WEST, App.each(id, 3, post -> app.review(CROWD + post % AUTHORS, post, TEXT)));
+    }
+    // That allows the catch-up 36 s.
+    world.runFor(Duration.ofMinutes(4));
+
+    world.heal();
+    starve(cluster.nodes(EAST, Role.LIST)[0], Duration.ofMillis(pauseMillis));
+    if (hasHomeWrites) {
+      keepWriting(0);
+    }
+    List<String> failures = new ArrayList<>();
+    app.watch(
+        EAST,
+        AUTHOR + "/counters",
+        (reply, _) -> {
+          if (reply.status() != 200) {
+            failures.add(reply.text());
+          }
+        });
+    world.runFor(Duration.ofSeconds(36));
+
+    assertThat(failures).isEmpty();
+    assertThat(app.counter(EAST, AUTHOR, "reviews")).isEqualTo(POSTS / AUTHORS);
+  }
+
+  private void keepWriting(long id) {
+    cluster.send(
+        app.gateway(EAST),
+        App.write(List.of(app.photo(CROWD + AUTHORS, id))),
+        _ -> world.after(Duration.ofMillis(200), () -> keepWriting(id + 1)));
+  }
+
+  private void starve(int node, Duration pause) {
+    world.pause(node);
+    world.after(
+        pause,
+        () -> {
+          world.resume(node);
+          world.after(pause.dividedBy(200), () -> starve(node, pause));
+        });
+  }
+
+  private static Cluster start(SimWorld world) {
+    Shape shape = Shape.plain(32 << 20);
+    return new Cluster(world, shape, shape.config(), new Diary(world));
+  }
+}

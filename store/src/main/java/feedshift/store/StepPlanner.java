@@ -114,6 +114,7 @@ final class StepPlanner {
         threads,
         builders,
         pace,
+        pace != null ? pace::pacer : isReplay ? throttle::counting : Throttle::unpaced,
         isReplay ? limits.forReplay() : limits,
         room,
         scratch,

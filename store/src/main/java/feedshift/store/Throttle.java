@@ -36,6 +36,9 @@ final class Throttle {
   /** The disk may be busy with the merges of copies that serve, which must not stop the work. */
   private static final int MOST_DISK_REST_FACTOR = 30;
 
+  /** Builders that run flat out would contend for the count. */
+  private static final int STEPS_PER_COUNT = 64;
+
   /** What all the views of one throttle share. */
   private static final class Shared {
     final Headroom headroom;
@@ -201,6 +204,23 @@ final class Throttle {
       shared.urgentTasks.decrementAndGet();
       task.run();
     });
+  }
+
+  /** A pacer for a replay that never rests, and whose steps still count. */
+  Pacer counting(BooleanSupplier cancelled) {
+    shared.pacedSteps.incrementAndGet();
+    Pacer canceller = unpaced(cancelled);
+    return new Pacer() {
+      private int steps;
+
+      @Override
+      public void step() {
+        canceller.step();
+        if (++steps % STEPS_PER_COUNT == 0) {
+          shared.pacedSteps.incrementAndGet();
+        }
+      }
+    };
   }
 
   static Pacer unpaced(BooleanSupplier cancelled) {

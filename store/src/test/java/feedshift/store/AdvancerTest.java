@@ -59,6 +59,7 @@ class AdvancerTest {
   private Supplier<ShardPlan> plan = () -> HELD;
   private Copies copies;
   private CutHistory cuts;
+  private Throttle throttle;
 
   AdvancerTest() {
     world.setMachine(2, 64 << 10); // so that a copy is live only 1,024 events from the end
@@ -85,6 +86,19 @@ class AdvancerTest {
       copy.store.forgetBefore(copy.store.version());
       assertThat(copy.store.bytes()).isEqualTo(bytes);
     }
+  }
+
+  @Test
+  void aReplayThatIsNotPacedShowsThatItWorksAndALiveStepDoesNot() {
+    world.setMachine(2, 64 << 20);
+    run(Role.LIST, SHARDS, 300);
+    long steps = throttle.pacedSteps();
+    assertThat(steps).isGreaterThan(SHARDS);
+
+    cuts.add(
+        List.of(new Cut(2, new long[] {5000, 0}, cuts.newest().epochs())), 1, world.nanoTime());
+    world.runUntil(() -> copies.get(0).appliedCut() == 2, Duration.ofSeconds(1));
+    assertThat(throttle.pacedSteps()).isEqualTo(steps);
   }
 
   @Test
@@ -299,7 +313,7 @@ class AdvancerTest {
 
   private void start(Host host, Layout layout, Role role, int only, Cut cut) {
     Loop loop = host.newLoop("store");
-    Throttle throttle = new Throttle(host);
+    throttle = new Throttle(host);
     throttle.setPace(pace, 0, false);
     throttle.setHarmless(isHarmless);
     copies =

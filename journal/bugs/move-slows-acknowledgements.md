@@ -42,5 +42,4 @@ The turns alone were not enough. [The runs](../throttle-runs.md) give each part'
 - `DiskTurnsTest` has a model of a disk. Without the turns it fails with 8 MB of dirty pages, two transfers at once, and a disk that is never idle.
 - `RelaysTest` has a throttled case again: the log gets the pace through every relay, and derives each chunk after the first exactly once.
 - `AdvancerTest` again requires a list copy that stands by to keep out of the reserve.
-- `LimitTest` allows a raised limit 1,800 ms, where it allowed 2,500, and once 700 for a third of the data. The replay needs 1,700, since queued calls keep their bounds for up to 2 s, as documented.
-  Sending them back every 250 ms gave 900, but broke the even spacing that `ReplayPaceTest` requires, and was dropped.
+- For `LimitTest`, sending queued calls back every 250 ms was tried. That broke the even spacing that `ReplayPaceTest` requires, and [a later fix](raised-limit-is-ignored.md) sends them back only when the pace rises.

@@ -182,6 +182,18 @@ public final class LogApi {
   public static final Method<ChangesQuery, Changes> CHANGES =
       Method.of(22, "changes", ChangesQuery.class, Changes.class);
 
+  /**
+   * Says that replays may now go faster, so that a log node sends back the calls that wait at half
+   * of that pace or less. It has no answer, and releases before 0.6.0 ignore it.
+   */
+  public static final Method<FlowApi.PaceBounds, Method.None> PACE_RAISED =
+      Method.of(122, "pace_raised", FlowApi.PaceBounds.class, Method.None.class);
+
+  /** Whether a pace is worth a {@link #PACE_RAISED}, for a call that waits at an earlier one. */
+  public static boolean outpaces(FlowApi.PaceBounds present, FlowApi.PaceBounds earlier) {
+    return present.most() >= 2 * earlier.most();
+  }
+
   /** A position in each of a partition's streams. */
   public record Place(long east, long west) {
     public static Place of(long[] positions, int partition) {

@@ -9,6 +9,7 @@ import feedshift.log.archive.ArchiveProbe;
 import feedshift.log.archive.DiskForecast;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.ObjectStore;
@@ -45,6 +46,12 @@ public final class LogRole {
             new ChangeCache(Math.min(host.heapBytes() / 32, 16 << 20)),
             new ChangeCache(host.heapBytes() / 8),
             new ReplayPace(host));
+    host.serve(
+        LogApi.PACE_RAISED,
+        (_, bounds) -> {
+          shared.pace().raise(bounds);
+          return CompletableFuture.completedFuture(Method.NONE);
+        });
     for (int partition : Partition.heldBy(host, layout)) {
       Replica replica =
           new Replica(

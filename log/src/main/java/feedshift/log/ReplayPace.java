@@ -3,11 +3,13 @@ package feedshift.log;
 import feedshift.core.FlowApi.Pace;
 import feedshift.core.FlowApi.PaceBounds;
 import feedshift.core.Headroom;
+import feedshift.core.LogApi;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,7 +28,11 @@ final class ReplayPace {
 
   private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
-  private record Waiting(long since, PaceBounds bounds, long bytes, CompletableFuture<Pace> turn) {}
+  private record Waiting(long since, PaceBounds bounds, long bytes, CompletableFuture<Pace> turn) {
+    void sendBack() {
+      turn.completeExceptionally(new Refused(Refused.Reason.OVERLOADED, "replays are paced"));
+    }
+  }
 
   private final Host host;
   private final Loop loop;
@@ -70,6 +76,17 @@ final class ReplayPace {
     });
   }
 
+  /** Refuses the calls whose bounds are far lower. Their callers repeat them with present ones. */
+  void raise(PaceBounds bounds) {
+    loop.execute(() -> {
+      List<Waiting> slow =
+          queue.stream().filter(call -> LogApi.outpaces(bounds, call.bounds())).toList();
+      queue.removeAll(slow);
+      slow.forEach(Waiting::sendBack);
+      admit();
+    });
+  }
+
   private void admit() {
     timer.cancel();
     while (!queue.isEmpty()) {
@@ -80,10 +97,7 @@ final class ReplayPace {
         owedBytes += (double) queue.remove().bytes();
         first.turn().complete(new Pace(room, host.node(), Pace.PROCESSORS));
       } else if (host.nanoTime() - first.since() > LONGEST_WAIT_NANOS) {
-        queue
-            .remove()
-            .turn()
-            .completeExceptionally(new Refused(Refused.Reason.OVERLOADED, "replays are paced"));
+        queue.remove().sendBack();
       } else {
         timer = loop.schedule(Duration.ofNanos(Math.min(wait, LONGEST_SLEEP_NANOS)), this::admit);
         return;

@@ -94,6 +94,39 @@ class ChangingMachinesTest {
     operator.verify(EAST);
   }
 
+  /** A rolling restart waits for every node to be ready, and for a copy that is not blocked. */
+  @Test
+  void aNewCopyThatLacksDiskLeavesItsNodeReadyAndASeatedOneDoesNot() {
+    SimWorld world = new SimWorld(1);
+    Cluster cluster = new Cluster(world, wide(), new Diary(world));
+    App app = new App(cluster);
+    Operator operator = new Operator(cluster);
+    int[] rows = cluster.nodes(EAST, Role.ROW);
+    app.save(EAST, App.each(0, 500, id -> app.review(1 + id % 20, id, "x".repeat(1000))));
+    cluster.layout.update(cluster.layout.config().withDrained(List.of(cluster.name(rows[0]))));
+    operator.command(EAST, "rebalance");
+    operator.command(EAST, "start");
+    operator.awaitAll(EAST, "moved");
+
+    world.disk(rows[0]).setCapacity(world.disk(rows[0]).usedBytes() + 4096);
+    cluster.layout.update(cluster.layout.config().withDrained(List.of()));
+    operator.command(EAST, "rebalance");
+    world.runFor(Duration.ofSeconds(30));
+
+    assertThat(IntStream.range(0, cluster.layout.shards()).mapToObj(n -> operator.shard(EAST, n)))
+        .filteredOn(shard -> shard.get("holders").size() > shard.get("live").size())
+        .isNotEmpty()
+        .allMatch(shard -> shard.get("blocked").asBoolean());
+    assertThat(Arrays.stream(rows)).allMatch(cluster::isReady);
+
+    cluster.kill(rows[1]);
+    world.disk(rows[1]).wipe();
+    world.disk(rows[1]).setCapacity(8192);
+    cluster.start(rows[1]);
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.isReady(rows[1])).isFalse();
+  }
+
   private static boolean areRowsLive(JsonNode shard) {
     return shard.get("live").values().containsAll(shard.get("rows").values());
   }

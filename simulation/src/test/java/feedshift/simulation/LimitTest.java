@@ -5,18 +5,21 @@ import static feedshift.simulation.Scenario.CROWD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.Role;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class LimitTest {
-  @Test
-  void aLimitSlowsARunningMoveAndOutlivesControlsRestart() {
+  @ParameterizedTest
+  @CsvSource({"1000, 1500, 700", "3000, 2500, 900"})
+  void aLimitSlowsARunningMoveAndOutlivesControlsRestart(
+      int posts, int slowMillis, int fastMillis) {
     Scenario.play(
         1,
         8 << 20,
         s -> {
           String text = "x".repeat(4000);
-          for (int from = 0; from < 3000; from += 10) {
+          for (int from = 0; from < posts; from += 10) {
             s.app.save(EAST, App.each(CROWD + from, 10, author -> s.app.review(author, 1, text)));
           }
           s.operator.command(EAST, "limit", "{\"percent\":1}");
@@ -26,7 +29,7 @@ class LimitTest {
             s.runMillis(6000);
           });
           s.operator.command(EAST, "start");
-          s.runMillis(2500);
+          s.runMillis(slowMillis);
           JsonNode status =
               s.app
                   .answer(
@@ -40,7 +43,7 @@ class LimitTest {
               .contains("\"action\":\"limit\"", "\"percent\":1");
 
           s.operator.command(EAST, "limit", "{\"percent\":100}");
-          s.runMillis(1800); // the limit is promised to take effect within two seconds
+          s.runMillis(fastMillis);
           assertThat(s.operator.shard(EAST, 0).get("state").asString()).isNotEqualTo("backfilling");
         });
   }

@@ -10,8 +10,10 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,6 +73,9 @@ final class LogClient implements ChangeSource {
       Consumer<R> onAnswer,
       Runnable onGivenUp) {}
 
+  /** A call that may be waiting for its turn at a log node. */
+  private record Paced(int node, PaceBounds pace) {}
+
   private final Loop loop;
   private final Layout layout;
   private final int[][] replicas;
@@ -87,6 +92,7 @@ final class LogClient implements ChangeSource {
   /** For each partition, oldest first. */
   private final List<ArrayDeque<Early>> early;
 
+  private final List<Paced> paced = new ArrayList<>();
   private Supplier<@Nullable PaceBounds> presentPace = () -> null;
 
   LogClient(Loop loop, Layout layout, int node) {
@@ -224,6 +230,30 @@ final class LogClient implements ChangeSource {
     presentPace = pace;
   }
 
+  /** Has the log send back the calls that wait at a far lower pace than the present one. */
+  void followPace() {
+    if (paced.isEmpty()) {
+      return;
+    }
+    PaceBounds present = Objects.requireNonNullElse(presentPace.get(), new PaceBounds(1, 1));
+    List<Paced> slow = paced.stream().filter(call -> LogApi.outpaces(present, call.pace)).toList();
+    paced.removeAll(slow);
+    slow.stream()
+        .map(Paced::node)
+        .distinct()
+        .forEach(node -> loop.send(node, LogApi.PACE_RAISED, present));
+  }
+
+  /** Notes a call that has a pace, and returns what forgets it. */
+  private Runnable noteIfPaced(int node, Call<?, ?> call) {
+    if (call.query instanceof LogApi.ChangesQuery query && query.pace() != null) {
+      Paced noted = new Paced(node, query.pace());
+      paced.add(noted);
+      return () -> paced.remove(noted);
+    }
+    return () -> {};
+  }
+
   @SuppressWarnings("unchecked") // the query is the call's own
   private <Q, R> Call<Q, R> atPresentPace(Call<Q, R> call, LogApi.ChangesQuery query) {
     var paced =
@@ -256,12 +286,14 @@ final class LogClient implements ChangeSource {
     // Only timeouts suggest that more time would help. A long wait is costly if the call is lost.
     int doublings = Math.min(timeouts / Layout.RAFT_REPLICAS, MOST_TIMEOUT_DOUBLINGS);
     Duration timeout = (call.isReplay ? REPLAY_TIMEOUT : liveTimeout).multipliedBy(1L << doublings);
+    Runnable forget = noteIfPaced(replicas[partition][choice], call);
     loop.call(
         replicas[partition][choice],
         call.method,
         call.query,
         timeout,
         answer -> {
+          forget.run();
           if (answer instanceof LogApi.Changes changes && changes.isDamaged()) {
             LOG.warn(
                 "the changes of partition {} were damaged on their way from {}",
@@ -274,6 +306,7 @@ final class LogClient implements ChangeSource {
           }
         },
         refusal -> {
+          forget.run();
           if (refusal.reason() == Refused.Reason.OVERLOADED
               && call.query instanceof LogApi.ChangesQuery query
               && query.pace() != null) {

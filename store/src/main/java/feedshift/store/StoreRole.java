@@ -39,6 +39,7 @@ public final class StoreRole {
 
   private final Host host;
   private final Loop loop;
+  private final Layout layout;
   private final Role role;
   private final boolean isOnlyRow;
   private final boolean hasOwnMachine;
@@ -70,6 +71,7 @@ public final class StoreRole {
 
   private StoreRole(Host host, Layout layout, Role role) {
     this.host = host;
+    this.layout = layout;
     this.role = role;
     warnedAt = host.nanoTime() - WARN_EVERY_NANOS;
     isOnlyRow = layout.node(host.node()).roles().equals(List.of(Role.ROW));
@@ -101,12 +103,10 @@ public final class StoreRole {
         role == Role.LIST ? ListStorage.budget(host, layout).nodeBytes() : host.heapBytes();
     reads = new ReadService(node, copies);
     registerGauge(
-        layout,
         "feedshift_store_applied_cut",
         "The newest cut that a copy can serve; -1 while it replays",
         Copy::appliedCut);
     registerGauge(
-        layout,
         "feedshift_store_bytes",
         "A row copy's memory and disk, or a list copy's live data",
         copy -> copy.store.bytes());
@@ -183,7 +183,10 @@ public final class StoreRole {
   }
 
   private boolean keepsUp(@Nullable Cut newest) {
-    List<Copy> active = copies.all().stream().filter(copy -> !advancer.isPaused(copy)).toList();
+    List<Copy> active =
+        copies.all().stream()
+            .filter(copy -> !advancer.isPaused(copy) && !isStuckNewcomer(copy))
+            .toList();
     return !vouching.isAwaited(active, this::planOf)
         && newest != null
         && copies.all().size() == wanted.cardinality()
@@ -192,6 +195,19 @@ public final class StoreRole {
                 Role.servingIn(newest.epochs()[copy.shard]) != role
                     || (copy.store.isCached()
                         && copy.appliedCut() >= Math.max(0, newest.number() - READY_CUTS)));
+  }
+
+  /**
+   * Whether a rebalance's new copy lacks room. Nobody reads it, and waiting for it is in vain. The
+   * plan names the seated row copies before the new ones.
+   */
+  private boolean isStuckNewcomer(Copy copy) {
+    return copy.appliedCut() < 0
+        && !copy.shortage().isEmpty()
+        && Arrays.stream(planOf(copy.shard).holders())
+            .filter(node -> layout.node(node).roles().contains(Role.ROW))
+            .skip(layout.rowNodes(layout.node(host.node()).dc(), copy.shard).length)
+            .anyMatch(node -> node == host.node());
   }
 
   /** A copy that cannot be opened or freed must not stop the others. The next tick tries again. */
@@ -286,6 +302,7 @@ public final class StoreRole {
     answeredAt = host.nanoTime();
     cuts.add(orders.cuts(), orders.visibleCut(), host.nanoTime());
     throttle.setPace(orders.pace(), orders.leastPace(), orders.isThrottled());
+    advancer.log().followPace();
     Cut newest = cuts.newest();
     if (role == Role.LIST && newest != null) {
       forecast.update(copies.all(), newest, orders.isInTouch());
@@ -305,7 +322,7 @@ public final class StoreRole {
     return Arrays.stream(nodes).anyMatch(node -> node == host.node());
   }
 
-  private void registerGauge(Layout layout, String name, String help, ToLongFunction<Copy> value) {
+  private void registerGauge(String name, String help, ToLongFunction<Copy> value) {
     GaugeWithCallback.builder()
         .name(name)
         .help(help)

@@ -15,6 +15,7 @@ Each tab has three polls of the west, which hang for 6 s in a partition. A brows
 ## Fix
 
 The tabs take turns at each poll, through `localStorage`. At most three polls of a silent side then hang, however many tabs are open.
+A first version only checked the turn and then took it, and failed: waiting tabs took it together. A tab now checks again 50 ms after its write.
 Refusing relayed calls at once in the gateway was not tried: a command would then fail for some seconds after a heal.
 
 ## Test

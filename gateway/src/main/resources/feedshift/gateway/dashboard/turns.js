@@ -3,21 +3,30 @@
 
 import { TIMEOUT_MS } from "./api.js";
 
-const RETRY_MS = 50;
-const held = new Set();
+const SETTLE_MS = 50;
+const TAB = String(Math.random());
+const keys = new Set();
 
-function release(key) {
-  if (held.delete(key)) localStorage.removeItem(key);
+const settle = () => new Promise((resolve) => setTimeout(resolve, SETTLE_MS));
+
+/** The tab whose turn it is, if any. A crashed tab's turn lapses. */
+function holder(key) {
+  const [tab, since] = (localStorage.getItem(key) ?? "").split(" ");
+  return Math.abs(Date.now() - since) < TIMEOUT_MS ? tab : null;
 }
 
-/** Runs `ask` once no other tab is asking under this name. A crashed tab's turn lapses. */
+function release(key) {
+  if (holder(key) === TAB) localStorage.removeItem(key);
+}
+
+/** Runs `ask` once no other tab is asking under this name. */
 export async function inTurn(name, ask) {
   const key = `feedshift-turn-${name}`;
-  while (Math.abs(Date.now() - localStorage.getItem(key)) < TIMEOUT_MS) {
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-  }
-  localStorage.setItem(key, Date.now());
-  held.add(key);
+  keys.add(key);
+  do {
+    if (!holder(key)) localStorage.setItem(key, `${TAB} ${Date.now()}`);
+    await settle(); // several tabs may have written at once, and the last one wins
+  } while (holder(key) !== TAB);
   try {
     return await ask();
   } finally {
@@ -25,4 +34,4 @@ export async function inTurn(name, ask) {
   }
 }
 
-addEventListener("pagehide", () => held.forEach(release));
+addEventListener("pagehide", () => keys.forEach(release));

@@ -43,7 +43,7 @@ final class DirectoryKeeper {
   private static final int SLICES_FOR_A_READER = 8;
 
   private final Partition partition;
-  private final Disk folder;
+  private final WatchedDisk disk;
   private final RecentEntries recent;
   private final LogReader reader;
   private final long sliceBytes;
@@ -60,12 +60,12 @@ final class DirectoryKeeper {
 
   DirectoryKeeper(Partition partition, Disk folder, RecentEntries recent, LogReader reader) {
     this.partition = partition;
-    this.folder = folder;
+    disk = new WatchedDisk(partition.host(), folder);
     this.recent = recent;
     this.reader = reader;
     sliceBytes = Math.min(MOST_SLICE_BYTES, partition.heapShare(32));
     try {
-      store = open();
+      store = disk.openAtStart(this::open);
     } catch (DamagedData e) {
       store = openEmpty(e);
     }
@@ -77,7 +77,7 @@ final class DirectoryKeeper {
     RowStore opened =
         RowStore.open(
             partition.host(),
-            folder.folder(FOLDER),
+            disk.folder().folder(FOLDER),
             DirectoryTables.ALL,
             new RowStore.Options(memory, FLUSH_EVERY, () -> Pacer.NONE, found::set));
     applied = pointOf(opened.position());
@@ -118,9 +118,9 @@ final class DirectoryKeeper {
         "Rebuilding the post directory of partition {}: {}",
         partition.number(),
         cause.getMessage());
-    folder.delete(FOLDER);
-    folder.sync();
-    return open();
+    disk.folder().delete(FOLDER);
+    disk.folder().sync();
+    return disk.open(this::open);
   }
 
   /** Whether it is close enough to the log's end to answer. */
@@ -132,12 +132,13 @@ final class DirectoryKeeper {
 
   /** Reads a directory that covers a committed place, or throws {@link Refused}. */
   <T> T read(Place place, Function<PostDirectory, T> reading) {
+    AtomicReference<@Nullable DamagedData> ofThisStore = damage;
     try (Snapshot snapshot = covering(place)) {
       return reading.apply(new PostDirectory(snapshot));
     } catch (Archived wrongThread) {
       throw wrongThread;
     } catch (DamagedData e) {
-      damage.compareAndSet(null, e);
+      ofThisStore.compareAndSet(null, e);
       throw notReady();
     } catch (UncheckedIOException e) {
       throw notReady();
@@ -196,8 +197,8 @@ final class DirectoryKeeper {
   /** True if there is more to do. It reads the log without the lock, since that may be archived. */
   private boolean catchUp(boolean isLogCurrent) {
     try {
-      replaceIfDamaged();
-      return prove(isLogCurrent)
+      return mend()
+          && prove(isLogCurrent)
           && add(readSlice())
           && recent.committed().eventBytes() - applied.eventBytes() > sliceBytes;
     } catch (Archived wrongThread) {
@@ -208,13 +209,22 @@ final class DirectoryKeeper {
     }
   }
 
-  private synchronized void replaceIfDamaged() {
+  /** False while a read error is waited out. Readers are refused meanwhile, and ask a peer. */
+  private boolean mend() {
     DamagedData found = damage.get();
-    if (found != null) {
-      isProven = false;
-      store.close();
-      store = openEmpty(found);
+    if (found == null) {
+      return true;
     }
+    isProven = false;
+    WatchedDisk.Verdict verdict = disk.judge();
+    if (verdict == WatchedDisk.Verdict.WAIT) {
+      return false;
+    }
+    synchronized (this) {
+      store.close();
+      store = verdict == WatchedDisk.Verdict.ERASE ? openEmpty(found) : disk.open(this::open);
+    }
+    return true;
   }
 
   private boolean prove(boolean isLogCurrent) {

@@ -111,21 +111,14 @@ final class IdentityIndex {
   /** No home event at or after this position has its identity in the archive. */
   private volatile long archivedEnd;
 
-  /**
-   * Opens the index, or starts an empty one in place of a damaged one. {@code onDamage} may run on
-   * any thread.
-   */
+  /** Throws {@link DamagedData} if it is damaged. {@code onDamage} may run on any thread. */
   static IdentityIndex open(Partition partition, Disk parent, Consumer<DamagedData> onDamage) {
-    try {
-      if (isOfRelease1(partition, parent.folder(FOLDER))) {
-        LOG.info(
-            "Rebuilding the identity index of partition {} in its new format", partition.number());
-        return empty(partition, parent, onDamage);
-      }
-      return new IdentityIndex(partition, parent, onDamage);
-    } catch (DamagedData damage) {
-      return replace(partition, parent, damage, onDamage);
+    if (isOfRelease1(partition, parent.folder(FOLDER))) {
+      LOG.info(
+          "Rebuilding the identity index of partition {} in its new format", partition.number());
+      return empty(partition, parent, onDamage);
     }
+    return new IdentityIndex(partition, parent, onDamage);
   }
 
   /** The first release kept a single store, whose cells lack the events' times. */

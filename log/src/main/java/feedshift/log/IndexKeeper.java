@@ -4,8 +4,9 @@ import feedshift.consensus.ReplicatedLog;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,22 +18,30 @@ final class IndexKeeper {
 
   private final Partition partition;
   private final Loop loop;
-  private final Disk folder;
+  private final WatchedDisk disk;
   private final Supplier<ReplicatedLog> log;
   private volatile IdentityIndex index;
   private volatile boolean complete = true;
   private long committedIndex;
 
-  /** Tells reports of damage in an index that is already replaced from new ones. */
+  /** The first damage in the index. Each opening has its own, so a late report harms no other. */
+  private CompletableFuture<DamagedData> firstDamage = new CompletableFuture<>();
+
+  /** Ends the reading of the log for an index that is damaged. */
   private int generation;
 
   IndexKeeper(Partition partition, Loop loop, Disk folder, Supplier<ReplicatedLog> log) {
     this.partition = partition;
     this.loop = loop;
-    this.folder = folder;
+    disk = new WatchedDisk(partition.host(), folder);
     this.log = log;
-    index = IdentityIndex.open(partition, folder, onDamage(0));
+    try {
+      index = disk.openAtStart(this::open);
+    } catch (DamagedData damage) {
+      index = openEmpty(damage);
+    }
     committedIndex = index.applied().index();
+    awaitDamage();
   }
 
   /** Safe on any thread. */
@@ -52,17 +61,57 @@ final class IndexKeeper {
     }
   }
 
-  private Consumer<DamagedData> onDamage(int ofGeneration) {
-    return damage ->
-        loop.execute(() -> {
-          if (ofGeneration == generation) {
-            complete = false;
-            generation++;
-            index.close();
-            index = IdentityIndex.replace(partition, folder, damage, onDamage(generation));
-            readSlice(generation);
-          }
-        });
+  private void awaitDamage() {
+    var _ =
+        firstDamage.thenAccept(damage ->
+            loop.execute(() -> {
+              complete = false;
+              generation++;
+              judge(damage);
+            }));
+  }
+
+  private IdentityIndex open() {
+    firstDamage = new CompletableFuture<>();
+    return IdentityIndex.open(partition, disk.folder(), firstDamage::complete);
+  }
+
+  private IdentityIndex openEmpty(DamagedData damage) {
+    firstDamage = new CompletableFuture<>();
+    return disk.open(
+        () -> IdentityIndex.replace(partition, disk.folder(), damage, firstDamage::complete));
+  }
+
+  /** The index is incomplete while a read error is waited out, so a leader hands over. */
+  private void judge(DamagedData damage) {
+    loop.offload(
+        partition.host().workers(),
+        disk::judge,
+        verdict -> mend(verdict, damage),
+        partition.host()::crash);
+  }
+
+  private void mend(WatchedDisk.Verdict verdict, DamagedData damage) {
+    if (verdict == WatchedDisk.Verdict.WAIT) {
+      loop.schedule(WatchedDisk.PAUSE, () -> judge(damage));
+      return;
+    }
+    index.close();
+    if (verdict == WatchedDisk.Verdict.ERASE) {
+      index = openEmpty(damage);
+    } else {
+      try {
+        index = disk.open(this::open);
+      } catch (DamagedData | UncheckedIOException e) {
+        mend(WatchedDisk.Verdict.WAIT, e instanceof DamagedData newer ? newer : damage);
+        return;
+      }
+    }
+    awaitDamage();
+    complete = index.applied().index() >= committedIndex;
+    if (!complete) {
+      readSlice(generation);
+    }
   }
 
   /** Reads the log in slices, so that Raft keeps its turns on the loop. */

@@ -2,6 +2,7 @@ package feedshift.store;
 
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.ForwardingDisk;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.DoubleSupplier;

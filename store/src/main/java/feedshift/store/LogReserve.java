@@ -4,6 +4,7 @@ import feedshift.core.Layout;
 import feedshift.core.Role;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.ForwardingDisk;
 import feedshift.runtime.Host;
 import feedshift.views.sort.Scratch;
 import java.io.IOException;

@@ -2,30 +2,21 @@ package feedshift.store;
 
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.ForwardingDisk;
 import feedshift.runtime.Host;
+import feedshift.runtime.ReadPatience;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder whose failed reads are repeated. A read error has a copy erased, and storage that
- * several nodes share fails for all of them at once. So an error counts only once it has lasted
- * while the disk could read other data. Until then the disk seems to hang, and other copies serve.
+ * A folder whose failed reads are repeated, for as long as {@link ReadPatience} allows, since a
+ * read error has a copy erased. Until then the disk seems to hang, and other copies serve.
  */
 final class PatientDisk extends ForwardingDisk {
   private static final Logger LOG = LoggerFactory.getLogger(PatientDisk.class);
-  private static final String PROBE = "read-probe";
-  private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** Ten seconds' worth. */
-  private static final int TRIES_ON_A_WORKING_DISK = 40;
-
-  /** An hour's worth. */
-  private static final int MOST_TRIES = 14_400;
-
-  /** With less, a failed probe says nothing about the disk's reads. */
-  private static final long ROOM_FOR_PROBE = 1 << 20;
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Host host;
   private final Disk top;
@@ -50,28 +41,6 @@ final class PatientDisk extends ForwardingDisk {
     return new PatientFile(name, inner.open(name));
   }
 
-  /**
-   * Reads a new file back in both ways. It is written past the page cache, so the disk is asked.
-   */
-  private boolean diskWorks() {
-    synchronized (top) {
-      try {
-        if (top.freeBytes() >= ROOM_FOR_PROBE) {
-          byte[] page = new byte[DiskFile.PAGE_BYTES];
-          try (DiskFile probe = top.open(PROBE)) {
-            probe.writeUncached(0, page, 0, page.length);
-            probe.readUncached(0, page, 0, page.length);
-            probe.read(0, page, 0, page.length);
-          }
-          top.delete(PROBE);
-        }
-        return true;
-      } catch (UncheckedIOException _) {
-        return false;
-      }
-    }
-  }
-
   private final class PatientFile extends ForwardingDisk.File {
     private final String name;
 
@@ -94,20 +63,20 @@ final class PatientDisk extends ForwardingDisk {
     }
 
     private void insistOn(Runnable read) {
-      for (int tries = 1, onWorkingDisk = 0; ; tries++) {
+      for (ReadPatience patience = null; ; host.rest(PAUSE.toNanos())) {
         try {
           read.run();
           return;
         } catch (UncheckedIOException e) {
-          if (isGivenUp || onWorkingDisk == TRIES_ON_A_WORKING_DISK || tries == MOST_TRIES) {
+          if (patience == null && !isGivenUp) {
+            LOG.warn("a read of {} has failed, and is repeated: {}", name, e.getMessage());
+            patience = new ReadPatience(host, top, PAUSE);
+          }
+          if (patience == null || isGivenUp || !patience.allowsAnotherTry()) {
             isGivenUp = true;
             throw e;
-          } else if (tries == 1) {
-            LOG.warn("a read of {} has failed, and is repeated: {}", name, e.getMessage());
           }
         }
-        onWorkingDisk = diskWorks() ? onWorkingDisk + 1 : 0;
-        host.rest(PAUSE_NANOS);
       }
     }
 

@@ -1,16 +1,13 @@
-package feedshift.store;
+package feedshift.runtime;
 
-import feedshift.runtime.AsyncReads;
-import feedshift.runtime.Disk;
-import feedshift.runtime.DiskFile;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** A folder that passes calls on to another. A subclass wraps the folders and files inside it. */
-abstract class ForwardingDisk implements Disk {
-  final Disk inner;
+public abstract class ForwardingDisk implements Disk {
+  protected final Disk inner;
 
-  ForwardingDisk(Disk inner) {
+  protected ForwardingDisk(Disk inner) {
     this.inner = inner;
   }
 
@@ -40,10 +37,10 @@ abstract class ForwardingDisk implements Disk {
   }
 
   /** A file that passes all but its writes on to another. */
-  abstract static class File implements DiskFile {
-    final DiskFile inner;
+  public abstract static class File implements DiskFile {
+    protected final DiskFile inner;
 
-    File(DiskFile inner) {
+    protected File(DiskFile inner) {
       this.inner = inner;
     }
 

@@ -21,7 +21,7 @@ The first version read that file only past the page cache, and 7 copies were sti
 ## Cost
 
 A copy with a real bad sector is replayed 10 s later, and the threads that need the sector wait so long. At a start that is the node's loop.
-Log nodes still rebuild a post directory or an identity index at the first error.
+Log nodes had [the same bug](brief-read-error-erases-post-directories.md).
 
 ## Test
 

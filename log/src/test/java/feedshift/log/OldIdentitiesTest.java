@@ -95,7 +95,11 @@ class OldIdentitiesTest {
 
     cluster.awaitReported(EAST, 4000, 1);
     assertAllAreDuplicates(EAST);
+    assertEquals(0, cluster.counter(leader, "index_rebuilds"), "the error may yet pass");
+    cluster.world.runFor(Duration.ofSeconds(11));
     assertEquals(1, cluster.counter(leader, "index_rebuilds"));
+    cluster.awaitReady();
+    assertAllAreDuplicates(EAST);
   }
 
   @Test

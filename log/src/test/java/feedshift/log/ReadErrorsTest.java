@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import feedshift.core.Event;
 import feedshift.core.LogApi;
@@ -76,10 +77,10 @@ class ReadErrorsTest {
     breakStore(node, store);
     long began = world.nanoTime();
     assertAllAreDuplicates();
-    assertEquals(0, (world.nanoTime() - began) / Duration.ofSeconds(3).toNanos());
+    assertTrue(world.nanoTime() - began < Duration.ofSeconds(3).toNanos());
 
     world.runUntil(() -> isErased(node, store), Duration.ofSeconds(12));
-    cluster.awaitReady();
+    world.runFor(Duration.ofSeconds(5));
     assertArrayEquals(before, ask(node, store));
   }
 

@@ -45,7 +45,12 @@ def run():
     verdict(
         not late and not any(erased.values()),
         "directories erased: %s; from 3 s after the fault, reads: %s; writes: %s%s"
-        % (erased, tally(users.reads, sound + 3), tally(users.writes, sound + 3), "; the last failed %.0f s after it: %s" % (max(late)[0] - sound, max(late)[3]) if late else ""),
+        % (
+            erased,
+            tally(users.reads, sound + 3),
+            tally(users.writes, sound + 3),
+            "; the last failed %.0f s after it: %s" % (max(late)[0] - sound, max(late)[3]) if late else "",
+        ),
     )
 
 

@@ -37,9 +37,17 @@ Where a gateway could not check a stamp, it let the session pass and stamped it 
 It costs one commit of control for each change of the other side's list, and an optional last field in that entry and in the checkpoint. A write after a read in the other data center returns a joined token.
 A session of an era that the other side never heard of gets 503 there while the link is cut, and one 409 after a refill, even if it lost nothing.
 
-One lead has not been run. If both sides go back to copies of different times, the older one stops. A session with its stamp on a position that the other side lost may then pass until the refill.
+### Copies of different times
+
+A reading of this fix gave a sixth case, `copies_of_different_times_hide_a_sessions_loss`. Both sides went back, the west further, so it stopped and began no era. A session with its stamp on a position that the east had lost passed, also after the refill.
+
+Control now records in which of its own eras the other side last served. That side cannot have seen what a later era saved, so its sessions are held against what those eras kept.
+The first version did so while the other side was silent too. On paper that gave needless 409s just after a partition, so it now has to say that it has stopped, or be refilled.
+While it is silent after a restart of this side, the operator's `vouch` stands for it, and such a session passes.
+
+It costs one more commit at each restart. If the west did take such events, but stopped before it had answered one call of the east's, its sessions get a needless 409.
 
 ## Test
 
-In `SessionErasTest`, `theMirrorDoesNotOutrunTheNewsOfALoss` (one of its six timings), `aRestartInAPartitionForgetsNoLossOfTheOtherSide`, `norDoesARefill`, `theSoundSideServesNoSessionOfAFork` and
+In `SessionErasTest`, `theMirrorDoesNotOutrunTheNewsOfALoss` (one of its six timings), `aRestartInAPartitionForgetsNoLossOfTheOtherSide`, `norDoesARefill`, `copiesOfDifferentTimesHideNoLoss`, `theSoundSideServesNoSessionOfAFork` and
 `aSideThatIsBackFirstHidesNoLossThatOnlyTheOtherCanTell` fail without the fix.

@@ -294,7 +294,8 @@ public final class ControlRole {
     return new HomeCuts(
         ledger.history().after(query.afterEvents(), HOME_CUTS_PER_ANSWER),
         warden.lineage(),
-        eras == null || query.hasAllOf(eras) ? null : eras);
+        eras == null || query.hasAllOf(eras) ? null : eras,
+        register.get() != null);
   }
 
   /** Cuts are made only while the data center serves, and start afresh after a change of origin. */

@@ -134,8 +134,13 @@ final class EraKeeper {
   void heard(PeerApi.HomeCuts answer) {
     Eras eras = answer.eras();
     Eras held = proposedOfPeer == null ? null : proposedOfPeer.eras();
+    if (answer.lineage() != Objects.requireNonNull(ledger.origin()).peer()) {
+      return;
+    }
+    if (eras == null && answer.hasServed()) {
+      recordThatPeerServes();
+    }
     if (eras == null
-        || answer.lineage() != Objects.requireNonNull(ledger.origin()).peer()
         || (held != null && !eras.addsTo(held))
         || (withheld != null && !eras.addsTo(withheld))) {
       return;
@@ -176,8 +181,15 @@ final class EraKeeper {
   private void recordOfPeer(Eras eras) {
     withheld = null;
     if (proposed != null) {
-      proposedOfPeer = new PeerEras(proposedOfPeer == null ? 1 : proposedOfPeer.number() + 1, eras);
-      log.append(Objects.requireNonNull(ledger.origin()).encodeWith(proposed, proposedOfPeer));
+      record(proposed, eras, proposedOfPeer == null ? proposed.newest() : proposedOfPeer.ownEra());
+    }
+  }
+
+  private void recordThatPeerServes() {
+    if (proposed != null
+        && proposedOfPeer != null
+        && proposedOfPeer.ownEra() != proposed.newest()) {
+      record(proposed, proposedOfPeer.eras(), proposed.newest());
     }
   }
 
@@ -251,6 +263,12 @@ final class EraKeeper {
     long[] kept = era.kept().clone();
     kept[stream] = kept[stream] == Era.UNKNOWN ? position : kept[stream];
     return new Era(era.id(), kept);
+  }
+
+  private void record(Eras own, Eras ofPeer, long ownEra) {
+    long number = proposedOfPeer == null ? 1 : proposedOfPeer.number() + 1;
+    proposedOfPeer = new PeerEras(number, ofPeer, ownEra);
+    log.append(Objects.requireNonNull(ledger.origin()).encodeWith(own, proposedOfPeer));
   }
 
   private void record(Eras next) {

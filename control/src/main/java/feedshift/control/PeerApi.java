@@ -85,8 +85,10 @@ public final class PeerApi {
    * Some committed cuts, oldest first.
    *
    * @param eras the callee's, unless the caller has them
+   * @param hasServed whether the callee has seen a leader serve since it started
    */
-  public record HomeCuts(List<HomeCut> cuts, long lineage, @Nullable Eras eras) {}
+  public record HomeCuts(
+      List<HomeCut> cuts, long lineage, @Nullable Eras eras, boolean hasServed) {}
 
   /** A committed cut's position in each partition's home stream. */
   public record HomeCut(long[] positions) {

@@ -1,7 +1,11 @@
 package feedshift.control;
 
 import feedshift.control.PeerApi.Introduction;
+import feedshift.core.Dc;
 import feedshift.core.Eras;
+import feedshift.core.Eras.Era;
+import feedshift.core.Layout;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +16,8 @@ final class PeerEraWatch {
   /** Time for a follower over there to learn that an era has been committed. */
   private static final long MARGIN_MILLIS = 500;
 
+  private final Layout layout;
+  private final Dc dc;
   private final Ledger ledger;
 
   /** By replica, when the last call began whose answer added nothing to the record. */
@@ -19,7 +25,12 @@ final class PeerEraWatch {
 
   private @Nullable Eras heard;
 
-  PeerEraWatch(Ledger ledger) {
+  /** Whether the other side has said that it does not serve. A silent one may be serving. */
+  private boolean isOut;
+
+  PeerEraWatch(Layout layout, Dc dc, Ledger ledger) {
+    this.layout = layout;
+    this.dc = dc;
     this.ledger = ledger;
   }
 
@@ -29,6 +40,7 @@ final class PeerEraWatch {
     boolean counts =
         own != null && own.peer() == other.origin().lineage() && other.origin().isServing();
     heard = counts ? other.eras() : null;
+    isOut = !other.origin().isServing();
 
     PeerEras recorded = ledger.peerEras();
     if (heard != null && recorded != null && !heard.addsTo(recorded.eras())) {
@@ -42,8 +54,36 @@ final class PeerEraWatch {
     if (recorded == null) {
       return heard;
     }
+    if (isOut) {
+      return ended();
+    }
     Eras known = recorded.eras();
     return heard != null && heard.addsTo(known) && known.isSettled() ? known.withUnknown() : known;
+  }
+
+  /**
+   * The record, for a side that does not serve. If this one has restarted since it last did, its
+   * sessions may name events of this side that were lost then, so a last era says what was kept.
+   */
+  @Nullable Eras ended() {
+    PeerEras recorded = ledger.peerEras();
+    Eras own = ledger.eras();
+    if (recorded == null || own == null || own.newest() == recorded.ownEra()) {
+      return recorded == null ? null : recorded.eras();
+    }
+
+    long[] kept = new long[layout.streams()];
+    Arrays.fill(kept, Era.ALL);
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int stream = layout.stream(dc, partition);
+      kept[stream] =
+          own.all().stream()
+              .filter(era -> era.id() > recorded.ownEra())
+              .mapToLong(era -> era.kept()[stream])
+              .min()
+              .orElse(Era.ALL);
+    }
+    return recorded.eras().with(new Era(recorded.eras().newest() + 1, kept));
   }
 
   /** How long ago the record is known to have been complete, or 0. One replica alone may lag. */

@@ -7,5 +7,6 @@ import feedshift.core.Eras;
  * events of theirs, so no position that was used again is shown without the news of its loss.
  *
  * @param number counts these records
+ * @param ownEra this side's newest in which the other is known to have served
  */
-public record PeerEras(long number, Eras eras) {}
+public record PeerEras(long number, Eras eras, long ownEra) {}

@@ -89,7 +89,7 @@ final class Warden {
     dc = layout.node(host.node()).dc();
     others = ControlRole.replicas(layout, dc.other());
     replicas = ControlRole.replicas(layout, dc);
-    peerEras = new PeerEraWatch(ledger);
+    peerEras = new PeerEraWatch(layout, dc, ledger);
     complainAt = now() + QUIET_MILLIS;
     isChecked = others.length == 0;
     wasForked = isForked(ledger.origin());
@@ -270,7 +270,6 @@ final class Warden {
       throw new Refused(Refused.Reason.NOT_READY, "this control replica is catching up");
     }
     Cut newest = ledger.newest();
-    PeerEras callers = ledger.peerEras();
     return new Introduction(
         origin,
         isConfirmed,
@@ -278,7 +277,7 @@ final class Warden {
         newest.epochs(),
         eras,
         readsEras,
-        callers == null ? null : callers.eras());
+        peerEras.ended());
   }
 
   void heard(LogState state) {

@@ -254,6 +254,47 @@ class SessionErasTest {
     assertToldOnce(EAST, wroteOn);
   }
 
+  /** The west stops, and so begins no era that could tell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesOfDifferentTimesHideNoLoss(boolean readsBeforeTheRefill) {
+    write(WEST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks older = Disks.of(cluster);
+    String untouched = read(WEST, write(EAST, 3, write(WEST, 2, null)));
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String lost = read(WEST, write(EAST, 4, null));
+
+    cluster.kill(cluster.all());
+    older.putBack(cluster.nodes(WEST));
+    old.putBack(cluster.nodes(EAST));
+    app.save(EAST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(5));
+    if (readsBeforeTheRefill) {
+      read(EAST, untouched);
+      assertThat(app.answer(EAST, readCall(lost)).status()).isEqualTo(409);
+    }
+
+    refillTheWestOnEmptyDisks();
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      assertToldOnce(dc, lost);
+    }
+  }
+
+  @Test
+  void aSideThatStopsAfterTheOthersRestartSpoilsNoSession() {
+    write(WEST, 1, null);
+    restart(cluster.nodes(EAST));
+    String session = read(WEST, write(EAST, 2, null));
+    world.runFor(Duration.ofSeconds(1));
+    refillTheWestOnEmptyDisks();
+    for (Dc dc : Dc.values()) {
+      read(dc, session);
+    }
+  }
+
   private void refillTheWestOnEmptyDisks() {
     cluster.kill(cluster.nodes(WEST));
     for (int node : cluster.nodes(WEST)) {

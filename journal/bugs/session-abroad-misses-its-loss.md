@@ -39,7 +39,7 @@ A session of an era that the other side never heard of gets 503 there while the 
 
 ### Copies of different times
 
-A reading of this fix gave a sixth case, `copies_of_different_times_hide_a_sessions_loss`. Both sides went back, the west further, so it stopped and began no era. A session with its stamp on a position that the east had lost passed, also after the refill.
+A reading of this fix gave a sixth case, `copies_of_different_times_hide_a_sessions_loss`, which an independent test of the clients also showed, in `copies_of_different_times_hide_a_loss`. Both sides went back, the west further, so it stopped and began no era. A session with its stamp on a position that the east had lost passed, also after the refill.
 
 Control now records in which of its own eras the other side last served. That side cannot have seen what a later era saved, so its sessions are held against what those eras kept.
 The first version did so while the other side was silent too. On paper that gave needless 409s just after a partition, so it now has to say that it has stopped, or be refilled.

@@ -1,4 +1,4 @@
-# In several tabs, the live page called the sound side silent
+# In several tabs, the live page calls the sound side silent (open)
 
 ## Found by
 
@@ -14,10 +14,15 @@ Each tab has three polls of the west, which hang for 6 s in a partition. A brows
 
 ## Fix
 
-The tabs take turns at each poll, through `localStorage`. At most three polls of a silent side then hang, however many tabs are open.
-A first version only checked the turn and then took it, and failed: waiting tabs took it together. A tab now checks again 50 ms after its write.
-Refusing relayed calls at once in the gateway was not tried: a command would then fail for some seconds after a heal.
+None. The tabs were made to take turns at each poll, through `localStorage`, and that was undone:
+
+- A tab that checked the turn and then took it still failed the script, since waiting tabs took it together.
+- Checking again 50 ms after the write passed it. But a browser slows a background tab's timers, so such a tab kept the turn for seconds, and the front tab said "No news" with no fault at all. An independent test found that. `chromedriver` had hidden it, since it switches the slowing off.
+
+Not tried: a `SharedWorker` that lets the tabs share each poll, which some phones' browsers lack, and Web Locks, which need HTTPS.
+If the gateway refused relayed calls at once, a command would fail for some seconds after a heal.
 
 ## Test
 
 `faults/page_in_several_tabs_calls_the_sound_side_silent.py`. It opens six tabs, since three showed the bug in only 3 of 60 looks.
+`faults/background_tabs_starve_the_live_page.py` shows what the turns broke.

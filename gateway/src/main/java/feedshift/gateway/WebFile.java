@@ -27,7 +27,6 @@ record WebFile(String path, String contentType, byte[] bytes) {
           script("audit.js"),
           script("findings.js"),
           script("selection.js"),
-          script("turns.js"),
           script("commands.js"),
           script("datacenter.js"),
           script("dom.js"),

@@ -1,7 +1,7 @@
 // The admin API of the gateway that served this page, which relays to the other data center.
 
 const KEY = "feedshift-admin-token";
-export const TIMEOUT_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 
 export const token = {
   get: () => sessionStorage.getItem(KEY),

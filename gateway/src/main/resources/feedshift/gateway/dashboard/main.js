@@ -9,7 +9,6 @@ import { findings } from "./findings.js";
 import { Panel } from "./panel.js";
 import { renderPlots } from "./plot.js";
 import { Selection } from "./selection.js";
-import { inTurn } from "./turns.js";
 
 const STATUS_MS = 1000;
 const HISTORY_MS = 2000;
@@ -75,7 +74,7 @@ function watch() {
   wireCommands(dcs, selection);
   poll(() => 60_000, showWhoIsSignedIn);
   for (const dc of dcs) {
-    const ask = (path, parameters) => inTurn(`${dc.name}-${path}`, () => call(path, { dc: dc.name, ...parameters }));
+    const ask = (path, parameters) => call(path, { dc: dc.name, ...parameters });
     poll(
       () => STATUS_MS,
       async () => dc.takeStatus(await ask("migration")),

@@ -7,6 +7,7 @@ A model that wrote none of them read every change to an existing test or fault s
 
 | test | what had changed | now |
 | --- | --- | --- |
+| `LimitTest` | a raised limit got 1,800 ms, where 0.3.0 got 700 for a third of the data | 0.3.0's case with 700 ms is back, and three times the data gets 900 |
 | `feedshift chaos` | its client ran with only the quick compiler, which left the cluster more of its cores | undone. The gateways' warm-up is enough without it |
 | `first_reads_of_a_cluster_are_slow` | one run, where any of three could fail it | three again. They passed on four cores, with the optimizing compiler |
 | `rows_take_over_without_a_witness` | it gave the wrong takeover 15 s in place of 45, and read 4 pages in place of 10 | 45 s and 10 pages. It passes |
@@ -19,7 +20,6 @@ A model that wrote none of them read every change to an existing test or fault s
 
 | test | change | why it stays |
 | --- | --- | --- |
-| `LimitTest` | a raised limit gets 1,800 ms, where 0.3.0 got 700 for a third of the data | The product has been slower at this since 0.4.0, and [a try to mend that](bugs/move-slows-acknowledgements.md#test) failed. The bound is within the documented 2 s, and the test fails if the limit is not raised |
 | `LiveBatchesTest` | a surge may be refused in a partition's first minute, where it could only wait | That is the fix's stated cost. The usual batches and small writes still never wait, and the work that a surge leaves now has a bound |
 | the same test's surge | its modest caller sends 300 posts a second, where it sent 600, and the last surge begins 15 s after the heal | At 600 it took four fifths of the allowance, and only [serving the smallest first](bugs/surge-shuts-out-a-steady-caller.md) gave it that. The limit now lasts through the catch-up. New cases bound a steady caller's wait beside surges of any size |
 | the checker's `Losses` | a 409 is also allowed after an answer from the 3 s before that side's refill | [That 409 is right](bugs/checker-refuses-a-true-409.md). Only the 409 is excused: those answers are still checked, and `CheckerTest` refuses one after a later answer |

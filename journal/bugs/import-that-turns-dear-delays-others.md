@@ -27,8 +27,21 @@ If the stores do not answer in half a second, the last weights stand.
 
 A bulk write takes one more round trip, to the stores. Imports for users with followers start more slowly, and in a partition, where no price is learned, they stay slower by their weight.
 Follows from the import's last second are not in the counters yet. 
-**Still open:** the script passed once, with 2.8 s and no stall at the turn, and then failed with 5.7 s. No call failed in either run. The machine was busy, and that delay was not diagnosed. Its control has not been run.
+
+## The second fix
+
+The script still failed, with 4.9 and 5.6 s. A trace of both sides' lag showed two causes.
+
+- A weight is only an estimate. The dear posts weighed 7 times as much as the cheap ones, and cost 11 to 20 times as much. Gateways now report their weights.
+  When one is over twice the highest of late, control makes that kind's price four times as high, up to its assumed one, and lowers it slowly.
+- A price went on rising while a backlog drained, and control took its peak for the limit. It fell slowly to half of that, and then at full speed through the true cost, so the overshoot came back every 10 s.
+  The limit is now the price at which the stores began to fall behind.
+
+The highest lag from the turn on fell from 3.5 s to 1.3 and 1.6 s. The import took 115 and 108 s, where it took 106 and 102.
+
+**Still open:** the first of those two runs failed all the same, with 6.7 s. Long before the turn, the west's row nodes stood still for over 4 s with little to apply. The second run had its data in memory, and passed with 2.3 s.
+Other clusters shared the disk, which may be the cause, but one run does not show that. The script's control has not been run.
 
 ## Test
 
-`WriteFlowTest.postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart`, and `faults/import_that_turns_dear_delays_others.py`.
+`WriteFlowTest.postsForManyFollowersAndFollowsOfManyPostsGoSlowerFromTheStart`, `FlowControlTest.anImportThatTurnsFourTimesDearerThanItsWeightSaysKeepsBothSidesFresh`, and `faults/import_that_turns_dear_delays_others.py`.

@@ -51,6 +51,18 @@ class FlowControlTest {
     assertThat(model.now).isLessThan(15_000 + 24_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 21_000, 22_000, 23_000})
+  void anImportThatTurnsFourTimesDearerThanItsWeightSaysKeepsBothSidesFresh(int cheapMillis) {
+    model.run(cheapMillis, () -> east.importSome(Load.POST, 14));
+    long before = east.events;
+
+    model.run(30_000, () -> east.importSome(Load.POST, 400, 7));
+
+    assertThat(Math.max(east.stalest, west.stalest)).isLessThan(FRESH);
+    assertThat((east.events - before) * 400 / 30e6).isGreaterThan(0.65);
+  }
+
   @Test
   void importsOnBothSidesShareTheStores() {
     model.run(

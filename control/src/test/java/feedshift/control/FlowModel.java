@@ -73,12 +73,19 @@ final class FlowModel {
 
     /** Imports for one tick, as fast as the pace allows. */
     void importSome(Load load, double micros) {
+      importSome(load, micros, 1);
+    }
+
+    /** The same, for events that the gateway counts for several units each. */
+    void importSome(Load load, double micros, int weight) {
       if (pace.length > 0) {
-        long count = Math.max(1, TICK * 1_000_000L / pace[load.ordinal()]);
+        long count = Math.max(1, TICK * 1_000_000L / pace[load.ordinal()] / weight);
         save(load, count, micros);
-        unreported[load.ordinal()] += count;
+        unreported[load.ordinal()] += count * weight;
       }
-      pace = flow.paceBulk(new BulkReport(0, unreported, true)).nanosPerUnit();
+      long[] weights = new long[Load.COUNT];
+      weights[load.ordinal()] = weight;
+      pace = flow.paceBulk(new BulkReport(0, unreported, true, weights)).nanosPerUnit();
       unreported = new long[Load.COUNT];
     }
 

@@ -20,6 +20,7 @@ public final class FlowApi {
     public static final int COUNT = values().length;
 
     private static final int BYTES_PER_UNIT = 1024;
+    private static final int MOST_BYTES_WITHOUT_TEXT = 64;
 
     /** The stores' time that one unit is assumed to take, until its real cost is learned. */
     public final long assumedNanos;
@@ -36,9 +37,16 @@ public final class FlowApi {
       };
     }
 
-    /** An event is one unit of its kind, and a long one is several. */
-    public static int units(int eventBytes) {
-      return 1 + eventBytes / BYTES_PER_UNIT;
+    /**
+     * An event is one unit of its kind, and a long one is several. A text takes as long to mirror
+     * and store in an edit as in a post, so it makes more of the cheaper units.
+     */
+    public int units(int eventBytes) {
+      if (this != LIGHT) {
+        return 1 + eventBytes / BYTES_PER_UNIT;
+      }
+      long textBytes = Math.max(0, eventBytes - MOST_BYTES_WITHOUT_TEXT);
+      return 1 + (int) (textBytes * POST.assumedNanos / BYTES_PER_UNIT / assumedNanos);
     }
   }
 
@@ -63,8 +71,13 @@ public final class FlowApi {
    *
    * @param units what it has let through
    * @param wasHeld whether they had to wait for the pace
+   * @param weights the most units that one of its next events counts for, or none
    */
-  public record BulkReport(int gateway, long[] units, boolean wasHeld) {}
+  public record BulkReport(int gateway, long[] units, boolean wasHeld, long[] weights) {
+    public BulkReport(int gateway, long[] units, boolean wasHeld) {
+      this(gateway, units, wasHeld, new long[0]);
+    }
+  }
 
   /** How long the gateway is to wait after each unit that it lets through. */
   public record BulkPace(long[] nanosPerUnit) {}

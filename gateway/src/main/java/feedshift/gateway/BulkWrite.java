@@ -95,8 +95,9 @@ final class BulkWrite {
       parts[index].events().putSized(event.array(), event.offset(), event.length());
       parts[index].positions().add(next);
       int load = Load.of(event.type()).ordinal();
-      units[load] += Load.units(event.length());
-      cost += Load.units(event.length()) * (long) (nanosPerUnit[load] * weights.perLoad()[load]);
+      int count = Load.of(event.type()).units(event.length());
+      units[load] += count;
+      cost += count * (long) (nanosPerUnit[load] * weights.perLoad()[load]);
       run = event.actor() == author ? run + 1 : 1;
       author = event.actor();
       bytes += event.length();

@@ -64,6 +64,10 @@ final class BulkWriter {
 
   private long[] pace;
   private long[] unreported = new long[Load.COUNT];
+
+  /** The highest weights of the writes that have come since the last report. */
+  private long[] newWeights = new long[Load.COUNT];
+
   private long nextSliceNanos;
   private int inFlight;
   private int bytesInFlight;
@@ -88,6 +92,7 @@ final class BulkWriter {
   }
 
   void add(BulkWrite write) {
+    Arrays.setAll(newWeights, i -> Math.max(newWeights[i], Math.round(write.weights.perLoad()[i])));
     waiting.add(write);
     if (!isPolling) {
       isPolling = true;
@@ -99,7 +104,8 @@ final class BulkWriter {
   private void poll(boolean mayRedirect) {
     int leader = control.leader();
     boolean isHeld = wasHeld || timer != null;
-    var report = new FlowApi.BulkReport(host.node(), unreported, isHeld);
+    var report = new FlowApi.BulkReport(host.node(), unreported, isHeld, newWeights);
+    newWeights = new long[Load.COUNT];
     unreported = new long[Load.COUNT];
     wasHeld = false;
     loop.call(

@@ -40,7 +40,8 @@ final class EventBatch {
     soleActor = size == 0 || soleActor == event.actor() ? event.actor() : Session.NOBODY;
     part.positions().add(size++);
     types.add(event.type());
-    assumedNanos += FlowApi.Load.of(event.type()).assumedNanos * FlowApi.Load.units(scratch.size());
+    FlowApi.Load load = FlowApi.Load.of(event.type());
+    assumedNanos += load.assumedNanos * load.units(scratch.size());
   }
 
   /** Adds an event that is dated too far ahead, unless it is a repeat. */

@@ -49,6 +49,18 @@ class WriteFlowTest {
     assertThat(sim.write(follows(3000, 500, 3)).millis()).isBetween(3700L, 4200L);
   }
 
+  @Test
+  void aTextIsPacedInAnEditAsInAPost() {
+    cluster.bulkNanosPerUnit = MILLI / 25;
+    String fields = "'post':{'author':1,'id':1},'text':'%s'".formatted("x".repeat(4096));
+    String[] edits =
+        LongStream.range(0, 500)
+            .mapToObj(id -> event(1, id, "edit", fields))
+            .toArray(String[]::new);
+
+    assertThat(sim.write(edits).millis()).as("25 units for each KiB").isBetween(1800L, 2200L);
+  }
+
   private static String follows(long firstActor, int count, long user) {
     return LongStream.range(firstActor, firstActor + count)
         .mapToObj(actor -> event(actor, 1, "follow", "'user':" + user))

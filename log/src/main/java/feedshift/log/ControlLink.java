@@ -97,7 +97,8 @@ final class ControlLink {
     long[] units = new long[Load.COUNT];
     EventView event = new EventView();
     for (ByteReader in = new ByteReader(events.bytes()); in.hasRemaining(); ) {
-      units[Load.of(event.wrapNext(in).type()).ordinal()] += Load.units(event.length());
+      Load load = Load.of(event.wrapNext(in).type());
+      units[load.ordinal()] += load.units(event.length());
     }
     unreported.add(new MirroredRange(from, from + events.count(), units));
   }

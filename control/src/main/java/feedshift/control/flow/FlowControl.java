@@ -207,6 +207,7 @@ public final class FlowControl {
   /** Gives a gateway its part of the time for bulk writes. */
   public BulkPace paceBulk(BulkReport report) {
     importers.put(report.gateway(), now);
+    costs.expect(report.weights());
     costs.use(Arrays.stream(report.units()).asDoubleStream().toArray());
     if (report.wasHeld()) {
       bulkHeldAt = now;

@@ -19,6 +19,11 @@ final class WorkCosts {
   private static final double FORGET_CHEAP = 1.5;
   private static final double FORGET_DEAR = 0.05;
 
+  /** A weight is only an estimate. Events of twice the known weight may cost so much more. */
+  private static final double WEIGHT_ERROR = 4;
+
+  private static final double FORGET_WEIGHT = 0.05;
+
   private static final double CHEAPEST = 0.001;
   private static final double DEAREST = 30;
 
@@ -31,8 +36,13 @@ final class WorkCosts {
   /** Each cost, as a multiple of its assumed one. */
   private final double[] factors = new double[Load.COUNT];
 
-  /** The factors at which the stores last fell behind, or 0. */
+  /** The factors at which the stores last began to fall behind, or 0. */
   private final double[] strained = new double[Load.COUNT];
+
+  /** The highest weights that bulk writes have lately had. */
+  private final double[] knownWeights = new double[Load.COUNT];
+
+  private boolean wasStrained;
 
   private final double[] recentUnits = new double[Load.COUNT];
 
@@ -42,6 +52,17 @@ final class WorkCosts {
 
   double nanos(Load load) {
     return factors[load.ordinal()] * load.assumedNanos;
+  }
+
+  /** A price that was learned on light events is not trusted for far heavier ones. */
+  void expect(long[] weights) {
+    for (int i = 0; i < weights.length; i++) {
+      if (weights[i] > 2 * Math.max(1, knownWeights[i]) && factors[i] < 1) {
+        strained[i] = factors[i];
+        factors[i] = Math.min(1, WEIGHT_ERROR * factors[i]);
+      }
+      knownWeights[i] = Math.max(knownWeights[i], (double) weights[i]);
+    }
   }
 
   /** Records work that has been let through, and returns its cost in nanoseconds. */
@@ -70,8 +91,9 @@ final class WorkCosts {
                 ? Math.min(1, factor * change(FORGET_CHEAP, millis))
                 : Math.max(1, factor * change(-FORGET_DEAR, millis));
       } else if (strain > 0) {
+        // The price goes on rising while the backlog drains, far past the true one.
+        strained[i] = wasStrained && strained[i] > 0 ? strained[i] : factor;
         factor *= change(RISE * Math.min(strain, 1), millis);
-        strained[i] = factor;
       } else if (isHeld) {
         boolean isNearLimit = factor > strained[i] / 2;
         factor *=
@@ -83,7 +105,9 @@ final class WorkCosts {
       }
       factors[i] = Math.clamp(factor, CHEAPEST, DEAREST);
       recentUnits[i] *= StrictMath.exp(-millis / RECENT_MILLIS);
+      knownWeights[i] *= change(-FORGET_WEIGHT, millis);
     }
+    wasStrained = strain > 0;
   }
 
   private double nanos(double[] units) {

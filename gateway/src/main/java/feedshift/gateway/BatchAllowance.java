@@ -12,9 +12,9 @@ import java.util.Map;
  * behind until it keeps up with all of them again. Rates are the nanoseconds of the stores' time
  * that a second's batches are assumed to take.
  *
- * <p>The least is an import's share and the usual rate. A partition adds the usual rate again and
- * the other side's, which is what a failover brings. While the two are connected, the rate also
- * rises for as long as the other side keeps up.
+ * <p>The least is an import's share, the usual rate, and what the other side no longer takes of its
+ * own, since its callers may have failed over. A partition adds the usual rate again. While the two
+ * are connected, the rate also rises for as long as the other side keeps up.
  */
 final class BatchAllowance {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
@@ -25,8 +25,8 @@ final class BatchAllowance {
   /** Any rate is kept for this long, since turns are given only now and then. */
   private static final long LEAST_BURST_NANOS = SECOND / 10;
 
-  /** A longer partition may be the other side's outage, which must not cap this one for days. */
-  private static final long SHORT_PARTITION_NANOS = 60 * SECOND;
+  /** Longer trouble may be the other side's outage, which must not cap this one for days. */
+  private static final long SHORT_TROUBLE_NANOS = 60 * SECOND;
 
   /** It takes the other side some seconds to show that it is behind. */
   private static final long CALM_NANOS = 5 * SECOND;
@@ -42,22 +42,38 @@ final class BatchAllowance {
   /** About so many callers fit one address, and together they weigh as much as the share. */
   private static final int SIZES = 18;
 
-  /** What an address has sent less than it usually does, up to the time given. */
+  /** What has been sent less than usually, up to the time given. */
   private static final class Unsent {
     double usual;
-    double nanos;
+    double left;
     long at;
+
+    long count(double sent, long now) {
+      double most = usual * BURST_NANOS / SECOND;
+      left = Math.max(-most, Math.min(most, left + usual * (now - at) / SECOND) - sent);
+      at = now;
+      return (long) Math.max(0, left);
+    }
   }
 
   private final Rates usual;
   private final double share;
   private final Map<String, Unsent> unsent = new HashMap<>();
+
+  /** Counts events, whose usual rate is the one that may have failed over. */
+  private final Unsent failedOver = new Unsent();
+
   private double rate;
   private double cutback;
   private long now;
   private long nextAt;
   private long troubleAt;
   private long partedNanos;
+
+  /** For how much longer a full cutback has failed to help than it has not been needed. */
+  private long futileNanos;
+
+  private boolean isOutage;
 
   /** Takes the rate at which batches have just been going. */
   BatchAllowance(Rates usual, int gateways, double rate, long now) {
@@ -67,6 +83,7 @@ final class BatchAllowance {
     share = FlowApi.PARTED_SHARE * SECOND / gateways;
     nextAt = now - BURST_NANOS;
     troubleAt = now;
+    failedOver.at = now;
     usual
         .byCaller()
         .forEach((caller, nanos) -> {
@@ -81,13 +98,17 @@ final class BatchAllowance {
    *
    * @param cutback the part of their rate that control wants batches to give up
    * @param recentRate at which batches have just been going
+   * @param recentMirrored what {@link Rates#mirrored} has just been
    */
-  void tick(long now, boolean isParted, double cutback, double recentRate) {
+  void tick(long now, boolean isParted, double cutback, double recentRate, double recentMirrored) {
     long elapsed = Math.min(now - this.now, SECOND);
     this.now = now;
     this.cutback = isParted ? 1 : cutback;
     troubleAt = this.cutback > 0 ? now : troubleAt;
     partedNanos = isCalm() ? 0 : partedNanos + (isParted ? elapsed : 0);
+    futileNanos = Math.max(0, futileNanos + (cutback == 1 && !isParted ? elapsed : -elapsed));
+    isOutage = !isCalm() && (isOutage || Math.max(partedNanos, futileNanos) >= SHORT_TROUBLE_NANOS);
+    failedOver.usual = Math.max(0, usual.mirrored() - (hasBeenParted() ? 0 : recentMirrored));
     // A full cutback says nothing about the rate, which is then not in use.
     double change =
         this.cutback == 0 ? RISE * (now - troubleAt) / SECOND : this.cutback < 1 ? -FALL : 0;
@@ -105,8 +126,8 @@ final class BatchAllowance {
     return partedNanos > 0;
   }
 
-  boolean hasBeenPartedForLong() {
-    return partedNanos >= SHORT_PARTITION_NANOS;
+  boolean isOutage() {
+    return isOutage;
   }
 
   double weightOf(Caller caller) {
@@ -118,7 +139,7 @@ final class BatchAllowance {
   }
 
   void charge(long assumedNanos, int events, long now) {
-    double least = least() + (hasBeenParted() ? usual.mirrored() * assumedNanos / events : 0);
+    double least = least() + failedOver.usual * assumedNanos / events;
     double allowed = Math.max(least, rate * (1 - cutback));
     long burst = Math.max(LEAST_BURST_NANOS, (long) (BURST_NANOS * least / allowed));
     nextAt = now + Math.max(nextAt - now, -burst) + (long) (assumedNanos / allowed * SECOND);
@@ -127,14 +148,12 @@ final class BatchAllowance {
   /** Counts what an address has sent, and returns how much it now lacks of its usual rate. */
   long countSent(String address, long assumedNanos, long now) {
     Unsent left = unsent.get(address);
-    if (left == null) {
-      return 0;
-    }
-    double most = left.usual * BURST_NANOS / SECOND;
-    double before = Math.min(most, left.nanos + left.usual * (now - left.at) / SECOND);
-    left.nanos = Math.max(-most, before - assumedNanos);
-    left.at = now;
-    return (long) Math.max(0, left.nanos);
+    return left == null ? 0 : left.count((double) assumedNanos, now);
+  }
+
+  /** The same for the events that may have failed over. */
+  long countFailedOver(long events, long now) {
+    return failedOver.count((double) events, now);
   }
 
   private double least() {

@@ -32,7 +32,7 @@ final class BulkWriter {
 
   /** See {@link LiveBatches#countSent}. */
   interface UsualWrites {
-    long countSent(String address, long assumedNanos);
+    long countSent(BulkWrite write, long assumedNanos);
   }
 
   private static final long[] ASSUMED_NANOS =
@@ -189,13 +189,13 @@ final class BulkWriter {
   /** Sends a slice besides the pace, if any write's address lacks enough of its usual writes. */
   private boolean sendAsUsual() {
     for (BulkWrite write : waiting) {
-      long unsent = usual.countSent(write.address, 0);
+      long unsent = usual.countSent(write, 0);
       if (unsent > FlowApi.SMALL_WRITE_NANOS) {
         // The usual writes were counted without weights.
         long[] prices = new long[Load.COUNT];
         Arrays.setAll(prices, i -> (long) (ASSUMED_NANOS[i] / write.weights.perLoad()[i]));
         BulkWrite.Slice slice = write.nextSlice(prices, Math.min(unsent, SLICE_NANOS));
-        usual.countSent(write.address, slice.nanos());
+        usual.countSent(write, slice.nanos());
         save(write, slice, 0);
         return true;
       }

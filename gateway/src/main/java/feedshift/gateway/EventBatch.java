@@ -26,6 +26,7 @@ final class EventBatch {
   private int size;
   private long assumedNanos;
   private boolean isRestore;
+  private boolean isBatchers;
   private long soleActor = Session.NOBODY;
 
   EventBatch(Layout layout) {
@@ -64,6 +65,15 @@ final class EventBatch {
 
   boolean isRestore() {
     return isRestore;
+  }
+
+  /** Tells a batcher's request, which grows when it is held up, from an import's. */
+  void markAsBatchers() {
+    isBatchers = true;
+  }
+
+  boolean isBatchers() {
+    return isBatchers;
   }
 
   int size() {

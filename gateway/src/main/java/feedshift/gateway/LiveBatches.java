@@ -30,6 +30,7 @@ final class LiveBatches {
   private record Waiting(Batch batch, long since) {}
 
   private final int gateways;
+  private final LongSupplier mirroredEvents;
   private final UsualTraffic usual;
   private final FairQueue<Caller, Waiting> waiting = new FairQueue<>();
 
@@ -39,11 +40,16 @@ final class LiveBatches {
   /** The stores' time for the batches of about the last second. */
   private double recentNanos;
 
+  /** The other side's events of about the last second. */
+  private double recentMirrored;
+
+  private long mirroredBefore = -1;
   private long tickedAt;
 
   /** Takes how many of the other side's events this one shows, which is -1 until that is known. */
   LiveBatches(LongSupplier mirroredEvents, int gateways, long now) {
     this.gateways = gateways;
+    this.mirroredEvents = mirroredEvents;
     usual = new UsualTraffic(mirroredEvents, gateways, now);
     tickedAt = now;
   }
@@ -74,9 +80,18 @@ final class LiveBatches {
     return allowance == null ? 0 : allowance.countSent(address, assumedNanos, now);
   }
 
+  /** The same in events, for callers that may have failed over from the other side. */
+  long countFailedOver(long events, long now) {
+    return allowance == null ? 0 : allowance.countFailedOver(events, now);
+  }
+
   /** Takes the part of their rate that control wants batches to give up. */
   void tick(long now, boolean isParted, double cutback) {
-    recentNanos *= StrictMath.exp((double) (tickedAt - now) / SECOND);
+    double kept = StrictMath.exp((double) (tickedAt - now) / SECOND);
+    long mirrored = mirroredEvents.getAsLong();
+    recentNanos *= kept;
+    recentMirrored = kept * recentMirrored + (mirroredBefore < 0 ? 0 : mirrored - mirroredBefore);
+    mirroredBefore = mirrored;
     tickedAt = now;
     if (allowance == null && (isParted || cutback > 0)) {
       allowance = new BatchAllowance(usual.beforeTrouble(isParted), gateways, recentNanos, now);
@@ -86,7 +101,7 @@ final class LiveBatches {
       usual.tick(now);
       return;
     }
-    limit.tick(now, isParted, cutback, recentNanos);
+    limit.tick(now, isParted, cutback, recentNanos, recentMirrored * usual.failoverPart());
     giveTurns(limit, now);
     endWaits(limit, now);
     if (waiting.isEmpty() && limit.isNeedless(recentNanos)) {
@@ -104,8 +119,7 @@ final class LiveBatches {
 
   private void endWaits(BatchAllowance limit, long now) {
     // Without a usual rate, nothing says that the batches of a partition are a surge.
-    boolean mayRefuse =
-        !limit.hasBeenPartedForLong() && (usual.isKnown() || !limit.hasBeenParted());
+    boolean mayRefuse = !limit.isOutage() && (usual.isKnown() || !limit.hasBeenParted());
     List<Runnable> ends = new ArrayList<>();
     waiting.removeIf(each -> {
       boolean isRefused = mayRefuse && each.batch.events > MOST_EVENTS_NEVER_REFUSED;

@@ -91,8 +91,16 @@ final class LogWriter {
   }
 
   /** What is sent in place of live batches also waits at their gate. */
-  private long countSent(String address, long assumedNanos) {
-    long unsent = batches.countSent(address, assumedNanos, host.nanoTime());
+  private long countSent(BulkWrite write, long assumedNanos) {
+    long now = host.nanoTime();
+    long perEvent = write.batch.assumedNanos() / write.batch.size();
+    boolean mayHaveFailedOver =
+        write.batch.isBatchers()
+            && batches.countSent(write.address, 0, now) <= FlowApi.SMALL_WRITE_NANOS;
+    long unsent =
+        mayHaveFailedOver
+            ? perEvent * batches.countFailedOver(Math.ceilDiv(assumedNanos, perEvent), now)
+            : batches.countSent(write.address, assumedNanos, now);
     Status word = recentStatus();
     return word == null || word.gate().largestLiveNanos() >= FlowApi.LARGEST_LIVE_NANOS
         ? unsent

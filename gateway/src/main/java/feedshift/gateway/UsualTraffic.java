@@ -18,6 +18,9 @@ final class UsualTraffic {
   /** Trouble is noticed this late, so the last seconds before that are not usual ones. */
   private static final int UNNOTICED_SECONDS = 3;
 
+  /** Callers that fail over are seldom spread evenly. */
+  private static final double UNEVENNESS = 4;
+
   /** Further callers in a second count as one address. */
   private static final int MOST_CALLERS = 1024;
 
@@ -45,14 +48,14 @@ final class UsualTraffic {
    *
    * @param byCaller the stores' time that writes are assumed to take, in nanoseconds
    * @param batches the sum of those, without the small writes
-   * @param mirrored this gateway's part of the other side's events
+   * @param mirrored the most of the other side's events that a failover would bring to this gateway
    */
   record Rates(Map<Caller, Double> byCaller, double batches, double mirrored) {}
 
   private record Second(Map<Caller, Long> nanos, double mirrored, long length) {}
 
   private final LongSupplier mirroredEvents;
-  private final int gateways;
+  private final double failoverPart;
   private final ArrayDeque<Second> known = new ArrayDeque<>();
   private final ArrayDeque<Second> unproven = new ArrayDeque<>();
   private Map<Caller, Long> nanos = new LinkedHashMap<>();
@@ -62,7 +65,7 @@ final class UsualTraffic {
   /** Takes how many of the other side's events this one shows, which is -1 until that is known. */
   UsualTraffic(LongSupplier mirroredEvents, int gateways, long now) {
     this.mirroredEvents = mirroredEvents;
-    this.gateways = gateways;
+    failoverPart = Math.min(1, UNEVENNESS / gateways);
     secondBegan = now;
   }
 
@@ -79,7 +82,7 @@ final class UsualTraffic {
     long mirrored = mirroredEvents.getAsLong();
     if (mirroredBefore >= 0) {
       unproven.add(
-          new Second(nanos, (double) (mirrored - mirroredBefore) / gateways, now - secondBegan));
+          new Second(nanos, (mirrored - mirroredBefore) * failoverPart, now - secondBegan));
     }
     if (unproven.size() > UNNOTICED_SECONDS) {
       known.add(unproven.remove());
@@ -90,6 +93,11 @@ final class UsualTraffic {
     nanos = new LinkedHashMap<>();
     secondBegan = now;
     mirroredBefore = mirrored;
+  }
+
+  /** The part of the other side's events that {@link Rates#mirrored} stands for. */
+  double failoverPart() {
+    return failoverPart;
   }
 
   boolean isKnown() {
@@ -105,9 +113,10 @@ final class UsualTraffic {
     mirroredBefore = -1;
     Rates minute = averageOf(List.copyOf(known));
     Rates lately = averageOf(known.reversed().stream().limit(LATE_SECONDS).toList());
+    double mirrored = Math.max(lately.mirrored, minute.mirrored);
     return isParted && sum(lately.byCaller, _ -> true) > sum(minute.byCaller, _ -> true)
-        ? new Rates(lately.byCaller, Math.max(lately.batches, minute.batches), minute.mirrored)
-        : minute;
+        ? new Rates(lately.byCaller, Math.max(lately.batches, minute.batches), mirrored)
+        : new Rates(minute.byCaller, minute.batches, mirrored);
   }
 
   private static Rates averageOf(List<Second> all) {

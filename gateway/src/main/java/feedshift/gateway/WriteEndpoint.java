@@ -57,6 +57,9 @@ final class WriteEndpoint {
           if (savesRivals) {
             batch.markAsRestore();
           }
+          if (request.header("feedshift-chains") != null) {
+            batch.markAsBatchers();
+          }
           checkTimesAndSave(exchange, batch);
         };
     parser.parse(

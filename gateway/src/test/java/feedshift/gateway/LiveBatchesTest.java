@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LiveBatchesTest {
   private static final long MILLI = 1_000_000;
@@ -171,6 +172,40 @@ class LiveBatchesTest {
 
     assertThat(steady.refused).isZero();
     assertThat(steady.longestWaitMillis).isLessThan(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneGatewayTakesOverAllOfASideThatIsAwayOrUnfit(boolean isAway) {
+    run(60, new Caller(1));
+    mirroredEachTurn = 80;
+    run(15, new Caller(1));
+    isParted = isAway;
+    cutback = 1;
+    mirroredEachTurn = 0;
+    Caller moved = run(55, new Caller(80));
+
+    assertThat(moved.refused).isZero();
+    assertThat(moved.longestWaitMillis).isLessThan(1000);
+    assertThat(batches.countFailedOver(0, now)).isBetween(15_000L, 17_000L);
+  }
+
+  @Test
+  void aSideThatTakesItsOwnWritesLeavesNothingForAFailover() {
+    mirroredEachTurn = 80;
+    run(20, new Caller(1));
+    cutback = 1;
+
+    assertThat(run(50, new Caller(80)).saved * POST / 53e9).isLessThan(FlowApi.PARTED_SHARE / 2);
+  }
+
+  @Test
+  void aCutbackThatHasNotHelpedForAMinuteRefusesNothing() {
+    run(20, new Caller(1));
+    cutback = 1;
+    run(61, new Caller(1));
+
+    assertThat(run(60, new Caller(80)).refused).isZero();
   }
 
   @Test

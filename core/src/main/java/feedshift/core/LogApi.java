@@ -187,7 +187,7 @@ public final class LogApi {
    * of that pace or less. It has no answer, and releases before 0.6.0 ignore it.
    */
   public static final Method<FlowApi.PaceBounds, Method.None> PACE_RAISED =
-      Method.of(122, "pace_raised", FlowApi.PaceBounds.class, Method.None.class);
+      Method.of(123, "pace_raised", FlowApi.PaceBounds.class, Method.None.class);
 
   /** Whether a pace is worth a {@link #PACE_RAISED}, for a call that waits at an earlier one. */
   public static boolean outpaces(FlowApi.PaceBounds present, FlowApi.PaceBounds earlier) {

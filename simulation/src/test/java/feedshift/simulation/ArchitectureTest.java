@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import feedshift.runtime.Method;
+import java.lang.reflect.Field;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +115,33 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveNameMatching("feedshift\\.gateway\\.Rehearsal.*")
         .check(PRODUCT);
+  }
+
+  /** A node with two roles cannot start if their calls share an id. */
+  @Test
+  void noTwoKindsOfCallShareAnId() throws ReflectiveOperationException {
+    Set<Method<?, ?>> methods = new HashSet<>();
+    for (JavaClass type : PRODUCT) {
+      for (JavaField field : type.getFields()) {
+        if (field.getModifiers().contains(JavaModifier.STATIC)) {
+          if (field.getRawType().isEquivalentTo(Method.class)) {
+            methods.add((Method<?, ?>) valueOf(field, null));
+          } else if (field.getRawType().getName().endsWith("Detour$Kind")) {
+            methods.add(
+                (Method<?, ?>)
+                    valueOf(field.getRawType().getField("passOn"), valueOf(field, null)));
+          }
+        }
+      }
+    }
+    assertThat(methods).extracting(Method::name).contains("pace_raised", "detour_feed");
+    assertThat(methods).extracting(Method::id).doesNotHaveDuplicates();
+  }
+
+  private static Object valueOf(JavaField field, Object owner) throws ReflectiveOperationException {
+    Field reflected = field.reflect();
+    reflected.setAccessible(true);
+    return reflected.get(owner);
   }
 
   private static String moduleOf(JavaClass type) {

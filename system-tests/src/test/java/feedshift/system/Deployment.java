@@ -94,7 +94,7 @@ final class Deployment implements AutoCloseable {
       awaitReady();
     } catch (IOException | RuntimeException e) {
       close();
-      throw e;
+      throw new IOException("the cluster did not start:\n" + logs(), e);
     }
   }
 

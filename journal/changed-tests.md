@@ -41,6 +41,8 @@ A model that wrote none of them read every change to an existing test or fault s
 | the simulation's client | 8 s for each part of an export, and not for the whole | Longer exports counted as unanswered, and are now checked. Other calls keep their 8 s |
 | `Disaster`, `StoredCluster.copyFrom` | the operator decides on damaged old logs sooner; a copy leaves out a file with a bad sector | Both are set-up. The same decision is made, and the same events must survive |
 | `refill_stalls_the_survivor` | it writes for 60 s in place of 40, to 200 followers in place of 50 | It had begun to pass with no fix, since a surge in a partition is now slowed. Its verdict is the same, and it fails again |
+| `OldIdentitiesTest` | it expects no rebuild at the first read error, and one 11 s later | The rebuild at once was [the bug](bugs/brief-read-error-erases-post-directories.md). The answers are checked as before |
+| `restarted_control_node_keeps_a_gateway_at_503` | the token must also work, and a further node may be down | stricter |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
 | `SessionHistoryTest`, `BackgroundPaceTest`, `BatcherTokensTest`, `LongReadsTest`, `partition_lib`, the fakes | a token's version is named; set-up | no assertion changed |

@@ -1,0 +1,21 @@
+# A side that lost nothing gives its readers 409 (open)
+
+## Found by
+
+An independent test of the sessions, by a model.
+
+## How it showed
+
+Apps wrote only in the east. The west's disks were put back, and it mirrored all the east's events again. Sessions that had read in the west got 409, on both sides.
+
+## Cause
+
+From reading the code: for a mirrored stream, an era keeps only what its old cut held. A session with the west's stamp beyond that counts as having lost events, though their home still has them.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`faults/quiet_side_put_back_gives_a_needless_409.py`, which fails.

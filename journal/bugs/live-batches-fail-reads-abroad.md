@@ -1,4 +1,4 @@
-# With the link up, a surge of live batches failed the other side's reads
+# With the link up, a surge of live batches failed the other side's reads (partly fixed)
 
 ## Found by
 
@@ -26,7 +26,7 @@ The usual rate and an import's share are never cut. The rate above that falls wh
 
 The 200 callers saved 380,900 follows, where they saved 880,800, and the west refused no read. Two messages gained a last field, which an older node skips, so the limit acts once both sides' control is upgraded.
 
-The script passed twice on four cores of its own. It **failed** once, with 12 s of refused reads, while a simulation shared those cores. That run was not traced.
+The script passed twice on four cores of its own. It **failed** once, with 12 s of refused reads, while a simulation shared those cores. It failed again at 1eb6b8d, on its own four cores of a busy machine, with two refused reads. Neither run was traced.
 In a traced one the rising rate overshot to about four times what the stores took, which may be the cause.
 On shared cores, a steady 4,000 posts a second that began on a cold cluster also waited up to 6 s in its first 15 s.
 

@@ -44,14 +44,13 @@ Each ran once, at fbe4953, with no other release beside it. **`stars` missed the
 | `app` | 840212 | 106.4M | 99 s | 155.6 s | 10.0, 13.0 | 1.29 | 17.9 | 156 to 166 s, from `finish` on | 25 s |
 
 - **The slow pages of `stars` waited for their feed's row:** 78 ms on average, with 22 in the gather and 1 in the generator. They were in the west, where two seconds had a p99 of 138 and 107.
-- **They also came after the move,** when the worst 10 s had 54.3 and ack p99 was 24.1. So a backfill is not their only cause. The cause was not found.
+- **They also came after the move,** when the worst 10 s had 54.3 and ack p99 was 24.1. So a backfill is not their only cause. [A later run](#why-stars-has-slow-pages) found it.
 - One run cannot tell whether that is new. With other seeds, `stars` had given 41.0 at ab07018 and 19.6 at 6880532, [on the way to 0.4.0](runs-of-0.4.0.md#one-machine). It was not run with 0.5.0.
 - No heavy sender was refused. The import fell up to 12 s behind.
 
 ## Against 0.5.0
 
 Release 0.5.0 (7803ca8) and 5306f7b took turns, with `standard` traffic. **5306f7b met the bar.** No run had a wrong answer, a failed call, a refused write or a lost node. Each checked 2.8M to 3.7M answers.
-The fixes after 5306f7b were not timed.
 
 | commit | seed | entries | load | move | ack p99: baseline, move | their ratio | page p99, worst 10 s | that window, from the move's start | withheld |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -68,3 +67,44 @@ The fixes after 5306f7b were not timed.
 - **The worst page p99 shows no clear change.** The 22.4 held one second with a p99 of 40 in the west, and its slow pages spent most of their time outside the gateway's stages.
 - These moves were shorter than those of f6ea37f. The machine and the seeds differed, so that shows no gain.
 - A whole run's median CPU time rose from 6,163 to 6,734 s.
+
+## Why `stars` has slow pages
+
+**Pages wait for a row copy that trails the others during the shape's import. Release 0.4.0 does the same, so nothing was changed.**
+
+`stars` ran once more, at e4186d8, with the same seed and `--after-s 30`. A script read each row node's `feedshift_store_read_seconds` and its threads' CPU time every second, and collections were logged.
+The run had no wrong answer and no failed call. It was the worse of the two, on a much busier host.
+
+| shape | seed | entries | load | move | ack p99: baseline, move | their ratio | page p99, worst 10 s | that window, from the move's start | withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `stars` | 840211 | 1,741M | 147 s | 235.8 s | 26.2, 27.0 | 1.03 | **169** | 174 to 184 s | 850 s |
+
+The good ratio comes from a slow baseline. After the move, the worst 10 s had 47.1.
+The next table has the means of one side's three row nodes, for the seconds in which they served. A second is slow if that side's page p99 was over 30.
+
+| seconds | how many | reads a second that waited for their cut | their mean wait | a read from memory, from the disk | long reads | cores in live steps | machine idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| slow, in the move | 10 | 102 | 95 | 0.3, 1.5 | 0 | 4.1 | 10% |
+| slow, after it | 15 | 74 | 124 | 0.3, 1.4 | 0 | 5.0 | 9% |
+| quick, after it | 53 | 1 | 128 | 0.3, 1.1 | 0 | 1.0 | 27% |
+
+- **The slow windows follow the imports.** With this seed, one is due at 220 s of the traffic and one at 290. The worst windows began at 224 and 290 s, and that of the first run at 228.
+- **The cause.** Six row copies apply the import on one machine, and their threads wait for a core about as long as they run. So the copies drift apart.
+  `VisibleTarget` waits only about 100 ms for the slower ones, and then shows a cut that they lack. A read that goes to one of them waits there. That class has not changed since 0.4.0.
+- **0.4.0's 19.6 says little.** Its seed has imports at 91 and 173 s. Its move ended by 150 s, and its traffic 20 to 30 s after `finish`. So its row store met at most the start of an import.
+- **Not explained:** the very worst second, with 244, in which no wait for a cut ended. 198 ended in the next. The nodes logged six allocation stalls in the whole run, whose times were not kept.
+
+A smaller trial compared the releases on four cores of a busy machine. The row store served 10,000 users who follow 40 each. Then `feedshift import` sent 40,000 posts beside 40 pages a second.
+Each release had two clusters, in turn, and each cluster two imports.
+
+| | the import | CPU in live steps | reads that waited for their cut | p99 of a page's wait for its row |
+| --- | --- | --- | --- | --- |
+| 199fe28 | 20.4, 15.9, 24.4, 20.2 s | 22.6, 18.9, 25.8, 22.0 s | 142, 138, 201, 157 | 81, 71, 94, 87 |
+| e4186d8 | 19.6, 18.0, 25.4, 18.7 s | 22.6, 17.6, 26.5, 20.4 s | 117, 130, 152, 124 | 70, 77, 82, 54 |
+
+0.4.0 was not run at `box` with this seed, so a smaller difference at that size is not ruled out.
+
+Wrong guesses were the queues of long reads, which were empty, and the turns at a shared disk: the steps were short of processors, and reads from the disk stayed quick.
+`stars` at `--fraction 0.002` on four cores showed nothing, since its page p99 was near 200 before the move. It was stopped while one side waited to cut over.
+
+What I would try: let the visible cut wait longer for a copy that still advances, which costs freshness, or have gateways avoid a copy that lacks the cut.

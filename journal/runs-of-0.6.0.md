@@ -108,3 +108,23 @@ Wrong guesses were the queues of long reads, which were empty, and the turns at 
 `stars` at `--fraction 0.002` on four cores showed nothing, since its page p99 was near 200 before the move. It was stopped while one side waited to cut over.
 
 What I would try: let the visible cut wait longer for a copy that still advances, which costs freshness, or have gateways avoid a copy that lacks the cut.
+
+## Before and after the last fixes
+
+e4186d8 and 3fc235d took turns, with `standard` traffic. **3fc235d missed the bar, with a median ack ratio of 1.53.** No run had a wrong answer, a failed call, a refused write or a lost node. Each checked 3.5M to 4.8M answers.
+The fixes after 3fc235d were not timed.
+
+| commit | seed | entries | load | move | ack p99: baseline, move | their ratio | page p99, worst 10 s | that window, from the move's start | withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e4186d8 | 840231 | 105.4M | 108 s | 183.8 s | 9.9, 13.1 | 1.33 | 15.4 | 185 to 195 s | 66 s |
+| 3fc235d | 840231 | 105.2M | 98 s | 164.7 s | 10.3, 15.8 | **1.53** | 19.6 | 162 to 172 s | 73 s |
+| e4186d8 | 840232 | 105.1M | 118 s | 140.7 s | 10.9, 13.1 | 1.20 | 14.2 | 140 to 150 s | 313 s |
+| 3fc235d | 840232 | 107.2M | 104 s | 229.9 s | 10.1, 12.7 | 1.26 | 17.5 | 29 to 39 s | 34 s |
+| e4186d8 | 840233 | 106.4M | 100 s | 156.6 s | 9.3, 12.4 | 1.34 | 15.7 | 127 to 137 s | 10 s |
+| 3fc235d | 840233 | 106.8M | 97 s | 196.6 s | 9.7, 15.7 | **1.63** | 15.7 | 199 to 209 s | 105 s |
+| e4186d8 | median | 105.4M | 108 s | 156.6 s | 9.9, 13.1 | 1.33 | 15.4 | | |
+| 3fc235d | median | 106.8M | 98 s | 196.6 s | 10.1, 15.7 | **1.53** | 17.5 | | |
+
+- **The ack ratio was higher in each pair, and the move longer in two.** Both pairs of ranges overlap, but 3fc235d's medians lie above e4186d8's ranges. Three runs do not prove a cost, and no cause was sought.
+- **The worst page p99 was up to 4 higher,** and under 20 in every run.
+- A whole run's median CPU time rose from 6,878 to 7,763 s, with the longer moves.

@@ -34,4 +34,4 @@ A gateway is ready about 2 s later on four shared cores, and 10 s at most. It an
 `RehearsalTest` fails if a gateway is ready before it has read. `SlowClientsTest` no longer reads its large page beforehand, and starts a gateway that warms itself.
 `faults/first_reads_of_a_cluster_are_slow.py` passes, in all of its three runs.
 
-At 744e8a8, `chaos --seed 1469725491` failed on four cores of a busy machine: one of 30,688 reads took 1.05 s, in the second and third second. That run was not traced.
+At 744e8a8, `chaos --seed 1469725491` failed on four cores of a busy machine: one of 30,688 reads took 1.05 s, in the second and third second. Seed 930107151 failed there on two such reads, of up to 1.6 s. Neither run was traced.

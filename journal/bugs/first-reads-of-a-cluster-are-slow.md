@@ -35,3 +35,5 @@ A gateway is ready about 2 s later on four shared cores, and 10 s at most. It an
 `faults/first_reads_of_a_cluster_are_slow.py` passes, in all of its three runs.
 
 At 744e8a8, `chaos --seed 1469725491` failed on four cores of a busy machine: one of 30,688 reads took 1.05 s, in the second and third second. Seed 930107151 failed there on two such reads, of up to 1.6 s. Neither run was traced.
+
+At f02c9f2, seed 930107151 failed again on three such reads, with most of the machine idle. Seed 1469725491 gave no verdict: its last step, the reading from the list store after a refill, had not ended after two minutes, and the run was stopped. The cause is not known.

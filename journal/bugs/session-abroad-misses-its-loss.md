@@ -43,7 +43,7 @@ A reading of this fix gave a sixth case, `copies_of_different_times_hide_a_sessi
 
 Control now records in which of its own eras the other side last served. That side cannot have seen what a later era saved, so its sessions are held against what those eras kept.
 The first version did so while the other side was silent too. On paper that gave needless 409s just after a partition, so it now has to say that it has stopped, or be refilled.
-While it is silent after a restart of this side, the operator's `vouch` stands for it, and such a session passes.
+While it was silent, such a session passed. That [was fixed later](copies-of-different-times-still-hide-a-loss.md).
 
 It costs one more commit at each restart. If the west did take such events, but stopped before it had answered one call of the east's, its sessions get a needless 409.
 

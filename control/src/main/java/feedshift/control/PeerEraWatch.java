@@ -86,6 +86,12 @@ final class PeerEraWatch {
     return recorded.eras().with(new Era(recorded.eras().newest() + 1, kept));
   }
 
+  /** This side's newest era in which the other is known to have served, or 0. */
+  long servedIn() {
+    PeerEras recorded = ledger.peerEras();
+    return recorded == null ? 0 : recorded.ownEra();
+  }
+
   /** How long ago the record is known to have been complete, or 0. One replica alone may lag. */
   long ageMillis(long now) {
     return askedAt.values().stream()

@@ -229,7 +229,8 @@ final class Warden {
         ledger.eras(),
         peerEras.eras(),
         ledger.peerRecords(),
-        peerEras.ageMillis(now()));
+        peerEras.ageMillis(now()),
+        peerEras.servedIn());
   }
 
   boolean otherSideReadsEras() {

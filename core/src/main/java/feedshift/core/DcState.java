@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param peerEras the other one's as last heard, or null
  * @param peerRecords how many times control has recorded those
  * @param peerErasAgeMillis how long ago they are known to have been complete, or 0
+ * @param peerServedIn this data center's newest era in which the other is known to have served, or
+ *     0
  */
 public record DcState(
     long version,
@@ -34,7 +36,8 @@ public record DcState(
     @Nullable Eras eras,
     @Nullable Eras peerEras,
     long peerRecords,
-    long peerErasAgeMillis) {
+    long peerErasAgeMillis,
+    long peerServedIn) {
 
   public DcState(
       long version,
@@ -47,7 +50,20 @@ public record DcState(
       @Nullable Point point,
       @Nullable Eras eras,
       @Nullable Eras peerEras) {
-    this(version, lineage, phase, why, peerLineage, isLinked, refills, point, eras, peerEras, 0, 0);
+    this(
+        version,
+        lineage,
+        phase,
+        why,
+        peerLineage,
+        isLinked,
+        refills,
+        point,
+        eras,
+        peerEras,
+        0,
+        0,
+        0);
   }
 
   public DcState(
@@ -160,7 +176,8 @@ public record DcState(
         own,
         peers,
         peerRecords,
-        peerErasAgeMillis);
+        peerErasAgeMillis,
+        peerServedIn);
   }
 
   public boolean isServing() {

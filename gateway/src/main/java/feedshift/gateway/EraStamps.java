@@ -60,6 +60,11 @@ final class EraStamps {
     return of(home) != NONE && stamp != NONE && holder(of(home)) != holder(stamp);
   }
 
+  /** Whether that data center stamped the positions with that home. */
+  boolean isBy(Dc holder, Dc home) {
+    return of(home) != NONE && holder(of(home)) == holder;
+  }
+
   /** Whether a stamp is of an earlier era of that data center. */
   boolean predate(Dc holder, long era) {
     return any((side, own) -> side == holder && own < era);

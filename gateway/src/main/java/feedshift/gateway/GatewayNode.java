@@ -203,7 +203,11 @@ public final class GatewayNode {
       return false;
     }
     Eras eras = state.eras();
-    return eras == null || (eras.isSettled() && eras.newest() >= eraHeardOf.get());
+    return eras == null || isWhole(eras);
+  }
+
+  private boolean isWhole(Eras own) {
+    return own.isSettled() && own.newest() >= eraHeardOf.get();
   }
 
   /** Control counts its records of the other side's eras with the cuts that it gives. */
@@ -224,6 +228,21 @@ public final class GatewayNode {
     return eras != null
         && !eras.isSettled()
         && (!freshness.isCutOff() || state.peerErasAgeMillis() == 0);
+  }
+
+  /**
+   * Whether a position in this side's log, which the other side gave out, may have been used again.
+   * It is if the other has not served since a restart here that kept less. But a silent one may
+   * have, so only its word, or its refill, can tell.
+   */
+  boolean doubtsPeersPosition(int partition, long position) {
+    DcState state = dcState();
+    Eras eras = state == null ? null : state.eras();
+    long servedIn = state == null ? 0 : state.peerServedIn();
+    if (eras == null || position == 0 || servedIn == 0 || servedIn >= era()) {
+      return false;
+    }
+    return !isWhole(eras) || eras.haveLost(servedIn, layout.stream(dc, partition), position);
   }
 
   /** Whether an era is above all that the gateway has heard of, as far as that side has eras. */

@@ -234,11 +234,7 @@ final class Session {
     for (int next = refills == UNKNOWN ? all.size() : refills; next < all.size(); next++) {
       Refill refill = all.get(next);
       for (int partition = 0; partition < layout.partitions(); partition++) {
-        long kept = refill.kept()[partition];
-        lower(required, layout.stream(refill.dc(), partition), kept);
-        if (writer != NOBODY && layout.partitionOf(writer) == partition) {
-          lower(writtenByHome, refill.dc().ordinal(), kept);
-        }
+        lowerTo(partition, refill.dc(), refill.kept()[partition]);
       }
     }
     refills = Math.max(refills, all.size());
@@ -268,6 +264,13 @@ final class Session {
       }
     }
     return false;
+  }
+
+  private void lowerTo(int partition, Dc home, long kept) {
+    lower(required, layout.stream(home, partition), kept);
+    if (writer != NOBODY && layout.partitionOf(writer) == partition) {
+      lower(writtenByHome, home.ordinal(), kept);
+    }
   }
 
   private void lower(long[] positions, int index, long kept) {
@@ -310,7 +313,20 @@ final class Session {
     return node != null
         && (stamps.any(node::isUnheardOf)
             || (stamps.predate(node.dc(), node.era()) && !node.knowsWhatWasKept())
-            || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra()));
+            || (stamps.predate(node.dc().other(), Long.MAX_VALUE) && node.awaitsPeersEra())
+            || isInDoubt(node));
+  }
+
+  /** Whether the other side has stamped positions that this side may have lost in a restart. */
+  private boolean isInDoubt(GatewayNode node) {
+    if (stamps.isBy(node.dc().other(), node.dc())) {
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        if (node.doubtsPeersPosition(partition, position(partition, node.dc()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private long stampOfNow() {
@@ -335,6 +351,9 @@ final class Session {
       clear();
       saw(cut);
     }
+    if (node != null && node.freshness().isCutOff()) {
+      stopWaitingFor(node.dc().other(), cut);
+    }
     loss = Loss.NONE;
     unmixed = null;
     return new Problem(
@@ -343,6 +362,18 @@ final class Session {
             .formatted(fate, HEADER),
         -1,
         HEADER);
+  }
+
+  /**
+   * A side that is away may have lost events too. The client now sends its writes again, so waiting
+   * for that side's would only end in a second report.
+   */
+  private void stopWaitingFor(Dc away, Cut cut) {
+    joined.removeIf(part -> part.stamps.any((holder, _) -> holder == away));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      lowerTo(partition, away, cut.positions()[layout.stream(away, partition)]);
+    }
+    stamps.set(away, stampOfNow());
   }
 
   void saw(Cut cut) {

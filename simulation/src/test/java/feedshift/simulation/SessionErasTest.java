@@ -283,6 +283,106 @@ class SessionErasTest {
     }
   }
 
+  /** The west says nothing at all, or only to replicas of control that have restarted since. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoTheyWhileTheOlderSideIsSilent(boolean hasStoppedFirst) {
+    write(WEST, 1, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks older = Disks.of(cluster);
+    String untouched = read(WEST, write(EAST, 3, write(WEST, 2, null)));
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String lost = read(WEST, write(EAST, 4, null));
+
+    cluster.kill(cluster.all());
+    if (!hasStoppedFirst) {
+      cluster.cutLink();
+    }
+    older.putBack(cluster.nodes(WEST));
+    old.putBack(cluster.nodes(EAST));
+    if (hasStoppedFirst) {
+      world.runFor(Duration.ofSeconds(10));
+      cluster.cutLink();
+      for (int replica : cluster.nodes(EAST, Role.CONTROL)) {
+        restart(replica);
+        world.runFor(Duration.ofSeconds(5));
+      }
+    } else {
+      cluster.vouch(EAST);
+    }
+    app.save(EAST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(5));
+
+    read(EAST, untouched);
+    List<String> sessions = new ArrayList<>();
+    for (String session : List.of(lost, write(EAST, 5, lost))) {
+      Http.Reply held = app.once(EAST, readCall(session));
+      assertThat(held.status()).as(held::text).isEqualTo(503);
+      sessions.add(held.headerMap().get("Feedshift-Session"));
+    }
+
+    world.heal();
+    refillTheWestOnEmptyDisks();
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      sessions.forEach(session -> assertToldOnce(dc, session));
+    }
+  }
+
+  @Test
+  void aRestartInAPartitionHoldsNoSessionOfTheOtherSide() {
+    String before = read(WEST, write(EAST, 2, write(WEST, 1, null)));
+    world.runFor(Duration.ofSeconds(1));
+    cluster.cutLink();
+    restart(cluster.nodes(EAST));
+    cluster.vouch(EAST);
+    String wroteOn = read(EAST, write(EAST, 3, before));
+    read(EAST, before);
+
+    world.heal();
+    String after = read(WEST, wroteOn);
+    world.runFor(Duration.ofSeconds(2));
+    cluster.cutLink();
+    world.runFor(Duration.ofSeconds(5));
+    read(EAST, after);
+  }
+
+  /** Its token has a part with each side's stamp, and each side has lost one of its writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionThatUsedBothSidesIsToldOnce(boolean isWestSilent) {
+    write(EAST, 1, write(WEST, 2, null));
+    world.runFor(Duration.ofSeconds(1));
+    Disks older = Disks.of(cluster);
+    write(WEST, 3, null);
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    String session = write(WEST, 4, isWestSilent ? write(EAST, 6, null) : null);
+    session = write(EAST, 5, read(WEST, session));
+
+    cluster.kill(cluster.all());
+    if (isWestSilent) {
+      cluster.cutLink();
+    }
+    older.putBack(cluster.nodes(WEST));
+    old.putBack(cluster.nodes(EAST));
+    if (isWestSilent) {
+      cluster.vouch(EAST);
+    }
+    app.save(EAST, App.each(10, 50, id -> app.photo(AUTHOR, id)));
+    world.runFor(Duration.ofSeconds(5));
+
+    Http.Reply told = app.answer(EAST, readCall(session));
+    assertThat(told.status()).as(told::text).isEqualTo(409);
+    session = write(EAST, 5, write(EAST, 4, told.headerMap().get("Feedshift-Session")));
+    assertThat(app.once(EAST, readCall(session)).status()).isEqualTo(200);
+
+    world.heal();
+    refillTheWestOnEmptyDisks();
+    read(WEST, read(EAST, session));
+  }
+
   @Test
   void aSideThatStopsAfterTheOthersRestartSpoilsNoSession() {
     write(WEST, 1, null);

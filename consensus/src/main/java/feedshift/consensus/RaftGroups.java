@@ -6,6 +6,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.PatientDisk;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
@@ -145,7 +146,8 @@ public final class RaftGroups {
           group + " needs this node and two others, not " + Arrays.toString(members));
     }
     long refill = refillLineage();
-    Ballot ballot = new Ballot(folder, group, cluster, refill);
+    // Two replicas that gave their ballots up for a brief error would pass for lost disks.
+    Ballot ballot = new Ballot(new PatientDisk(host, folder), group, cluster, refill);
     Replica replica =
         new Replica(
             group,

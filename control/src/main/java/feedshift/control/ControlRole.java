@@ -22,6 +22,7 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.PatientDisk;
 import feedshift.runtime.Refused;
 import feedshift.runtime.SmallFile;
 import java.time.Duration;
@@ -76,9 +77,11 @@ public final class ControlRole {
     this.layout = layout;
     Dc dc = layout.node(host.node()).dc();
     Disk folder = host.disk().folder("control");
-    SmallFile<Checkpoint> checkpointFile = Checkpoint.fileIn(folder);
+    // If all replicas gave their checkpoints up for a brief error, none could supply the state.
+    Disk patient = new PatientDisk(host, folder);
+    SmallFile<Checkpoint> checkpointFile = Checkpoint.fileIn(patient);
     Checkpoint checkpoint =
-        readCheckpoint(checkpointFile, RaftGroups.lineageIn(folder.folder("raft")), layout);
+        readCheckpoint(checkpointFile, RaftGroups.lineageIn(patient.folder("raft")), layout);
     ledger = new Ledger(layout, dc, checkpoint);
     HomeHistory history = ledger.history();
     remoteLeaders =

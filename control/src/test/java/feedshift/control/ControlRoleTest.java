@@ -7,14 +7,20 @@ import feedshift.core.ControlApi.AuditEntry;
 import feedshift.core.ControlApi.ShardState;
 import feedshift.core.ControlApi.Status;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.Host;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlRoleTest {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -113,6 +119,69 @@ class ControlRoleTest {
     Status status = cluster.east.command(Action.RESUME);
     assertThat(status.audit()).extracting(AuditEntry::action).startsWith(Action.START);
     assertThat(cluster.east.allAre(ShardState.MOVED)).isTrue();
+    assertSettles(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"control/checkpoint", "control/raft/ballot"})
+  void wholeGroupRestartsThroughABriefReadError(String file) {
+    SimCluster cluster = withShortenedLogs();
+    Arrays.stream(cluster.east.control).forEach(cluster.world::kill);
+    for (int node : cluster.east.control) {
+      cluster.boot(node, host -> failingReads(host, file, Duration.ofSeconds(3)));
+    }
+
+    assertHasItsState(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"control/checkpoint", "control/raft/ballot"})
+  void aPeerMakesUpForAFileThatStaysUnreadable(String file) {
+    SimCluster cluster = withShortenedLogs();
+    int[] control = cluster.east.control;
+    Arrays.stream(control).forEach(cluster.world::kill);
+    cluster.boot(control[0], host -> failingReads(host, file, Duration.ofDays(1)));
+    cluster.boot(control[1]);
+    cluster.boot(control[2]);
+
+    assertHasItsState(cluster);
+  }
+
+  /** After a move, whose records every replica has deleted. */
+  private static SimCluster withShortenedLogs() {
+    SimWorld world = new SimWorld(5);
+    world.setMachine(2, 64 << 10);
+    SimCluster cluster = new SimCluster(world);
+    cluster.east.command(Action.START);
+    world.runFor(Duration.ofSeconds(40));
+    for (int node : cluster.east.control) {
+      assertThat(world.disk(node).files()).noneMatch(name -> name.endsWith("0000000001.log"));
+    }
+    return cluster;
+  }
+
+  /** A host on which the file cannot be read until it has rested for so long. */
+  private static Host failingReads(Host host, String file, Duration time) {
+    SimDisk disk = (SimDisk) host.disk();
+    disk.failReads(file, 0, Integer.MAX_VALUE);
+    AtomicLong rested = new AtomicLong();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("rest")
+              && rested.addAndGet((long) arguments[0]) >= time.toNanos()) {
+            disk.failReads(file, 0, 0);
+          }
+          return method.invoke(host, arguments);
+        };
+    return (Host)
+        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, handler);
+  }
+
+  private static void assertHasItsState(SimCluster cluster) {
+    Status status = cluster.east.command(Action.RESUME);
+    assertThat(status.audit()).extracting(AuditEntry::action).startsWith(Action.START);
+    assertThat(cluster.east.allAre(ShardState.MOVED)).isTrue();
+    cluster.world.runUntil(cluster::isReady, LIMIT);
     assertSettles(cluster);
   }
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -72,11 +73,17 @@ final class SimCluster {
   }
 
   void boot(int node) {
+    boot(node, UnaryOperator.identity());
+  }
+
+  /** A control role gets its host through {@code wrap}. */
+  void boot(int node, UnaryOperator<Host> wrap) {
     world.boot(
         node,
         host -> {
           if (LAYOUT.node(node).roles().contains(Role.CONTROL)) {
-            roles.put(node, ControlRole.start(host, LAYOUT, new RaftGroups(host)));
+            Host wrapped = wrap.apply(host);
+            roles.put(node, ControlRole.start(wrapped, LAYOUT, new RaftGroups(wrapped)));
           } else {
             FakeStore store = new FakeStore(node);
             (LAYOUT.node(node).dc() == Dc.EAST ? east : west).stores.put(node, store);

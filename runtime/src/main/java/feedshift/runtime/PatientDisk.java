@@ -1,10 +1,5 @@
-package feedshift.store;
+package feedshift.runtime;
 
-import feedshift.runtime.Disk;
-import feedshift.runtime.DiskFile;
-import feedshift.runtime.ForwardingDisk;
-import feedshift.runtime.Host;
-import feedshift.runtime.ReadPatience;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -12,16 +7,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A folder whose failed reads are repeated, for as long as {@link ReadPatience} allows, since a
- * read error has a copy erased. Until then the disk seems to hang, and other copies serve.
+ * read error has its reader give the file up. Until then the disk seems to hang, and peers serve.
  */
-final class PatientDisk extends ForwardingDisk {
+public final class PatientDisk extends ForwardingDisk {
   private static final Logger LOG = LoggerFactory.getLogger(PatientDisk.class);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Host host;
   private final Disk top;
 
-  PatientDisk(Host host, Disk folder) {
+  public PatientDisk(Host host, Disk folder) {
     this(host, folder, folder);
   }
 

@@ -21,7 +21,7 @@ def run():
         c.kill(*nodes)
         if not CONTROL:
             disks.set("r", "/raft/ballot")
-        starts = [threading.Thread(target=c.run, args=("local", "start", name, "--timeout", "40"), kwargs={"env": disks.env}) for name in nodes]
+        starts = [threading.Thread(target=c.run, args=("local", "start", name), kwargs={"env": disks.env, "timeout": 45}) for name in nodes]
         for start in starts:
             start.start()
         until(lambda: CONTROL or all("Input/output error" in c.log(name) for name in nodes), 30)

@@ -22,7 +22,7 @@ A row node waits inside the read. That was not tried here, since a leader reads 
 ## Cost
 
 A replica with a real bad sector starts its rebuild 10 s later, and is out of use meanwhile. A start takes 10 s longer for each store that cannot be opened, and up to an hour on a disk that reads nothing.
-A control node still drops its checkpoint if it cannot read it at a start.
+Control's checkpoint and the ballots had [the same flaw](brief-read-error-at-a-start-keeps-a-side-down.md).
 
 ## Test
 

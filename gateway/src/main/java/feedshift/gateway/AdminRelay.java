@@ -31,11 +31,15 @@ public final class AdminRelay {
 
   private final GatewayNode node;
   private final Loop loop;
+  private final RelayedPolls polls;
   private int turn;
+  private int probeTurn;
 
   AdminRelay(GatewayNode node, Loop loop) {
     this.node = node;
     this.loop = loop;
+    Problem silence = new Problem(503, node.dc().other() + " did not answer in time");
+    polls = new RelayedPolls(loop, node.host()::nanoTime, this::probe, silence);
   }
 
   /**
@@ -76,6 +80,9 @@ public final class AdminRelay {
     if (method.equals("POST") && path.startsWith(MigrationEndpoint.PATH + "/")) {
       OtherSide other = new OtherSide(call);
       new CommandDelivery(node, exchange, other).start(other.named(), false);
+    } else if (method.equals("GET") && request.header(RelayedPolls.HEADER) != null) {
+      polls.answer(
+          exchange::send, done -> send(call, reply -> done.accept(toResponse(reply)), done));
     } else {
       send(call, reply -> exchange.send(toResponse(reply)), exchange::send);
     }
@@ -150,6 +157,22 @@ public final class AdminRelay {
                     .toResponse());
           }
         });
+  }
+
+  /** Asks the gateway in use and one more, since a single dead one is no silence. */
+  private void probe(Runnable onAnswer) {
+    int[] gateways = node.layout().nodes(node.dc().other(), Role.GATEWAY);
+    probeTurn = (probeTurn + 1) % Math.max(1, gateways.length - 1);
+    Call call = new Call("GET", "/healthz", new byte[0], "");
+    for (int asked : new int[] {turn, turn + 1 + probeTurn}) {
+      loop.call(
+          gateways[asked % gateways.length],
+          RELAY,
+          call,
+          READ_TIMEOUT,
+          _ -> onAnswer.run(),
+          _ -> {});
+    }
   }
 
   private static Reply copy(Response response) {

@@ -24,7 +24,8 @@
  *   <li>Clients' tokens: {@link Cursor} and {@link Session}, each in a {@link TokenFormat}. {@link
  *       Paging} makes the cursors, and says what a refresh shows. {@link Chains} serves batchers.
  *   <li>Operators: {@link MigrationEndpoint} over the {@link StatusBoard}, {@link NodesEndpoint},
- *       {@link Export}, {@link AdminRelay}, and the dashboard's {@link WebFile}s.
+ *       {@link Export}, {@link AdminRelay} with its {@link RelayedPolls}, and the dashboard's
+ *       {@link WebFile}s.
  * </ul>
  */
 package feedshift.gateway;

@@ -18,13 +18,13 @@ export class Failure extends Error {
 }
 
 /** A GET, or a POST if there is a command. Parameters that are empty are left out. */
-export async function call(path, parameters, command) {
+export async function call(path, parameters, command, headers = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   let response, answer;
   try {
     response = await fetch(`v1/admin/${path}?${query}`, {
       method: command ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
+      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", ...headers },
       body: JSON.stringify(command),
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),
@@ -36,3 +36,6 @@ export async function call(path, parameters, command) {
   if (!response.ok) throw new Failure(response.status, answer.detail);
   return answer;
 }
+
+/** A GET that is soon repeated. It does not wait for a silent side, since all tabs share six connections. */
+export const pollOnce = (path, parameters) => call(path, parameters, undefined, { "Feedshift-Poll": "true" });

@@ -1,6 +1,6 @@
 // Asks for the token, polls both data centers and redraws the page.
 
-import { call, token } from "./api.js";
+import { call, pollOnce, token } from "./api.js";
 import { AuditTrail } from "./audit.js";
 import { wireCommands } from "./commands.js";
 import { DataCenter } from "./datacenter.js";
@@ -74,7 +74,7 @@ function watch() {
   wireCommands(dcs, selection);
   poll(() => 60_000, showWhoIsSignedIn);
   for (const dc of dcs) {
-    const ask = (path, parameters) => call(path, { dc: dc.name, ...parameters });
+    const ask = (path, parameters) => pollOnce(path, { dc: dc.name, ...parameters });
     poll(
       () => STATUS_MS,
       async () => dc.takeStatus(await ask("migration")),

@@ -1,5 +1,5 @@
 """A cluster that says it is ready should answer every read within a second. On four cores, reads of its first seconds take longer,
-since all its processes load and compile their code at once. The run starts no fault. It is tried up to three times."""
+since all its processes load and compile their code at once. The run starts no fault. Each of two seeds is tried up to three times."""
 
 import os
 import re
@@ -10,9 +10,9 @@ import sys
 from fs import launcher, verdict
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-COMMAND = [launcher(), "chaos", "--seed", "1469725491", "--minutes", "0.02", "--faults", "FREEZE"]
-for _ in range(3):
-    run = subprocess.run(COMMAND, capture_output=True, text=True, timeout=300, check=False)
+COMMAND = [launcher(), "chaos", "--minutes", "0.02", "--faults", "FREEZE"]
+for seed in ["930107151", "1469725491"] * 3:
+    run = subprocess.run([*COMMAND, "--seed", seed], capture_output=True, text=True, timeout=300, check=False)
     output = run.stdout + run.stderr
     for folder in re.findall(r"^starting a cluster in (\S+)$", output, re.MULTILINE):
         shutil.rmtree(folder, ignore_errors=True)

@@ -66,7 +66,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
-| [rehearsal](rehearsal.md) | why nodes do not rehearse, and why there is no AOT cache |
+| [rehearsal](rehearsal.md) | why row nodes do not read from themselves, and why there is no AOT cache |
 | [gateway-loops](gateway-loops.md) | several loops for HTTP, and one for each kind of call |
 | [refreshes](refreshes.md) | what a `top` holds, so that a refresh loses nothing |
 | [page-budget](page-budget.md) | long reads run one at a time, and their readers pay for a merge |

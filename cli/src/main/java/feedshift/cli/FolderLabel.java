@@ -17,11 +17,16 @@ import org.slf4j.LoggerFactory;
 record FolderLabel(String cluster, String shape, int node, String name) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
   private static final int VERSION = 3;
+  private static final String FILE = "label";
+
+  /** Whether no node has started on the folder yet. */
+  static boolean isNew(Disk disk) {
+    return !disk.list().contains(FILE);
+  }
 
   /** Labels a new folder, or throws {@link ClusterFile.Invalid} if it is not this node's. */
   static void claim(Disk disk, Layout layout, int node) {
-    SmallFile<FolderLabel> file =
-        new SmallFile<>(disk, "label", VERSION, Codec.of(FolderLabel.class));
+    SmallFile<FolderLabel> file = new SmallFile<>(disk, FILE, VERSION, Codec.of(FolderLabel.class));
     FolderLabel own =
         new FolderLabel(layout.config().id(), layout.config().shape(), node, layout.nameOf(node));
     FolderLabel found = null;

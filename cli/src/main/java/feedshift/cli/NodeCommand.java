@@ -11,6 +11,8 @@ import feedshift.host.ObjectStores;
 import feedshift.host.RealHost;
 import feedshift.host.Release;
 import feedshift.host.Restart;
+import feedshift.store.StepRehearsal;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -102,11 +104,18 @@ final class NodeCommand implements Callable<Integer> {
               log.error("The node stops: {}", why);
               output.closeAndHalt(Failure.USAGE);
             });
+    boolean isFirstStart = FolderLabel.isNew(host.disk());
     Roles roles =
         Roles.start(host, layout, fence, archive -> ObjectStores.open(archive, host::crash));
     BooleanSupplier gatewayIsReady =
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
-    BooleanSupplier isReady = () -> roles.isReady() && gatewayIsReady.getAsBoolean();
+    // At any later start, the replay of what the node holds warms the same code up.
+    BooleanSupplier isWarm =
+        isFirstStart && node.roles().stream().anyMatch(StepRehearsal.ROLES::contains)
+            ? warmUp(host, node.roles(), log)
+            : () -> true;
+    BooleanSupplier isReady =
+        () -> roles.isReady() && gatewayIsReady.getAsBoolean() && isWarm.getAsBoolean();
     host.serveNodeApi(isReady);
     if (flags.metrics) {
       host.serveMetrics(metricsPort(node), isReady);
@@ -124,6 +133,20 @@ final class NodeCommand implements Callable<Integer> {
     } finally {
       isRunning.set(false);
     }
+  }
+
+  /** Rehearses beside the roles, which work meanwhile. The result tells whether that has ended. */
+  private static BooleanSupplier warmUp(RealHost host, List<Role> roles, Logger log) {
+    Thread rehearsal =
+        Thread.ofPlatform()
+            .daemon()
+            .name("rehearsal")
+            .uncaughtExceptionHandler((_, e) -> log.warn("This node goes on without warming up", e))
+            .start(() -> {
+              roles.forEach(role -> StepRehearsal.run(host, role));
+              log.info("The warm-up of this first start has ended");
+            });
+    return () -> !rehearsal.isAlive();
   }
 
   static int metricsPort(Node node) {

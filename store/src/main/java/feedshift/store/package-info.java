@@ -15,6 +15,7 @@
  *       the cut. Cold and long reads wait in the {@link ReadQueues}.
  *   <li>Verification: the {@link Digester} sums a copy up for control. The {@link Throttle} paces
  *       it, and replays too. Beside a log, a node's bulk transfers take {@link DiskTurns}.
+ *   <li>A first start: the {@link StepRehearsal} warms the code of steps and reads up.
  * </ul>
  */
 package feedshift.store;

@@ -43,6 +43,14 @@ class AdminIT {
   }
 
   @Test
+  void aNewNodeIsReadyOnlyOnceItHasWarmedUp() throws IOException {
+    for (String node : List.of("east-log-1", "east-list-1", "east-row-1")) {
+      String log = Files.readString(cluster.dir().resolve("logs/" + node + ".log"));
+      assertThat(log.split(node + " is ready", 2)[0]).contains("warm-up of this first start");
+    }
+  }
+
+  @Test
   void wrongPathsMethodsAndCommandsAreRefused() {
     admin.get("/v1/nothing").problem(404);
     admin.post("/v1/admin/migration/explode", "{}").problem(404);

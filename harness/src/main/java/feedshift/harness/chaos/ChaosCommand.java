@@ -111,6 +111,10 @@ public final class ChaosCommand implements Callable<Integer> {
         failures = run.failures();
         summary.put("commands", run.commands()).put("store_switches", run.switches());
       }
+      System.out.printf(
+          Locale.ROOT,
+          "saving and checking %,d calls, which can take minutes%n",
+          history.exchanges().size());
       history.write(cluster.dir().resolve("history.ndjson.gz"));
       int status = report(history, failures, summary);
       cluster.keepFiles(dir != null || status != 0);

@@ -160,7 +160,8 @@ final class IdentityIndex {
     this.onDamage = onDamage;
     folder = parent.folder(FOLDER);
     damagedCopyUntil = partition.host().nanoTime();
-    batchEvents = Math.clamp(partition.host().heapBytes() / 1024, 1, BATCH_EVENTS);
+    // An event takes up to 96 bytes of a batch, and all partitions may be MAX_BATCHES behind.
+    batchEvents = Math.clamp(partition.heapShare(1024), 1, BATCH_EVENTS);
     // The partition holds its share of what each of the data centers has accepted.
     recentEvents =
         Math.ceilDiv(

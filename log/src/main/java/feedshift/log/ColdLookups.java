@@ -62,10 +62,8 @@ final class ColdLookups {
     heldBytes += request.weight();
     underWay.add(request);
     IdentityIndex index = indexKeeper.index();
-    Executor threads =
-        request.isBulk() ? partition.host().background() : partition.host().workers();
     loop.offload(
-        threads,
+        threadsFor(request, index),
         () -> index.lookUpOld(request.events(), true),
         found -> {
           if (underWay.remove(request)) {
@@ -79,6 +77,16 @@ final class ColdLookups {
             failed(request, failure);
           }
         });
+  }
+
+  /** A fresh post mostly asks only a filter, and must not queue behind reads of a slow disk. */
+  private Executor threadsFor(Inbox.Request request, IdentityIndex index) {
+    if (request.isBulk()) {
+      return partition.host().background();
+    }
+    return index.hasOldTimes(request.events())
+        ? partition.host().diskReaders()
+        : partition.host().workers();
   }
 
   private void failed(Inbox.Request request, RuntimeException failure) {

@@ -437,6 +437,11 @@ final class IdentityIndex {
     }
   }
 
+  /** Whether {@link #lookUpOld} must read a file for any of these events. */
+  boolean hasOldTimes(SizedEvents events) {
+    return stores.old().mayHoldAny(events.bytes(), false);
+  }
+
   /** Reads the disk, so call it away from the loop. Throws {@link Archived} or {@link Refused}. */
   Found lookUpOld(SizedEvents events, boolean checksPosts) {
     return lookUpOld(events, checksPosts, () -> true);

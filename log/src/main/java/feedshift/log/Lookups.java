@@ -48,7 +48,7 @@ record Lookups(
       if (index.needsOld(events, false, old)) {
         IdentityIndex current = indexKeeper.index();
         return partition
-            .read(partition.host().workers(), () -> current.lookUpOld(events, false))
+            .read(partition.host().diskReaders(), () -> current.lookUpOld(events, false))
             .thenComposeAsync(found -> lookUp(events, found), loop);
       }
       for (int i = 0; i < saved.length; i++) {

@@ -22,7 +22,7 @@ record MirrorLookups(Partition partition, Loop loop, IndexKeeper indexKeeper, Ru
     slice.isLookedUp = true;
     IdentityIndex index = indexKeeper.index();
     loop.offload(
-        partition.host().workers(),
+        partition.host().diskReaders(),
         () -> index.lookUpOld(slice.events, false),
         found -> finish(slice, found),
         failure -> {
@@ -48,7 +48,7 @@ record MirrorLookups(Partition partition, Loop loop, IndexKeeper indexKeeper, Ru
   private void read(Slice slice, Supplier<Found> lookUp) {
     var _ =
         partition
-            .read(partition.host().workers(), lookUp)
+            .read(partition.host().diskReaders(), lookUp)
             .thenAcceptAsync(found -> finish(slice, found), loop);
     retry(slice);
   }

@@ -30,8 +30,8 @@ public final class OldLogFolders {
   public static void unmarkAll(Disk disk) {
     for (String name : disk.list()) {
       Matcher done = DONE.matcher(name);
-      if (done.matches() && !disk.list().contains(done.group(1))) {
-        disk.rename(name, done.group(1));
+      if (done.matches()) {
+        renameToFree(disk, name, done.group(1));
       }
     }
   }
@@ -78,7 +78,17 @@ public final class OldLogFolders {
   }
 
   static void markDone(Disk disk, String name, boolean hasLoss) {
-    disk.rename(name, name + (hasLoss ? ".given-up" : ".carried-over"));
+    renameToFree(disk, name, name + (hasLoss ? ".given-up" : ".carried-over"));
     disk.sync();
+  }
+
+  /** An operator may bring two folders under one name, and they may hold different events. */
+  private static void renameToFree(Disk disk, String from, String wanted) {
+    List<String> taken = disk.list();
+    String to = wanted;
+    for (int copy = 2; taken.contains(to); copy++) {
+      to = wanted.replace("-log-", "_" + copy + "-log-");
+    }
+    disk.rename(from, to);
   }
 }

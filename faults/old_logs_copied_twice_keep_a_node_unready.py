@@ -56,7 +56,11 @@ def body(bin, control):
         if again.returncode:
             r = c.run("refill", "--dc", "west", "--accept-loss", timeout=20)
             say("refill --accept-loss exits with", r.returncode, (r.stdout + r.stderr)[-500:], read("w1"))
-        return again.returncode == 0 and counts(31), "the second pass exits with %d; the west gives %d to a write and %d to a read" % (again.returncode, write[0], read("w1")[0])
+        return again.returncode == 0 and counts(31), "the second pass exits with %d; the west gives %d to a write and %d to a read" % (
+            again.returncode,
+            write[0],
+            read("w1")[0],
+        )
 
 
 main(body)

@@ -50,7 +50,11 @@ def run():
         users.stop()
         say("".join(line for n in c.names("east", "log") for line in c.log(n).splitlines(True)[-2:]))
     late = [x for x in users.writes + users.reads if x[0] >= began and (x[2] != 200 or x[1] > 3)]
-    verdict(not late, "from 3 s after the disk turned slow, fresh writes: %s; reads: %s; repeats: %s %s" % (tally(users.writes, began), tally(users.reads, began), tally(repeats, began), late[:1]))
+    verdict(
+        not late,
+        "from 3 s after the disk turned slow, fresh writes: %s; reads: %s; repeats: %s %s"
+        % (tally(users.writes, began), tally(users.reads, began), tally(repeats, began), late[:1]),
+    )
 
 
 main(run)

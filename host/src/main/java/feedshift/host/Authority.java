@@ -44,7 +44,7 @@ public final class Authority {
   private final String certificate;
   private final String key;
 
-  /** Both as PEM text. */
+  /** Both as PEM text. Other authorities may stand beside its certificate, and are kept. */
   public Authority(String certificate, String key) {
     this.certificate = certificate;
     this.key = key;
@@ -111,7 +111,12 @@ public final class Authority {
                     IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
             .toArray(GeneralName[]::new);
     try {
-      PublicKey own = Pem.certificate(certificate).getPublicKey();
+      PublicKey own =
+          Pem.certificates(certificate).stream()
+              .filter(each -> Pem.isKeyOf(key, each))
+              .findFirst()
+              .orElseThrow(GeneralSecurityException::new)
+              .getPublicKey();
       KeyPair pair = newKeys();
       X509v3CertificateBuilder draft =
           draft(new X500Principal(subject), pair.getPublic(), own, life)
@@ -120,7 +125,6 @@ public final class Authority {
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
       String issued = sign(draft, Pem.privateKey(key, "EC"));
-      Pem.certificate(issued).verify(own);
       return new Tls(certificate, issued, encode(pair.getPrivate()));
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw new ClusterFile.Invalid("the authority's key does not belong to this cluster file");

@@ -2,10 +2,7 @@ package feedshift.host;
 
 import feedshift.core.ClusterConfig.Tls;
 import feedshift.core.ClusterFile;
-import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
 import java.security.cert.CertificateParsingException;
@@ -16,6 +13,8 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -37,26 +36,94 @@ public record CertificateCheck(String field, Tls tls) {
     require(
         !now.isAfter(end), "the certificate ended at " + end + "; " + Authority.howToRenew(tls));
     require(!now.isBefore(start), "the certificate starts only at " + start + "; check the clock");
-    require(hasKeyOf(own), "the key does not belong to the certificate");
+    require(Pem.isKeyOf(tls.key(), own), "the key does not belong to the certificate");
     require(
         pathToAuthority().isPresent(),
         "the certificate was not issued by the authority, or one that issued it has ended");
   }
 
-  /** When the certificate ends, or an intermediate that it needs. No node starts with it then. */
+  /**
+   * Also checks the intermediates in the authority. Nodes take those on trust, whatever their
+   * dates, but an app that trusts the root does not.
+   */
+  void requireUsableForApps() {
+    requireUsable();
+    Instant now = Instant.now();
+    for (X509Certificate each : intermediatesAndOwn()) {
+      String name = "the intermediate " + each.getSubjectX500Principal();
+      Instant start = each.getNotBefore().toInstant();
+      require(!now.isAfter(endOf(each)), name + " ended at " + endOf(each));
+      require(!now.isBefore(start), name + " starts only at " + start);
+    }
+  }
+
+  /**
+   * When the certificate ends, or an intermediate that it needs. No gateway starts with it then.
+   */
   public Instant chainEnd() {
-    return pathToAuthority()
-        .map(path -> path.getCertPath().getCertificates().stream().map(X509Certificate.class::cast))
-        .orElseGet(() -> Pem.certificates(tls.certificate()).stream())
-        .map(CertificateCheck::endOf)
-        .reduce(endOf(Pem.certificate(tls.certificate())), CertificateCheck::earlier);
+    return earliestEnd(intermediatesAndOwn());
   }
 
   /** The same, or when its root ends if that is sooner. Java ignores that, but most apps do not. */
   Instant firstEnd() {
-    return pathToAuthority().stream()
-        .map(path -> endOf(path.getTrustAnchor().getTrustedCert()))
-        .reduce(chainEnd(), CertificateCheck::earlier);
+    return earliestEnd(needed());
+  }
+
+  private List<X509Certificate> intermediatesAndOwn() {
+    return needed().stream().filter(each -> !isRoot(each)).toList();
+  }
+
+  /**
+   * The certificate and its issuers. PKIX stops at the first that is in the authority, which may be
+   * a bundle that leads on to a root.
+   */
+  private List<X509Certificate> needed() {
+    List<X509Certificate> served = Pem.certificates(tls.certificate());
+    Optional<PKIXCertPathBuilderResult> path = pathToAuthority();
+    if (path.isEmpty()) {
+      return served;
+    }
+    LinkedHashSet<X509Certificate> needed = new LinkedHashSet<>(served.subList(0, 1));
+    path.get().getCertPath().getCertificates().forEach(each -> needed.add((X509Certificate) each));
+    List<X509Certificate> bundle = Pem.certificates(tls.authority());
+    for (int size = 0; size < needed.size() && !isRoot(needed.getLast()); ) {
+      size = needed.size();
+      X509Certificate last = needed.getLast();
+      // Of an intermediate that was issued twice, apps see the copy that is served.
+      bestIssuer(last, bundle)
+          .map(known -> isRoot(known) ? known : bestIssuer(last, served).orElse(known))
+          .ifPresent(needed::add);
+    }
+    return List.copyOf(needed);
+  }
+
+  private static Optional<X509Certificate> bestIssuer(
+      X509Certificate of, List<X509Certificate> among) {
+    return among.stream()
+        .filter(each -> hasIssued(each, of))
+        .max(Comparator.comparing(CertificateCheck::isRoot).thenComparing(CertificateCheck::endOf));
+  }
+
+  private static boolean isRoot(X509Certificate certificate) {
+    return hasIssued(certificate, certificate);
+  }
+
+  private static boolean hasIssued(X509Certificate issuer, X509Certificate certificate) {
+    if (!certificate.getIssuerX500Principal().equals(issuer.getSubjectX500Principal())) {
+      return false;
+    }
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  private Instant earliestEnd(List<X509Certificate> issuers) {
+    return issuers.stream()
+        .map(CertificateCheck::endOf)
+        .reduce(endOf(Pem.certificate(tls.certificate())), CertificateCheck::earlier);
   }
 
   private static Instant endOf(X509Certificate certificate) {
@@ -78,25 +145,6 @@ public record CertificateCheck(String field, Tls tls) {
           "the certificate is not for use between nodes, which need serverAuth and clientAuth");
     } catch (CertificateParsingException e) {
       require(false, "the certificate's purposes cannot be read");
-    }
-  }
-
-  private boolean hasKeyOf(X509Certificate certificate) {
-    try {
-      PrivateKey key = Pem.privateKey(tls.key(), certificate.getPublicKey().getAlgorithm());
-      Signature signature =
-          Signature.getInstance(
-              switch (key.getAlgorithm()) {
-                case "EC" -> "SHA256withECDSA";
-                case "RSA" -> "SHA256withRSA";
-                default -> key.getAlgorithm();
-              });
-      signature.initSign(key);
-      byte[] signed = signature.sign();
-      signature.initVerify(certificate.getPublicKey());
-      return signature.verify(signed);
-    } catch (GeneralSecurityException | IOException e) {
-      return false;
     }
   }
 

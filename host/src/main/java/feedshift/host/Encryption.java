@@ -43,7 +43,7 @@ final class Encryption {
       new CertificateCheck("tls", config.tls()).requireUsable();
     }
     if (config.gatewayTls() != null && servesHttps) {
-      new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsable();
+      new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsableForApps();
     }
   }
 
@@ -62,7 +62,7 @@ final class Encryption {
       check.requireFitForMembers();
     }
     if (!sameGateways && next.gatewayTls() != null) {
-      new CertificateCheck("gateway_tls", next.gatewayTls()).requireUsable();
+      new CertificateCheck("gateway_tls", next.gatewayTls()).requireUsableForApps();
     }
     accept.run();
     contexts = fresh;

@@ -2,6 +2,8 @@ package feedshift.host;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import feedshift.core.ClusterConfig.Tls;
 import java.math.BigInteger;
@@ -10,11 +12,13 @@ import java.security.KeyPairGenerator;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,13 +41,58 @@ class CertificateEndTest {
     Issued leaf = issue("leaf", middle, leafDays);
     String unneeded = selfSigned("other", 1).pem();
 
-    var check =
-        new CertificateCheck(
-            "gateway_tls",
-            new Tls(unneeded + root.pem(), leaf.pem() + middle.pem() + unneeded, ""));
+    for (var check :
+        List.of(
+            check(unneeded + root.pem(), leaf, middle.pem() + unneeded),
+            check(middle.pem() + unneeded + root.pem(), leaf, middle.pem()),
+            check(root.pem() + middle.pem(), leaf, ""))) {
+      assertThat(check.chainEnd()).isEqualTo(now.plus(chainEnd, DAYS));
+      assertThat(check.firstEnd()).isEqualTo(now.plus(firstEnd, DAYS));
+      assertThat(catchThrowable(check::requireUsableForApps) != null).isEqualTo(chainEnd < 0);
+    }
+  }
 
-    assertThat(check.chainEnd()).isEqualTo(now.plus(chainEnd, DAYS));
-    assertThat(check.firstEnd()).isEqualTo(now.plus(firstEnd, DAYS));
+  @Test
+  void ofAnIntermediateThatWasIssuedTwiceTheServedCopyCounts() throws Exception {
+    Issued root = selfSigned("root", 900);
+    Issued ended = issue("middle", root, -1);
+    Issued renewed = sign(ended, root, 300);
+    Issued leaf = issue("leaf", ended, 90);
+    String bundle = ended.pem() + renewed.pem() + root.pem();
+
+    check(bundle, leaf, renewed.pem()).requireUsableForApps();
+    check(bundle, leaf, "").requireUsableForApps();
+    assertThatThrownBy(check(bundle, leaf, ended.pem())::requireUsableForApps)
+        .hasMessageContaining("the intermediate CN=middle ended");
+  }
+
+  @Test
+  void anEndedCrossSignatureAboveTheAuthorityIsNotNeeded() throws Exception {
+    Issued old = selfSigned("old", -1);
+    Issued root = selfSigned("root", 900);
+    Issued crossSigned = sign(root, old, -1);
+    Issued middle = issue("middle", root, 300);
+    Issued leaf = issue("leaf", middle, 90);
+
+    for (String authority : List.of(middle.pem(), old.pem() + crossSigned.pem() + root.pem())) {
+      var check = check(authority, leaf, middle.pem() + crossSigned.pem());
+      check.requireUsableForApps();
+      assertThat(check.firstEnd()).isEqualTo(now.plus(90, DAYS));
+    }
+  }
+
+  @Test
+  void nodesGoOnTrustingAnEndedIntermediateInTheirAuthority() throws Exception {
+    Issued root = selfSigned("root", 900);
+    Issued ended = issue("middle", root, -1);
+
+    check(ended.pem() + root.pem(), issue("leaf", ended, 90), ended.pem()).requireUsable();
+  }
+
+  private static CertificateCheck check(String authority, Issued leaf, String chain)
+      throws Exception {
+    String key = Pem.encode("PRIVATE KEY", leaf.keys().getPrivate().getEncoded());
+    return new CertificateCheck("gateway_tls", new Tls(authority, leaf.pem() + chain, key));
   }
 
   private Issued selfSigned(String name, int days) throws Exception {

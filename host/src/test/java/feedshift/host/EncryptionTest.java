@@ -232,6 +232,18 @@ class EncryptionTest {
   }
 
   @Test
+  void issuesBesideAnotherAuthorityAndKeepsIt() {
+    String both = Authority.create().certificate() + authority.certificate();
+
+    Tls issued = new Authority(both, authority.key()).issueForMembers();
+
+    assertThat(issued.authority()).isEqualTo(both);
+    new CertificateCheck(
+            "tls", new Tls(authority.certificate(), issued.certificate(), issued.key()))
+        .requireUsable();
+  }
+
+  @Test
   void refusesToIssueWithAnotherAuthoritysKey() {
     Authority mixed = new Authority(authority.certificate(), Authority.create().key());
     assertThatThrownBy(mixed::issueForMembers).isInstanceOf(ClusterFile.Invalid.class);

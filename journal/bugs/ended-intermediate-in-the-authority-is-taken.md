@@ -1,0 +1,26 @@
+# An ended intermediate passed if it was also in the authority
+
+## Found by
+
+An independent test of the Java client, import and certificates, by a model.
+
+## How it showed
+
+`gateway_tls.authority` was an issuer's usual bundle of intermediate and root. Running gateways swapped a sound chain for one whose intermediate had ended, and apps that trust the root were refused. `nodes list` said nothing, and the expiry gauge missed the root's end.
+
+## Cause
+
+Each certificate of the authority is a trust anchor. So the path stopped at the intermediate, and PKIX ignores an anchor's dates.
+
+## Fix
+
+`CertificateCheck` follows the bundle on from the anchor to a root, and checks the dates of the intermediates on the way. The gauge and `nodes list` use the same path.
+It prefers a root to its cross-signed twin, and the served copy of an intermediate to one in the bundle, as an app does.
+
+The nodes' own `tls` is not refused for this, since nodes do trust each certificate of their authority whatever its dates. The gauge counts those dates too.
+
+The cost: a gateway no longer starts with such a chain, even if all its apps trust the intermediate itself and ignore its end.
+
+## Test
+
+`CertificateEndTest`, and `faults/ended_intermediate_in_the_authority_is_taken.py`.

@@ -49,11 +49,18 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
 
   RefusedException refusal() {
     JsonNode problem = problem();
+    int position = problem.path("position").asInt(-1);
     return new RefusedException(
         status,
         problem.path("detail").asString("status " + status),
-        problem.path("position").asInt(-1),
-        problem.path("field").asString(""));
+        position,
+        problem.path("field").asString(""),
+        problem
+            .path("also")
+            .valueStream()
+            .mapToInt(later -> later.asInt(-1) - position)
+            .filter(distance -> distance > 0)
+            .toArray());
   }
 
   /** A proxy's 404, or that for a wrong path, says nothing about the post. */

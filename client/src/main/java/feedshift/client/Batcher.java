@@ -1,6 +1,7 @@
 package feedshift.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,13 +114,27 @@ public final class Batcher implements AutoCloseable {
       sent.clear();
     } catch (RuntimeException | Error e) {
       // If this thread ended, every later future would wait for ever.
-      if (e instanceof RefusedException refusal && refusal.position() >= 0) {
-        batch.remove(refusal.position()).outcome().completeExceptionally(refusal.at(0));
+      if (e instanceof RefusedException refusal && dropInvalid(batch, refusal)) {
         return;
       }
       batch.forEach(pending -> pending.outcome().completeExceptionally(e));
       batch.clear();
     }
+  }
+
+  /** Fails the events that the refusal names, and says whether there were any. */
+  private static boolean dropInvalid(List<Pending> batch, RefusedException refusal) {
+    BitSet invalid = refusal.positions();
+    List<Pending> sent = List.copyOf(batch);
+    batch.clear();
+    for (int i = 0; i < sent.size(); i++) {
+      if (invalid.get(i)) {
+        sent.get(i).outcome().completeExceptionally(refusal.at(0));
+      } else {
+        batch.add(sent.get(i));
+      }
+    }
+    return batch.size() < sent.size();
   }
 
   private static List<Event> events(List<Pending> batch) {

@@ -1,16 +1,23 @@
 package feedshift.client;
 
+import java.util.Arrays;
+import java.util.BitSet;
+
 /** A gateway turned the request down, and would do so again. */
 public final class RefusedException extends FeedshiftException {
   private final int status;
   private final int position;
   private final String field;
 
-  RefusedException(int status, String detail, int position, String field) {
+  /** How far after the event at fault each further one with the same fault is. */
+  private final int[] distances;
+
+  RefusedException(int status, String detail, int position, String field, int[] distances) {
     super(detail, null);
     this.status = status;
     this.position = position;
     this.field = field;
+    this.distances = distances;
   }
 
   /** The HTTP status. */
@@ -28,10 +35,20 @@ public final class RefusedException extends FeedshiftException {
     return field;
   }
 
+  /** Every event that is known to have this fault. A gateway before 0.6.1 names only the first. */
+  BitSet positions() {
+    BitSet all = new BitSet();
+    if (position >= 0) {
+      all.set(position);
+      Arrays.stream(distances).forEach(distance -> all.set(position + distance));
+    }
+    return all;
+  }
+
   /** The same complaint, for a caller who knows the event by another position. */
   RefusedException at(int callersPosition) {
     String detail =
         String.valueOf(getMessage()).replaceFirst("^event \\d+", "event " + callersPosition);
-    return new RefusedException(status, detail, callersPosition, field);
+    return new RefusedException(status, detail, callersPosition, field, distances);
   }
 }

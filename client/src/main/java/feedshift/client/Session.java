@@ -130,7 +130,7 @@ public final class Session {
 
   static RefusedException conflict() {
     return new RefusedException(
-        409, "this actor and id were saved before with other content", 0, "id");
+        409, "this actor and id were saved before with other content", 0, "id", new int[0]);
   }
 
   /** Tokens cannot be merged, so each call must start from the last one's. */

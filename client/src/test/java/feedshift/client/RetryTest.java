@@ -167,6 +167,35 @@ class RetryTest {
     }
   }
 
+  @Test
+  void aBatcherDropsAtOnceAllThatARefusalNames() throws Exception {
+    List<Event> events =
+        LongStream.range(0, 7).mapToObj(id -> Event.of(1, id, Instant.EPOCH).follow(3)).toList();
+    try (var gateway = new ScriptedGateway(400, 400)) {
+      gateway.problems.add("{\"position\":1,\"also\":[2,5],\"field\":\"time\"}");
+      gateway.problems.add("{\"position\":2,\"field\":\"user\"}");
+      List<CompletableFuture<String>> outcomes = new ArrayList<>();
+      try (Batcher batcher = client(gateway).build().batcher()) {
+        synchronized (batcher) {
+          for (Event event : events) {
+            outcomes.add(
+                batcher
+                    .add(event)
+                    .handle((token, e) ->
+                        e instanceof RefusedException refusal ? refusal.field() : ""));
+          }
+        }
+      }
+      assertThat(outcomes)
+          .map(CompletableFuture::join)
+          .containsExactly("", "time", "time", "", "user", "time", "");
+      assertThat(gateway.seen).hasSize(3);
+      assertThat(gateway.seen.get(2).body().lines())
+          .containsExactly(
+              events.get(0).toString(), events.get(3).toString(), events.get(6).toString());
+    }
+  }
+
   private static Feedshift.Builder client(ScriptedGateway gateway) {
     return Feedshift.builder(List.of(gateway.url()), "token");
   }

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class ScriptedGateway implements AutoCloseable {
 
   /** If it is set, refusals are those of a ready gateway, and name this field. */
   volatile @Nullable String refusedField;
+
+  /** The bodies of the next refusals. */
+  final Queue<String> problems = new ConcurrentLinkedQueue<>();
 
   volatile boolean isProxy;
 
@@ -68,7 +72,9 @@ final class ScriptedGateway implements AutoCloseable {
       String answer =
           status == 200
               ? "{\"saved\":" + body.lines().count() + ",\"duplicates\":0}"
-              : refusedField == null ? "<h1>No</h1>" : "{\"field\":\"" + refusedField + "\"}";
+              : !problems.isEmpty()
+                  ? problems.remove()
+                  : refusedField == null ? "<h1>No</h1>" : "{\"field\":\"" + refusedField + "\"}";
       if (!isProxy) {
         exchange.getResponseHeaders().add("Feedshift-Session", "after-" + seen.size());
       }

@@ -3,6 +3,7 @@ package feedshift.gateway;
 import feedshift.core.Event;
 import feedshift.core.EventType;
 import feedshift.core.Layout;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,9 @@ final class EventParser {
 
   /** The line on which the event being read begins, or 0 between events. */
   private int line;
+
+  /** What the latest problem says of its event. */
+  private String fault = "";
 
   private long id;
   private long actor;
@@ -144,6 +148,43 @@ final class EventParser {
     if (json.currentToken() != JsonToken.START_OBJECT) {
       throw invalid("must be a JSON object");
     }
+    int depth = json.streamReadContext().getNestingDepth();
+    try {
+      readObject();
+    } catch (Problem first) {
+      throw first.alsoAt(laterEventsWith(fault, depth));
+    }
+  }
+
+  /** Reads on after a bad event, as far as the body is a row of objects. */
+  private int[] laterEventsWith(String firstFault, int depth) {
+    IntArrayList found = new IntArrayList();
+    try {
+      for (int at = batch.size() + 1; at < MAX_EVENTS && skipToNextObject(depth); at++) {
+        try {
+          readObject();
+        } catch (Problem _) {
+          if (fault.equals(firstFault)) {
+            found.add(at);
+          }
+        }
+      }
+    } catch (JacksonException _) {
+      // The first fault is the one to report.
+    }
+    return found.toIntArray();
+  }
+
+  private boolean skipToNextObject(int depth) {
+    while (json.streamReadContext().getNestingDepth() >= depth) {
+      if (json.nextToken() == null) {
+        return false;
+      }
+    }
+    return json.nextToken() == JsonToken.START_OBJECT;
+  }
+
+  private void readObject() {
     post = 0;
     rating = 0;
     text = null;
@@ -342,9 +383,8 @@ final class EventParser {
 
   private Problem invalid(@Nullable String name, String complaint) {
     String shown = name == null ? null : shorten(name);
-    String subjectOfComplaint = "event " + batch.size() + (shown == null ? "" : ": " + shown);
-    return new Problem(
-        400, subjectOfComplaint + " " + complaint, batch.size(), shown, blamedLine());
+    fault = (shown == null ? "" : ": " + shown) + " " + complaint;
+    return new Problem(400, "event " + batch.size() + fault, batch.size(), shown, blamedLine());
   }
 
   private int blamedLine() {

@@ -7,6 +7,7 @@ import feedshift.runtime.Loop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,16 +53,20 @@ final class FutureEvents {
           });
     }
     poll.run(
-        () ->
-            onDone.accept(
-                saved.cardinality() == events.size() ? null : refusalOf(saved.nextClearBit(0))),
+        () -> onDone.accept(saved.cardinality() == events.size() ? null : refusalOfAllBut(saved)),
         silent ->
             onDone.accept(new Problem(503, silent + " did not answer: send the request again")));
   }
 
-  private Problem refusalOf(int index) {
+  private Problem refusalOfAllBut(BitSet saved) {
+    int index = saved.nextClearBit(0);
     int position = positions.getInt(index);
     String detail = "event " + position + ": time " + EventParser.TOO_FAR_AHEAD;
-    return new Problem(400, detail, position, "time", lines.getInt(index));
+    return new Problem(400, detail, position, "time", lines.getInt(index))
+        .alsoAt(
+            IntStream.range(index + 1, events.size())
+                .filter(i -> !saved.get(i))
+                .map(positions::getInt)
+                .toArray());
   }
 }

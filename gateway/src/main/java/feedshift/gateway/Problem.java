@@ -1,5 +1,6 @@
 package feedshift.gateway;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class Problem extends RuntimeException {
   private final int position;
   private final @Nullable String field;
   private final int line;
+  private final int[] also;
 
   Problem(int status, String detail) {
     this(status, detail, -1, null);
@@ -22,7 +24,13 @@ final class Problem extends RuntimeException {
 
   /** Also names a line of the body, counted from 1. */
   Problem(int status, String detail, int position, @Nullable String field, int line) {
+    this(status, detail, position, field, line, new int[0]);
+  }
+
+  private Problem(
+      int status, String detail, int position, @Nullable String field, int line, int[] also) {
     super(detail, null, false, false);
+    this.also = also;
     this.line = line;
     this.status = status;
     this.detail = detail;
@@ -50,6 +58,11 @@ final class Problem extends RuntimeException {
     return status;
   }
 
+  /** Also names later events with the same fault, so that a caller can drop them all at once. */
+  Problem alsoAt(int[] positions) {
+    return new Problem(status, detail, position, field, line, positions);
+  }
+
   Response toResponse() {
     return toResponse(_ -> {});
   }
@@ -67,6 +80,11 @@ final class Problem extends RuntimeException {
     }
     if (field != null) {
       json.name("field").string(field);
+    }
+    if (also.length > 0) {
+      json.name("also").beginArray();
+      Arrays.stream(also).forEach(json::number);
+      json.endArray();
     }
     moreMembers.accept(json);
     Response response = Response.of(status, "application/problem+json", json.endObject().view());

@@ -218,6 +218,20 @@ class EventParserTest {
     assertThat(accepted).isBetween(100, 10_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesTheLaterEventsWithTheSameFault(boolean lines) {
+    String bad = event(1, 2, "like", "'post':{'author':-1,'id':[{}]}");
+    String otherwiseBad = event(1, 3, "follow", "'user':1");
+    List<String> events = List.of(GOOD, bad, GOOD, otherwiseBad, bad, bad, GOOD, "{", bad);
+
+    JsonNode problem = problem(utf8(lines ? String.join("\n", events) : events.toString()), lines);
+
+    assertThat(problem.get("detail").asString()).startsWith("event 1: post.author");
+    assertThat(problem.path("also").toString()).isEqualTo("[4,5]");
+    assertThat(problem(utf8(bad), lines).has("also")).isFalse();
+  }
+
   private static byte[] bytes(byte[] lines) {
     return EventParser.parse(lines, true, LAYOUT, TIME).parts().getFirst().events().toArray();
   }

@@ -83,6 +83,10 @@ class BackupScenariosTest {
             assertThat(refused.status()).isEqualTo(400);
             assertThat(refused.text()).contains("event 2: time is more than 24 hours ahead");
           }
+          List<String> mixed =
+              List.of(ahead(s, 3, "a"), early, ahead(s, 4, "b"), fresh, ahead(s, 5, "c"));
+          assertThat(s.app.once(EAST, App.write(mixed)).text())
+              .contains("\"position\":0", "\"also\":[2,4]");
           s.runMillis(3000);
           assertThat(s.app.once(WEST, App.write(List.of(fresh, early))).text())
               .isEqualTo("{\"saved\":1,\"duplicates\":1}");

@@ -1,6 +1,6 @@
 """One user's invalid events hold up everyone's in a Batcher: 5,000 likes from a phone whose clock is two days fast, for about a minute.
 
-A 400 names one position, and Batcher.send drops that event and sends all the rest again, so N invalid events cost N requests of up to
+If a 400 names one position, the batcher drops that event and sends all the rest again, so N invalid events cost N requests of up to
 10,000 events each. Right: another user's check-in behind them is saved within 10 s. control: the likes have the right time.
 """
 

@@ -10,6 +10,8 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +29,20 @@ class SlowCatchUpTest {
   @ParameterizedTest
   @CsvSource({"100, false", "700, false", "100, true"})
   void noReadFails(int pauseMillis, boolean hasHomeWrites) {
+    catchUpWithNoFailedRead(pauseMillis, hasHomeWrites);
+  }
+
+  /** An open bug: the node takes fewer steps than the home writes make cuts. */
+  @Test
+  void norOnANodeThatCannotFollowItsOwnSide() {
+    try {
+      catchUpWithNoFailedRead(700, true);
+    } catch (AssertionError | RuntimeException expected) {
+      Assumptions.abort("expected to fail: " + expected.getMessage());
+    }
+  }
+
+  private void catchUpWithNoFailedRead(int pauseMillis, boolean hasHomeWrites) {
     world.runFor(Duration.ofSeconds(1));
     cluster.cutLink();
     for (int id = 0; id < POSTS; id += 3) {

@@ -1,6 +1,7 @@
 package feedshift.control;
 
 import feedshift.control.Shard.Phase;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import java.util.Map;
  * </pre>
  *
  * <p>A shard without row copies is seated at once. One that is on its way between the stores waits
- * until it is at rest.
+ * until it is at rest. A seat that a rebalance adds is empty at first, so no old copy goes while a
+ * target node lacks a verified one.
  */
 final class Relocation {
   private static final long LINGER_MILLIS = 2000;
@@ -28,8 +30,33 @@ final class Relocation {
   private final Fleet fleet;
   private final Map<Integer, Long> seatedAt = new HashMap<>();
 
+  /** The shards that have gained seats under this leader, until those are filled. */
+  private final BitSet growing = new BitSet();
+
   Relocation(Fleet fleet) {
     this.fleet = fleet;
+  }
+
+  /** Begins a shard's rebalance. */
+  Shard aim(int number, Shard shard, List<Integer> target) {
+    if (target.size() > shard.seats().target().size()) {
+      growing.set(number);
+    }
+    return shard.with(shard.seats().aimedAt(target));
+  }
+
+  boolean isUnderWay(int number, Shard shard) {
+    return !shard.seats().isSettled() || (growing.get(number) && lacksCopies(shard));
+  }
+
+  private static boolean lacksCopies(Shard shard) {
+    return (shard.holders() & Shard.ROWS) != 0 && unfilled(shard) != 0;
+  }
+
+  /** The target nodes that have no verified copy. */
+  private static long unfilled(Shard shard) {
+    Seats seats = shard.seats();
+    return seats.copiesOn(seats.target()) & ~(shard.holders() & shard.check().verified());
   }
 
   NextStep step(int number, Shard shard) {
@@ -37,7 +64,16 @@ final class Relocation {
     if (!seats.seated().equals(seats.target()) || seats.isSettled()) {
       seatedAt.remove(number);
     }
-    if (seats.isSettled()) {
+    // On the row store, the move fills empty seats itself.
+    if (shard.phase() == Phase.READY && !shard.wish().paused()) {
+      long staying = seats.copiesOn(seats.seated()) & seats.copiesOn(seats.target());
+      Shard filling = build(number, shard, staying);
+      if (!filling.equals(shard)) {
+        return NextStep.to(filling);
+      }
+    }
+    if (!isUnderWay(number, shard)) {
+      growing.clear(number);
       return NextStep.to(shard);
     }
     if (shard.phase() == Phase.IDLE || shard.phase() == Phase.CHECKING) {
@@ -48,6 +84,28 @@ final class Relocation {
       return new NextStep(shard, shard.wish().paused() ? "the rebalance is paused" : "");
     }
     return seats.seated().equals(seats.target()) ? leave(number, shard) : join(number, shard);
+  }
+
+  private boolean leavesLiveCopy(int number, Shard shard) {
+    long leaving = Shard.ROWS & ~shard.seats().copiesOn(shard.seats().target());
+    return (leaving & shard.readable() & fleet.live(number)) != 0;
+  }
+
+  /** Makes holders of those among some copies that are empty. */
+  private Shard build(int number, Shard shard, long copies) {
+    long empty = copies & ~shard.holders() & fleet.freed(number, shard.version());
+    return shard
+        .heldBy(shard.holders() | empty)
+        .with(shard.check().withVerified(shard.check().verified() & ~empty));
+  }
+
+  private NextStep await(int number, Shard shard, long unfit) {
+    String why =
+        (unfit & ~fleet.reachable(number)) != 0
+            ? ", but not all of them report"
+            : (unfit & fleet.shortOfDisk(number)) != 0 ? ", but disk is short" : "";
+    return new NextStep(
+        shard, "copying to " + fleet.names(number, unfit) + why, fleet.areStuck(number, unfit));
   }
 
   private NextStep join(int number, Shard shard) {
@@ -62,21 +120,14 @@ final class Relocation {
       return NextStep.to(shard.on(together));
     }
     long newcomers = seats.copiesOn(seats.target()) & ~seats.copiesOn(seats.seated());
-    long empty = newcomers & ~shard.holders() & fleet.freed(number, shard.version());
-    if (empty != 0) {
-      return NextStep.to(
-          shard
-              .heldBy(shard.holders() | empty)
-              .with(shard.check().withVerified(shard.check().verified() & ~empty)));
+    Shard building = build(number, shard, newcomers);
+    if (!building.equals(shard)) {
+      return NextStep.to(building);
     }
-    long unfit = newcomers & ~(shard.holders() & shard.check().verified() & fleet.live(number));
+    long awaited = leavesLiveCopy(number, shard) ? unfilled(shard) : unfilled(shard) & newcomers;
+    long unfit = awaited | (newcomers & ~fleet.live(number));
     if (unfit != 0) {
-      String why =
-          (unfit & ~fleet.reachable(number)) != 0
-              ? ", but not all of them report"
-              : (unfit & fleet.shortOfDisk(number)) != 0 ? ", but disk is short" : "";
-      return new NextStep(
-          shard, "copying to " + fleet.names(number, unfit) + why, fleet.areStuck(number, unfit));
+      return await(number, shard, unfit);
     }
     if (shard.check().wanted()) {
       return NextStep.to(shard);
@@ -91,7 +142,10 @@ final class Relocation {
     long seated = seats.copiesOn(seats.target());
     long live = shard.readable() & fleet.live(number);
     long leaving = shard.holders() & Shard.ROWS & ~seated;
-    if (Long.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && (live & leaving) != 0) {
+    if (unfilled(shard) != 0 && (growing.get(number) || leavesLiveCopy(number, shard))) {
+      return await(number, shard, unfilled(shard));
+    }
+    if (Long.bitCount(live & seated) < Verifier.LEAST_ROW_COPIES && leavesLiveCopy(number, shard)) {
       return new NextStep(
           shard,
           "keeping the copy on " + fleet.names(number, leaving) + " until two others are live",

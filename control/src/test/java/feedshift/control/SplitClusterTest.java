@@ -8,8 +8,10 @@ import feedshift.core.ControlApi.ShardStatus;
 import feedshift.core.Dc;
 import feedshift.core.Sharding;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A content shard, which has a copy for each team in both stores. */
@@ -127,6 +129,53 @@ class SplitClusterTest {
       assertThat(bench.status().shards()).allMatch(shard -> shard.live().length >= 3);
       return bench.status().shards().stream().noneMatch(ShardStatus::relocating);
     });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aRebalanceEndsOnlyOnceItsFurtherSeatsHaveCopies(boolean cutsOver, boolean drains) {
+    bench.command(Action.START, cutsOver);
+    bench.runUntil(cutsOver ? ShardState.MOVED : ShardState.READY);
+    bench.addRowNode(Sharding.Kind.CONTENT);
+    bench.addRowNode(Sharding.Kind.CONTENT);
+    if (drains) {
+      bench.addRowNode(Sharding.Kind.CONTENT);
+      bench.drain(rows[0]);
+    }
+    rebalance();
+
+    for (int number = CONTENT; number < Layouts.SHARDS; number++) {
+      assertThat(bench.shard(number).rows()).hasSize(4);
+      assertThat(bench.shard(number).live()).contains(bench.shard(number).rows());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aDrainDoesNotCountASeatThatHasNoCopyYet(int silent) {
+    bench.command(Action.START);
+    finish();
+    int[] added = IntStream.range(0, 3).map(_ -> bench.addRowNode(Sharding.Kind.CONTENT)).toArray();
+    bench.frozen.add(added[silent]);
+
+    for (int drained : new int[] {rows[0], rows[1]}) {
+      bench.drain(drained);
+      bench.command(Action.REBALANCE);
+      for (int second = 0; second < 10; second++) {
+        bench.run(1000);
+        assertThat(bench.status().shards()).allMatch(shard -> shard.live().length >= 3);
+      }
+    }
+
+    bench.frozen.clear();
+    rebalance();
+    assertThat(bench.status().shards())
+        .allSatisfy(shard -> assertThat(shard.live()).hasSize(3).doesNotContain(rows[0], rows[1]));
+  }
+
+  private void rebalance() {
+    bench.command(Action.REBALANCE);
+    bench.runUntil(() -> bench.status().shards().stream().noneMatch(ShardStatus::relocating));
   }
 
   private void finish() {

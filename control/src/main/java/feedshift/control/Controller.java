@@ -214,7 +214,8 @@ final class Controller {
             layout.copies(dc, Role.ROW, kind));
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
-      shards.set(i, stamp(shard, shard.with(shard.seats().aimedAt(targets.get(i))), version));
+      int number = kind == Sharding.Kind.CONTENT ? layout.sharding().feedShards() + i : i;
+      shards.set(i, stamp(shard, relocation.aim(number, shard, targets.get(i)), version));
     }
   }
 
@@ -420,7 +421,7 @@ final class Controller {
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.readable() & fleet.live(number)),
         fleet.nodes(number, fleet.all(number) & Shard.ROWS),
-        !shard.seats().isSettled(),
+        relocation.isUnderWay(number, shard),
         shard.check().entries(),
         mismatch,
         detail,

@@ -44,7 +44,6 @@ A model that wrote none of them read every change to an existing test or fault s
 | `OldIdentitiesTest` | it expects no rebuild at the first read error, and one 11 s later | The rebuild at once was [the bug](bugs/brief-read-error-erases-post-directories.md). The answers are checked as before |
 | `restarted_control_node_keeps_a_gateway_at_503` | the token must also work, and a further node may be down | stricter |
 | `SlowClientsTest` | its wait for a first page is gone | as in 0.3.0, on a gateway that warms itself |
-| `SlowClientsTest.aClientThatDoesNotReadIsClosed` | its set-up asks again after a store's timeout | [It depended on the machine's speed](bugs/slow-clients-test-fails-on-a-starved-machine.md). The check is unchanged |
 | `LostDisksTest` | it writes to all three replicas | All must refuse, and exactly one must name the cause |
 | `SessionHistoryTest`, `BackgroundPaceTest`, `BatcherTokensTest`, `LongReadsTest`, `partition_lib`, the fakes | a token's version is named; set-up | no assertion changed |
 | `AdvancerTest` | a copy that stands by must keep out of the reserve | as in 0.3.0, in terms of today's budget |

@@ -4,7 +4,6 @@ The first pass renames before-refill-old-log-N to ....carried-over. In the secon
 fails for ever, and the log counts as one that cannot be read. With `control`, the second copy has another name.
 """
 
-import os
 import shutil
 import signal
 import time

@@ -10,11 +10,12 @@ One unexplained 503 in a run of the tests. A model repeated it in two of two run
 
 ## Cause
 
-The test. Its page has 1.6 MB of text, and a call to a store has 800 ms. A side that is too slow must answer 503, so the set-up depended on the machine's speed.
+Its page has 1.6 MB of text, and a call to a store has 800 ms. A side that is too slow must answer 503, so the set-up depended on the machine's speed.
 
 ## Fix
 
-The set-up asks again, on a new connection, after a 503 that names a timeout. Any other answer fails the test. What it checks of the unread page is unchanged. `RehearsalTest` still checks that a gateway has read before it is ready.
+None. A try had the set-up ask again after a 503 that names a timeout. An independent check, by a model, found that to be a loosening:
+no other test demands that a gateway's first large page succeeds. So the test is as it was. It has failed only beside other heavy work.
 
 ## Test
 

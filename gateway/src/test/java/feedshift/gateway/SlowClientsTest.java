@@ -161,7 +161,8 @@ class SlowClientsTest {
   @Test
   void aClientThatDoesNotReadIsClosed() throws Exception {
     try (ServedGateway gateway = withLargePosts(SHORT);
-        Socket stalled = withUnreadPage(gateway)) {
+        Socket stalled = gateway.connect()) {
+      assertThat(statusOf(stalled, LARGE_PAGE)).isEqualTo("HTTP/1.1 200");
       Thread.sleep(SHORT.multipliedBy(3));
       assertThat(new String(stalled.getInputStream().readAllBytes(), UTF_8))
           .doesNotContain("\"next\"");
@@ -241,22 +242,6 @@ class SlowClientsTest {
       assertThat(gateway.exchange(write(Fixtures.checkin(1, 1)))).startsWith("HTTP/1.1 200");
     } finally {
       closeAll(flood);
-    }
-  }
-
-  /** On a starved machine, the stores may take too long over so large a page. */
-  private static Socket withUnreadPage(ServedGateway gateway) throws IOException {
-    while (true) {
-      Socket socket = gateway.connect();
-      if (statusOf(socket, LARGE_PAGE).equals("HTTP/1.1 200")) {
-        return socket;
-      }
-      try (socket) {
-        socket.shutdownOutput();
-        assertThat(socket.getInputStream().readAllBytes())
-            .asString(UTF_8)
-            .contains("\"status\":503", "(timeout)");
-      }
     }
   }
 

@@ -14,7 +14,8 @@ From reading the code: for a mirrored stream, an era keeps only what its old cut
 
 ## Fix
 
-None has been tried.
+None was built, since the one design that was worked out can miss a loss. The west's new era could keep the east's streams whole, if the east has begun no era since the copy.
+But the east's disks may go back too, before the west has mirrored those events again. Then no list would tell the session. A needless 409 costs only a resend.
 
 ## Test
 

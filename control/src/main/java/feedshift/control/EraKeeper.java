@@ -51,6 +51,9 @@ final class EraKeeper {
   /** The other replicas that are not known to keep eras. */
   private final Set<Integer> olderReplicas = new TreeSet<>();
 
+  /** On the leader, each partition's last {@link LogReport#unwitnessedStart}. */
+  private final long[] admittedStarts;
+
   private long askAt = Long.MIN_VALUE;
   private long warnAt;
 
@@ -70,6 +73,7 @@ final class EraKeeper {
     this.log = log;
     this.ledger = ledger;
     dc = layout.node(host.node()).dc();
+    admittedStarts = new long[layout.partitions()];
     warnAt = ControlRole.millis(host) + WARNING_GAP_MILLIS;
     for (int gateway : layout.nodes(dc, Role.GATEWAY)) {
       heardGateway(gateway, false);
@@ -106,14 +110,19 @@ final class EraKeeper {
     proposed = ledger.eras();
     proposedOfPeer = ledger.peerEras();
     withheld = null;
+    Arrays.fill(admittedStarts, 0);
     if (proposed == null && ledger.version() == 0) {
       beginFirst();
     } else if (proposed != null && hasRestarted) {
-      long[] kept = ledger.newest().positions().clone();
-      Arrays.fill(
-          kept, layout.stream(dc, 0), layout.stream(dc, 0) + layout.partitions(), Era.UNKNOWN);
-      record(proposed.with(new Era(idAfter(proposed.newest()), kept)));
+      beginNext(proposed, ledger.newest().positions().clone());
     }
+  }
+
+  /** Takes what is kept of the mirrored streams. Each partition's leader reports the rest. */
+  private void beginNext(Eras before, long[] kept) {
+    Arrays.fill(
+        kept, layout.stream(dc, 0), layout.stream(dc, 0) + layout.partitions(), Era.UNKNOWN);
+    record(before.with(new Era(idAfter(before.newest()), kept)));
   }
 
   /** A fixed step would give a lost era's id again, on disks that were put back. */
@@ -231,6 +240,13 @@ final class EraKeeper {
    */
   long admit(LogReport report) {
     int stream = layout.stream(dc, report.partition());
+    long start = report.unwitnessedStart();
+    if (start != 0 && start != admittedStarts[report.partition()]) {
+      admittedStarts[report.partition()] = start;
+      if (proposed != null && !isUnknown(proposed, stream)) {
+        beginNext(proposed, allKept());
+      }
+    }
     if (proposed != null && isUnknown(proposed, stream) && report.reporter() != Reporter.REPLICA) {
       long kept =
           report.reporter() == Reporter.LEADER
@@ -250,9 +266,13 @@ final class EraKeeper {
   }
 
   private void beginFirst() {
+    record(new Eras(List.of(new Era(Math.max(host.wallMillis(), 1), allKept()))));
+  }
+
+  private long[] allKept() {
     long[] kept = new long[layout.streams()];
     Arrays.fill(kept, Era.ALL);
-    record(new Eras(List.of(new Era(Math.max(host.wallMillis(), 1), kept))));
+    return kept;
   }
 
   private static boolean isUnknown(Eras eras, int stream) {

@@ -59,19 +59,22 @@ public final class ControlApi {
    * @param committed both streams' positions, as of one committed entry
    * @param mirrored what the events mirrored since the last report consist of
    * @param isCarrying whether events from before a refill have yet to be saved again
+   * @param unwitnessedStart from a waiting leader whose whole group has restarted, a number that
+   *     names its start; otherwise 0
    */
   public record LogReport(
       int partition,
       LogApi.Place committed,
       List<FlowApi.MirroredRange> mirrored,
       boolean isCarrying,
-      Reporter reporter) {
+      Reporter reporter,
+      long unwitnessedStart) {
     public LogReport(
         int partition,
         LogApi.Place committed,
         List<FlowApi.MirroredRange> mirrored,
         boolean isCarrying) {
-      this(partition, committed, mirrored, isCarrying, Reporter.LEADER);
+      this(partition, committed, mirrored, isCarrying, Reporter.LEADER, 0);
     }
 
     public LogReport(int partition, LogApi.Place committed, List<FlowApi.MirroredRange> mirrored) {

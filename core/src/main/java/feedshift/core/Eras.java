@@ -6,9 +6,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data center's latest eras, oldest first. One begins whenever control restarts as a whole, since
- * its disks may then have been put back. Positions past what an era kept are used again, and an era
- * that began after the copy was taken is in no later list.
+ * A data center's latest eras, oldest first. One begins whenever control or a log partition
+ * restarts as a whole, since its disks may then have been put back. Positions past what an era kept
+ * are used again, and an era that began after the copy was taken is in no later list.
  */
 public record Eras(List<Era> all) {
   private static final int MOST = 1024;

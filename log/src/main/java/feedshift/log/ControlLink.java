@@ -39,6 +39,7 @@ final class ControlLink {
   private final BitSet leaderless = new BitSet();
 
   private Reporter reporter;
+  private long unwitnessedStart;
   private LogOrders orders = new LogOrders(Places.START);
   private final List<MirroredRange> unreported = new ArrayList<>();
   private @Nullable Place reported;
@@ -57,7 +58,7 @@ final class ControlLink {
       RecentEntries recent,
       Witnesses witnesses,
       Provenance provenance) {
-    this(partition, loop, recent, witnesses, provenance, Reporter.REPLICA);
+    this(partition, loop, recent, witnesses, provenance, Reporter.REPLICA, 0);
   }
 
   ControlLink(
@@ -66,7 +67,9 @@ final class ControlLink {
       RecentEntries recent,
       Witnesses witnesses,
       Provenance provenance,
-      Reporter reporter) {
+      Reporter reporter,
+      long unwitnessedStart) {
+    this.unwitnessedStart = unwitnessedStart;
     this.reporter = reporter;
     this.partition = partition;
     this.loop = loop;
@@ -135,10 +138,17 @@ final class ControlLink {
     loop.call(
         node,
         ControlApi.LOG_REPORT,
-        new LogReport(partition.number(), committed, mirrored, provenance.isCarrying(), reporter),
+        new LogReport(
+            partition.number(),
+            committed,
+            mirrored,
+            provenance.isCarrying(),
+            reporter,
+            unwitnessedStart),
         TIMEOUT.plusMillis(partition.layout().slackMillis()),
         answer -> {
           orders = answer;
+          unwitnessedStart = 0;
           reporter = reporter == Reporter.WAITING_LEADER ? Reporter.LEADER : reporter;
           witnesses.controlSaw(partition.homePosition(answer.visible()));
           reported = committed;

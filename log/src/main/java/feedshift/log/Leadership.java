@@ -92,6 +92,7 @@ final class Leadership {
       Witnesses witnesses,
       Provenance provenance,
       boolean awaitsControl,
+      long unwitnessedStart,
       BooleanSupplier mayMirror) {
     this.partition = partition;
     this.loop = loop;
@@ -100,7 +101,7 @@ final class Leadership {
     this.inbox = inbox;
     this.diskReserve = diskReserve;
     this.witnesses = witnesses;
-    this.awaitsControl = awaitsControl;
+    this.awaitsControl = awaitsControl || unwitnessedStart != 0;
     tail = recent.committed();
     homeLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
     mirrorLane = new Lane(new AppendPause(partition.host(), loop, this::appendWaiting));
@@ -113,7 +114,8 @@ final class Leadership {
             recent,
             witnesses,
             provenance,
-            awaitsControl ? Reporter.WAITING_LEADER : Reporter.LEADER);
+            this.awaitsControl ? Reporter.WAITING_LEADER : Reporter.LEADER,
+            unwitnessedStart);
     coldLookups = new ColdLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirrorLookups = new MirrorLookups(partition, loop, indexKeeper, this::appendWaiting);
     mirror =

@@ -111,6 +111,11 @@ public final class LogRole {
                 new DcApi.Verdict(
                     replicas.values().stream()
                         .anyMatch(replica -> replica.holdsStrayLog(query.lineage())))));
+    host.serve(
+        Continuity.ASK,
+        (_, query) ->
+            CompletableFuture.completedFuture(
+                new DcApi.Verdict(replica(query.partition()).continuity().isKnown())));
     host.serve(LogApi.CHANGES, (from, query) -> replica(query.partition()).ranges().changes(query));
     host.serve(
         LogApi.NEWEST_POSTS,

@@ -47,6 +47,7 @@ final class Replica implements ReplicatedLog.Listener {
   private final CutOffEvents cutOff;
   private final ServedMark served;
   private final CopyCheck copyCheck;
+  private final Continuity continuity;
 
   /** Raft may call back on the loop a moment before the thread that opens it has returned. */
   private final CompletableFuture<ReplicatedLog> joined = new CompletableFuture<>();
@@ -113,6 +114,7 @@ final class Replica implements ReplicatedLog.Listener {
     carryOver = new CarryOver(partition, loop, recent, reader, retention, cutOff);
     served = new ServedMark(host, folder);
     copyCheck = new CopyCheck(partition, loop);
+    continuity = new Continuity(partition, loop);
     handedOverAt = host.nanoTime();
     inquiry = new ControlLink(partition, loop, recent, witnesses, provenance);
   }
@@ -229,6 +231,10 @@ final class Replica implements ReplicatedLog.Listener {
     return log().isAstray() && DcState.areRelated(log().lineage(), lineage);
   }
 
+  Continuity continuity() {
+    return continuity;
+  }
+
   boolean isLeading() {
     return leadership != null;
   }
@@ -283,6 +289,7 @@ final class Replica implements ReplicatedLog.Listener {
 
   @Override
   public void peerRejoins() {
+    continuity.peerRejoins();
     if (inquiry != null) {
       inquiry.stop();
     }
@@ -383,6 +390,7 @@ final class Replica implements ReplicatedLog.Listener {
               witnesses,
               provenance,
               inquiry != null && !inquiry.hasReported(),
+              continuity.unwitnessedStart(),
               () -> provenance.isLinked() || (isFilled && provenance.isRefilling()));
     }
     loop.execute(this::appendWaiting);
@@ -405,6 +413,7 @@ final class Replica implements ReplicatedLog.Listener {
     } else if (inquiry != null) {
       inquiry.report();
     }
+    continuity.tick(log().isCurrent());
     reportFitness();
     provenance.tick(isLeading(), isFilled, isWhole());
     markIfServing(log().committedIndex());
@@ -421,6 +430,9 @@ final class Replica implements ReplicatedLog.Listener {
     }
     Leadership current = leadership;
     if (current != null) {
+      if (current.control().hasReported()) {
+        continuity.confirm();
+      }
       current.control().report();
       current.appendWaiting();
       if (provenance.isHeldByControl()) {

@@ -14,6 +14,8 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -124,7 +126,11 @@ class OldLogsTest {
       RaftGroups.markNewCluster(world.disk(node));
     }
     cluster.start(west);
-    world.runUntil(() -> disk().files().contains(log + segment), Duration.ofSeconds(10));
+    // The last replica to join may stay out of the refused group, and then has no entry.
+    Supplier<IntStream> written =
+        () -> IntStream.of(west).filter(node -> world.disk(node).files().contains(log + segment));
+    world.runUntil(() -> written.get().count() > 0, Duration.ofSeconds(10));
+    spared = written.get().max().orElseThrow();
     cluster.kill(west);
     disk().folder(log).folder("raft").delete(segment.substring(6));
     cluster.start(west);

@@ -330,6 +330,52 @@ class SessionErasTest {
     }
   }
 
+  /** Control keeps running, and neither it nor the west has heard of the write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsThatGoBackAloneHideNoLoss(boolean restartedBeforeTheCopy) {
+    String untouched = read(EAST, write(WEST, 3, write(EAST, 1, null)));
+    int[] logs = cluster.nodes(EAST, Role.LOG);
+    if (restartedBeforeTheCopy) {
+      restart(logs);
+      cluster.awaitReady(Duration.ofSeconds(30));
+    }
+    world.runFor(Duration.ofSeconds(1));
+    Disks old = Disks.of(cluster);
+    world.setLoss((_, _, method) -> method.equals("log_report") || method.equals("mirror_pull"));
+    world.runFor(Duration.ofMillis(800));
+    String lost = write(EAST, 2, null);
+    old.putBack(logs);
+    world.setLoss((_, _, _) -> false);
+    writeFarOn();
+
+    for (Dc dc : Dc.values()) {
+      read(dc, untouched);
+      assertToldOnce(dc, lost);
+    }
+  }
+
+  @Test
+  void logsThatRestartSpoilNoSessionAndBeginAnEraOnlyTogether() {
+    String session = read(EAST, write(WEST, 1, write(EAST, 2, null)));
+    int[] logs = cluster.nodes(EAST, Role.LOG);
+    int before = eras();
+    for (int node : logs) {
+      restart(node);
+      world.runFor(Duration.ofSeconds(5));
+    }
+    assertThat(eras()).isEqualTo(before);
+
+    session = write(EAST, 3, session);
+    restart(logs);
+    String later = write(EAST, 4, null);
+    assertThat(eras()).isEqualTo(before + 1);
+    for (Dc dc : Dc.values()) {
+      read(dc, session);
+      read(dc, later);
+    }
+  }
+
   @Test
   void aRestartInAPartitionHoldsNoSessionOfTheOtherSide() {
     String before = read(WEST, write(EAST, 2, write(WEST, 1, null)));

@@ -96,6 +96,9 @@ final class Controller {
 
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
+    if (report.live() != null) {
+      flow.heardLive(report.live());
+    }
     watch.add(report);
     trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
@@ -378,7 +381,8 @@ final class Controller {
         listUsage(),
         ledger.limitPercent(),
         timeLeft.seconds(),
-        flow.batchCutback());
+        flow.batchCutback(),
+        flow.liveNanos());
   }
 
   private ControlApi.ListUsage listUsage() {

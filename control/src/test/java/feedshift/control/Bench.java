@@ -209,7 +209,8 @@ final class Bench {
             histogram(listCallMicros, callsPerStep - onRow),
             histogram(serving > rowCapacity ? 4_000_000 : rowCallMicros, onRow),
             Outcomes.NONE,
-            shadowTallies());
+            shadowTallies(),
+            null);
     return () -> controller.heard(report);
   }
 

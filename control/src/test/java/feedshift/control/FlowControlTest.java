@@ -178,6 +178,16 @@ class FlowControlTest {
   }
 
   @Test
+  void theSidesLiveWritesAreThoseOfTheGatewaysThatStillReport() {
+    east.flow.heardLive(new FlowApi.LiveReport(1, 300));
+    east.flow.heardLive(new FlowApi.LiveReport(2, 20));
+    assertThat(east.flow.liveNanos()).isEqualTo(320);
+
+    model.run(1200, () -> east.flow.heardLive(new FlowApi.LiveReport(2, 50)));
+    assertThat(east.flow.liveNanos()).isEqualTo(50);
+  }
+
+  @Test
   void anImportSlowsBeforeItOverfillsAListNode() {
     var held = new FlowApi.BulkReport(0, new long[Load.COUNT], true);
     long free = east.flow.paceBulk(held).nanosPerUnit()[0];

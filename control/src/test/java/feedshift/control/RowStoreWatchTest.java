@@ -26,7 +26,8 @@ class RowStoreWatchTest {
             calls(listMillis),
             calls(rowMillis),
             new Outcomes(1000, failedReads, 0, 0),
-            List.of()));
+            List.of(),
+            null));
 
     assertThat(watch.endPeriod()).isEqualTo(verdict);
   }

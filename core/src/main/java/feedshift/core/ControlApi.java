@@ -292,6 +292,7 @@ public final class ControlApi {
    *     the last element. A whole page would not tell the stores apart, since it gathers from both
    * @param rowCalls the same for the row store
    * @param shadows the row nodes that were sent shadow reads
+   * @param live null from a release that does not tell it
    */
   public record GatewayReport(
       int[] pages,
@@ -299,12 +300,13 @@ public final class ControlApi {
       int[] listCalls,
       int[] rowCalls,
       Outcomes outcomes,
-      List<ShadowTally> shadows) {
+      List<ShadowTally> shadows,
+      FlowApi.@Nullable LiveReport live) {
     public static final int BUCKETS = 96;
 
     /** A report of latencies alone. */
     public GatewayReport(int[] pages, int[] acks, int[] listCalls, int[] rowCalls) {
-      this(pages, acks, listCalls, rowCalls, Outcomes.NONE, List.of());
+      this(pages, acks, listCalls, rowCalls, Outcomes.NONE, List.of(), null);
     }
 
     /** Eight buckets for each doubling, from 250 microseconds to a second. */
@@ -496,6 +498,7 @@ public final class ControlApi {
    * @param secondsLeft until the shards that are under way come to rest, or 0 if that is not known
    * @param batchCutback the part of their rate that live batches are to give up, since the other
    *     data center is behind
+   * @param liveNanos the sum of the gateways' recent {@link FlowApi.LiveReport}s
    */
   public record Status(
       long version,
@@ -514,7 +517,8 @@ public final class ControlApi {
       @Nullable ListUsage lists,
       int limitPercent,
       double secondsLeft,
-      double batchCutback) {}
+      double batchCutback,
+      long liveNanos) {}
 
   /**
    * How full the fullest list node is, as a share of its room.

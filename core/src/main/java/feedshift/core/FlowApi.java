@@ -82,6 +82,9 @@ public final class FlowApi {
   /** How long the gateway is to wait after each unit that it lets through. */
   public record BulkPace(long[] nanosPerUnit) {}
 
+  /** The stores' time that a gateway's live writes of about the last second are assumed to take. */
+  public record LiveReport(int gateway, long nanos) {}
+
   /**
    * Which writes gateways may take.
    *

@@ -12,9 +12,10 @@ import java.util.Map;
  * behind until it keeps up with all of them again. Rates are the nanoseconds of the stores' time
  * that a second's batches are assumed to take.
  *
- * <p>The least is an import's share, the usual rate, and what the other side no longer takes of its
- * own, since its callers may have failed over. A partition adds the usual rate again. While the two
- * are connected, the rate also rises for as long as the other side keeps up.
+ * <p>The least is an import's share, the usual rate, and what the other side and the other gateways
+ * no longer take of their own, since their callers may have failed over. A partition adds the usual
+ * rate again. While the two are connected, the rate also rises for as long as the other side keeps
+ * up.
  */
 final class BatchAllowance {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
@@ -63,6 +64,9 @@ final class BatchAllowance {
   /** Counts events, whose usual rate is the one that may have failed over. */
   private final Unsent failedOver = new Unsent();
 
+  /** Counts the stores' time for callers that may have come from this side's other gateways. */
+  private final Unsent moved = new Unsent();
+
   private double rate;
   private double cutback;
   private long now;
@@ -84,6 +88,7 @@ final class BatchAllowance {
     nextAt = now - BURST_NANOS;
     troubleAt = now;
     failedOver.at = now;
+    moved.at = now;
     usual
         .byCaller()
         .forEach((caller, nanos) -> {
@@ -99,8 +104,15 @@ final class BatchAllowance {
    * @param cutback the part of their rate that control wants batches to give up
    * @param recentRate at which batches have just been going
    * @param recentMirrored what {@link Rates#mirrored} has just been
+   * @param recentElsewhere the same for {@link Rates#elsewhere}
    */
-  void tick(long now, boolean isParted, double cutback, double recentRate, double recentMirrored) {
+  void tick(
+      long now,
+      boolean isParted,
+      double cutback,
+      double recentRate,
+      double recentMirrored,
+      double recentElsewhere) {
     long elapsed = Math.min(now - this.now, SECOND);
     this.now = now;
     this.cutback = isParted ? 1 : cutback;
@@ -109,6 +121,7 @@ final class BatchAllowance {
     futileNanos = Math.max(0, futileNanos + (cutback == 1 && !isParted ? elapsed : -elapsed));
     isOutage = !isCalm() && (isOutage || Math.max(partedNanos, futileNanos) >= SHORT_TROUBLE_NANOS);
     failedOver.usual = Math.max(0, usual.mirrored() - (hasBeenParted() ? 0 : recentMirrored));
+    moved.usual = Math.max(0, usual.elsewhere() - recentElsewhere);
     // A full cutback says nothing about the rate, which is then not in use.
     double change =
         this.cutback == 0 ? RISE * (now - troubleAt) / SECOND : this.cutback < 1 ? -FALL : 0;
@@ -139,7 +152,7 @@ final class BatchAllowance {
   }
 
   void charge(long assumedNanos, int events, long now) {
-    double least = least() + failedOver.usual * assumedNanos / events;
+    double least = least() + moved.usual + failedOver.usual * assumedNanos / events;
     double allowed = Math.max(least, rate * (1 - cutback));
     long burst = Math.max(LEAST_BURST_NANOS, (long) (BURST_NANOS * least / allowed));
     nextAt = now + Math.max(nextAt - now, -burst) + (long) (assumedNanos / allowed * SECOND);
@@ -154,6 +167,11 @@ final class BatchAllowance {
   /** The same for the events that may have failed over. */
   long countFailedOver(long events, long now) {
     return failedOver.count((double) events, now);
+  }
+
+  /** The same as {@link #countSent}, for callers that may have come from another gateway. */
+  long countMoved(long assumedNanos, long now) {
+    return moved.count((double) assumedNanos, now);
   }
 
   private double least() {

@@ -3,6 +3,7 @@ package feedshift.gateway;
 import feedshift.core.ControlApi.GatewayReport;
 import feedshift.core.ControlApi.Outcomes;
 import feedshift.core.ControlApi.ShadowTally;
+import feedshift.core.FlowApi.LiveReport;
 import feedshift.core.Role;
 import feedshift.runtime.Refused;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's figures, for Prometheus and for the backfill's throttle. Thread-safe. */
 final class GatewayMetrics {
@@ -68,6 +70,7 @@ final class GatewayMetrics {
   private final AtomicIntegerArray rowCalls = new AtomicIntegerArray(GatewayReport.BUCKETS);
   private final Map<Integer, AtomicIntegerArray> shadows = new ConcurrentSkipListMap<>();
   private final Counter shadowCalls;
+  private volatile @Nullable LiveReport live;
 
   GatewayMetrics(PrometheusRegistry registry) {
     requests = counter(registry, "requests", "Requests answered", "kind", "status");
@@ -150,7 +153,12 @@ final class GatewayMetrics {
         shadows.entrySet().stream()
             .map(node -> new ShadowTally(node.getKey(), drain(node.getValue())))
             .filter(tally -> Arrays.stream(tally.counts()).sum() > 0)
-            .toList());
+            .toList(),
+        live);
+  }
+
+  void setLive(LiveReport live) {
+    this.live = live;
   }
 
   private static int[] drain(AtomicIntegerArray buckets) {

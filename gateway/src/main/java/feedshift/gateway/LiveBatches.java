@@ -40,6 +40,9 @@ final class LiveBatches {
   /** The stores' time for the batches of about the last second. */
   private double recentNanos;
 
+  /** The same for all that is sent as live writes, or in their place. */
+  private double recentLive;
+
   /** The other side's events of about the last second. */
   private double recentMirrored;
 
@@ -77,6 +80,7 @@ final class LiveBatches {
    * pace. Under a limit that is what it lacks of its usual rate, and otherwise nothing.
    */
   long countSent(String address, long assumedNanos, long now) {
+    recentLive += (double) assumedNanos;
     return allowance == null ? 0 : allowance.countSent(address, assumedNanos, now);
   }
 
@@ -85,11 +89,29 @@ final class LiveBatches {
     return allowance == null ? 0 : allowance.countFailedOver(events, now);
   }
 
-  /** Takes the part of their rate that control wants batches to give up. */
-  void tick(long now, boolean isParted, double cutback) {
+  /** The same as {@link #countSent}, for callers that may have come from another gateway. */
+  long countMoved(long assumedNanos, long now) {
+    recentLive += (double) assumedNanos;
+    return allowance == null ? 0 : allowance.countMoved(assumedNanos, now);
+  }
+
+  /** The stores' time for the live writes of about the last second. */
+  long liveNanos() {
+    return (long) recentLive;
+  }
+
+  /**
+   * Moves on in time.
+   *
+   * @param cutback the part of their rate that control wants batches to give up
+   * @param sidesLiveNanos the sum of {@link #liveNanos} over this side's gateways
+   */
+  void tick(long now, boolean isParted, double cutback, long sidesLiveNanos) {
     double kept = StrictMath.exp((double) (tickedAt - now) / SECOND);
     long mirrored = mirroredEvents.getAsLong();
     recentNanos *= kept;
+    recentLive *= kept;
+    double elsewhere = Math.max(0, sidesLiveNanos - recentLive);
     recentMirrored = kept * recentMirrored + (mirroredBefore < 0 ? 0 : mirrored - mirroredBefore);
     mirroredBefore = mirrored;
     tickedAt = now;
@@ -98,10 +120,11 @@ final class LiveBatches {
     }
     BatchAllowance limit = allowance;
     if (limit == null) {
-      usual.tick(now);
+      usual.tick(now, elsewhere);
       return;
     }
-    limit.tick(now, isParted, cutback, recentNanos, recentMirrored * usual.failoverPart());
+    limit.tick(
+        now, isParted, cutback, recentNanos, recentMirrored * usual.failoverPart(), elsewhere);
     giveTurns(limit, now);
     endWaits(limit, now);
     if (waiting.isEmpty() && limit.isNeedless(recentNanos)) {

@@ -97,10 +97,14 @@ final class LogWriter {
     boolean mayHaveFailedOver =
         write.batch.isBatchers()
             && batches.countSent(write.address, 0, now) <= FlowApi.SMALL_WRITE_NANOS;
-    long unsent =
-        mayHaveFailedOver
-            ? perEvent * batches.countFailedOver(Math.ceilDiv(assumedNanos, perEvent), now)
-            : batches.countSent(write.address, assumedNanos, now);
+    long unsent;
+    if (!mayHaveFailedOver) {
+      unsent = batches.countSent(write.address, assumedNanos, now);
+    } else if (batches.countMoved(0, now) > FlowApi.SMALL_WRITE_NANOS) {
+      unsent = batches.countMoved(assumedNanos, now);
+    } else {
+      unsent = perEvent * batches.countFailedOver(Math.ceilDiv(assumedNanos, perEvent), now);
+    }
     Status word = recentStatus();
     return word == null || word.gate().largestLiveNanos() >= FlowApi.LARGEST_LIVE_NANOS
         ? unsent
@@ -118,7 +122,11 @@ final class LogWriter {
           again.forEach(this::pass);
           Status word = recentStatus();
           batches.tick(
-              host.nanoTime(), isParted.getAsBoolean(), word == null ? 0 : word.batchCutback());
+              host.nanoTime(),
+              isParted.getAsBoolean(),
+              word == null ? 0 : word.batchCutback(),
+              word == null ? 0 : word.liveNanos());
+          metrics.setLive(new FlowApi.LiveReport(host.node(), batches.liveNanos()));
           partitions.forEach(PartitionWriter::tick);
           reachedAll = partitions.stream().allMatch(PartitionWriter::hasAnswered);
         });

@@ -49,10 +49,11 @@ final class UsualTraffic {
    * @param byCaller the stores' time that writes are assumed to take, in nanoseconds
    * @param batches the sum of those, without the small writes
    * @param mirrored the most of the other side's events that a failover would bring to this gateway
+   * @param elsewhere the stores' time for the live writes of this side's other gateways
    */
-  record Rates(Map<Caller, Double> byCaller, double batches, double mirrored) {}
+  record Rates(Map<Caller, Double> byCaller, double batches, double mirrored, double elsewhere) {}
 
-  private record Second(Map<Caller, Long> nanos, double mirrored, long length) {}
+  private record Second(Map<Caller, Long> nanos, double mirrored, double elsewhere, long length) {}
 
   private final LongSupplier mirroredEvents;
   private final double failoverPart;
@@ -74,15 +75,16 @@ final class UsualTraffic {
     nanos.merge(fits ? caller : new Caller("", caller.size), assumedNanos, Long::sum);
   }
 
-  /** Call often while the other side keeps up. */
-  void tick(long now) {
+  /** Call often while the other side keeps up, with what {@link Rates#elsewhere} has just been. */
+  void tick(long now, double elsewhere) {
     if (now - secondBegan < SECOND) {
       return;
     }
     long mirrored = mirroredEvents.getAsLong();
     if (mirroredBefore >= 0) {
       unproven.add(
-          new Second(nanos, (mirrored - mirroredBefore) * failoverPart, now - secondBegan));
+          new Second(
+              nanos, (mirrored - mirroredBefore) * failoverPart, elsewhere, now - secondBegan));
     }
     if (unproven.size() > UNNOTICED_SECONDS) {
       known.add(unproven.remove());
@@ -114,9 +116,10 @@ final class UsualTraffic {
     Rates minute = averageOf(List.copyOf(known));
     Rates lately = averageOf(known.reversed().stream().limit(LATE_SECONDS).toList());
     double mirrored = Math.max(lately.mirrored, minute.mirrored);
+    double elsewhere = Math.max(isParted ? lately.elsewhere : 0, minute.elsewhere);
     return isParted && sum(lately.byCaller, _ -> true) > sum(minute.byCaller, _ -> true)
-        ? new Rates(lately.byCaller, Math.max(lately.batches, minute.batches), mirrored)
-        : new Rates(minute.byCaller, minute.batches, mirrored);
+        ? new Rates(lately.byCaller, Math.max(lately.batches, minute.batches), mirrored, elsewhere)
+        : new Rates(minute.byCaller, minute.batches, mirrored, elsewhere);
   }
 
   private static Rates averageOf(List<Second> all) {
@@ -128,7 +131,8 @@ final class UsualTraffic {
     return new Rates(
         byCaller,
         sum(byCaller, Caller::sendsBatches),
-        all.stream().mapToDouble(second -> second.mirrored / seconds).sum());
+        all.stream().mapToDouble(second -> second.mirrored / seconds).sum(),
+        all.stream().mapToDouble(Second::elsewhere).average().orElse(0));
   }
 
   private static double sum(Map<Caller, Double> rates, Predicate<Caller> counts) {

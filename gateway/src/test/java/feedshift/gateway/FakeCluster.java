@@ -61,6 +61,7 @@ final class FakeCluster {
   int oldestCut;
   FlowApi.WriteGate gate = FlowApi.WriteGate.OPEN;
   double batchCutback;
+  long liveNanos;
   long bulkNanosPerUnit = 1;
   boolean answersStatus = true;
   boolean keepsTimeBehind = true;
@@ -244,7 +245,8 @@ final class FakeCluster {
         null,
         100,
         0,
-        batchCutback);
+        batchCutback,
+        liveNanos);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

@@ -25,6 +25,10 @@ class LiveBatchesTest {
   private Runnable eachTick = () -> {};
   private long mirrored;
   private long mirroredEachTurn;
+
+  /** What this side's other gateways take in a second. */
+  private long postsElsewhere;
+
   private final LiveBatches batches = new LiveBatches(() -> mirrored, 2, now);
 
   /** Sends a batch of posts every 10 ms, unless it is told otherwise. */
@@ -95,7 +99,7 @@ class LiveBatchesTest {
       }
       if (turn % 5 == 0) {
         eachTick.run();
-        batches.tick(now, isParted, cutback);
+        batches.tick(now, isParted, cutback, batches.liveNanos() + postsElsewhere * POST);
       }
     }
     return callers[0];
@@ -188,6 +192,31 @@ class LiveBatchesTest {
     assertThat(moved.refused).isZero();
     assertThat(moved.longestWaitMillis).isLessThan(1000);
     assertThat(batches.countFailedOver(0, now)).isBetween(15_000L, 17_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyTakesOverFromAnotherGatewayOfItsSide(boolean isAway) {
+    postsElsewhere = 4000;
+    run(20, new Caller(1));
+    isParted = isAway;
+    cutback = 1;
+    run(5, new Caller(1));
+    postsElsewhere = 0;
+    Caller moved = run(50, new Caller(40));
+
+    assertThat(moved.refused).isZero();
+    assertThat(moved.longestWaitMillis).isLessThan(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4000})
+  void aGatewayWhoseCallersStayLeavesNothingForAStandby(int posts) {
+    postsElsewhere = posts;
+    run(20, new Caller(1), new Caller(5).from("other"));
+    isParted = true;
+
+    assertThat(run(50, new Caller(80)).saved * POST / 53e9).isLessThan(FlowApi.PARTED_SHARE / 2);
   }
 
   @Test

@@ -145,6 +145,22 @@ class WriteFlowTest {
     assertThat(savedBy(1)).isSorted().hasSize(3000);
   }
 
+  @Test
+  void aBatcherThatComesFromAnotherGatewayKeepsItsRateAndAnImportGainsNothing() {
+    cluster.show();
+    cluster.liveNanos = 3000 * FlowApi.Load.POST.assumedNanos;
+    sim.world.runFor(Duration.ofSeconds(10));
+    cluster.batchCutback = 1;
+    cluster.bulkNanosPerUnit = 2 * MILLI;
+    cluster.liveNanos = 0;
+    sim.world.runFor(Duration.ofMillis(300));
+
+    assertThat(sim.await(start(1, 1000)).millis()).isGreaterThan(1800);
+    sim.headers.put("feedshift-chains", "");
+    assertThat(sim.await(start(2, 9000)).millis()).isBetween(500L, 1500L);
+    assertThat(savedBy(2)).isSorted().hasSize(9000);
+  }
+
   private void keepLoading(long actor) {
     var _ = start(actor, 150).thenRun(() -> keepLoading(actor + 1));
   }

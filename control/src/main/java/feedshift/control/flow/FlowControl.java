@@ -4,6 +4,7 @@ import feedshift.core.Dc;
 import feedshift.core.FlowApi;
 import feedshift.core.FlowApi.BulkPace;
 import feedshift.core.FlowApi.BulkReport;
+import feedshift.core.FlowApi.LiveReport;
 import feedshift.core.FlowApi.Load;
 import feedshift.core.FlowApi.MirroredRange;
 import feedshift.core.FlowApi.WriteGate;
@@ -88,6 +89,8 @@ public final class FlowControl {
   private static final long LONGEST_CUT_GAP = 400;
   private static final double NANOS_PER_MILLI = 1e6;
 
+  private record Live(long nanos, long heardAt) {}
+
   private final long slack;
   private final boolean hasRemote;
   private final WorkCosts costs = new WorkCosts();
@@ -97,6 +100,8 @@ public final class FlowControl {
 
   /** When each gateway with bulk writes last reported. */
   private final TreeMap<Integer, Long> importers = new TreeMap<>();
+
+  private final TreeMap<Integer, Live> liveByGateway = new TreeMap<>();
 
   private long now;
   private long lag;
@@ -158,6 +163,7 @@ public final class FlowControl {
     this.mirrorWait = Math.max(0, mirrorWait - slack);
     smoothLag(elapsed);
     importers.values().removeIf(at -> !isRecent(at));
+    liveByGateway.values().removeIf(live -> now - live.heardAt > 2 * (HEEDED + slack));
 
     // Bulk writes that are slowed for the other side's sake show nothing about their cost here.
     boolean isHeld = isMirrorHeld || (isBulkHeld() && bulkRamp == 1 && !isParted());
@@ -220,6 +226,15 @@ public final class FlowControl {
         Arrays.stream(Load.values())
             .mapToLong(load -> (long) Math.ceil(costs.nanos(load) / share))
             .toArray());
+  }
+
+  public void heardLive(LiveReport report) {
+    liveByGateway.put(report.gateway(), new Live(report.nanos(), now));
+  }
+
+  /** The live writes of all gateways, which tell each of them what callers may have come to it. */
+  public long liveNanos() {
+    return liveByGateway.values().stream().mapToLong(Live::nanos).sum();
   }
 
   public WriteGate writeGate() {

@@ -93,6 +93,7 @@ class HistoryTest {
               null,
               100,
               0,
+              0,
               0),
           now);
     }

@@ -61,7 +61,7 @@ final class LiveBatches {
   void admit(Batch batch, long now) {
     Caller caller = Caller.of(batch.address, batch.assumedNanos);
     BatchAllowance limit = allowance;
-    if (limit == null) {
+    if (limit == null || limit.hasBeenPartedForLong()) {
       usual.add(caller, batch.assumedNanos);
     }
     if (!caller.sendsBatches()) {
@@ -117,14 +117,27 @@ final class LiveBatches {
     tickedAt = now;
     if (allowance == null && (isParted || cutback > 0)) {
       allowance = new BatchAllowance(usual.beforeTrouble(isParted), gateways, recentNanos, now);
+    } else if (allowance != null && allowance.hasBeenPartedForLong() && !isParted) {
+      // What has become usual meanwhile goes on. A surge has been let through, and must start anew.
+      recentNanos = 0;
+      allowance = new BatchAllowance(usual.beforeTrouble(false), gateways, recentNanos, now);
+      allowance.beginCatchUp();
     }
     BatchAllowance limit = allowance;
-    if (limit == null) {
+    if (limit == null || limit.hasBeenPartedForLong()) {
       usual.tick(now, elsewhere);
+    }
+    if (limit == null) {
       return;
     }
     limit.tick(
-        now, isParted, cutback, recentNanos, recentMirrored * usual.failoverPart(), elsewhere);
+        now,
+        isParted,
+        cutback,
+        !waiting.isEmpty(),
+        recentNanos,
+        recentMirrored * usual.failoverPart(),
+        elsewhere);
     giveTurns(limit, now);
     endWaits(limit, now);
     if (waiting.isEmpty() && limit.isNeedless(recentNanos)) {

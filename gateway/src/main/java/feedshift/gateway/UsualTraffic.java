@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** A gateway's live writes in the last minute in which the other data center kept up. */
+/**
+ * A gateway's live writes in the last minute in which the other data center kept up, or had long
+ * been away.
+ */
 final class UsualTraffic {
   private static final long SECOND = Duration.ofSeconds(1).toNanos();
   private static final int USUAL_SECONDS = 60;
@@ -75,7 +78,7 @@ final class UsualTraffic {
     nanos.merge(fits ? caller : new Caller("", caller.size), assumedNanos, Long::sum);
   }
 
-  /** Call often while the other side keeps up, with what {@link Rates#elsewhere} has just been. */
+  /** Call often while traffic counts as usual, with what {@link Rates#elsewhere} has just been. */
   void tick(long now, double elsewhere) {
     if (now - secondBegan < SECOND) {
       return;

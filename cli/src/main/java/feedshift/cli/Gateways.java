@@ -6,9 +6,12 @@ import feedshift.core.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.NoRouteToHostException;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
@@ -173,7 +176,9 @@ final class Gateways {
           deadline = Deadline.after(patience);
         }
       } catch (IOException e) {
-        body.unanswered();
+        if (!wasNeverSent(e)) {
+          body.unanswered();
+        }
         boolean isUntrusted = e.getCause() instanceof CertificateException;
         untrusted += isUntrusted ? 1 : 0;
         trouble = isUntrusted ? "its certificate " + faultOf(e) : String.valueOf(e.getMessage());
@@ -188,6 +193,13 @@ final class Gateways {
         Thread.sleep(restMillis);
       }
     }
+  }
+
+  /** Such a failure says nothing about what the link can carry. */
+  private static boolean wasNeverSent(IOException e) {
+    return e instanceof ConnectException
+        || e instanceof NoRouteToHostException
+        || e instanceof UnknownHostException;
   }
 
   /**

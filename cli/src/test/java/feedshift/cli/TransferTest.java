@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,24 @@ class TransferTest {
             },
             HttpExchange::close);
     assertThat(run(gateways, bytes(lines(0, 3000)))).isEqualTo("3,000 saved, 0 duplicates");
+  }
+
+  @Test
+  void aGatewayThatIsDownShrinksNoRequest() throws Exception {
+    AtomicInteger requests = new AtomicInteger();
+    String up =
+        serve(exchange -> {
+          requests.incrementAndGet();
+          ingest(exchange);
+        });
+    try (Socket notListening = new Socket()) {
+      notListening.bind(new InetSocketAddress("127.0.0.1", 0));
+      String down = "http://127.0.0.1:" + notListening.getLocalPort();
+      Duration time = Duration.ofSeconds(20);
+      Gateways gateways = new Gateways(List.of(down, up), "token", time, time);
+      assertThat(run(gateways, bytes(lines(0, 3000)))).isEqualTo("3,000 saved, 0 duplicates");
+    }
+    assertThat(requests).hasValue(1);
   }
 
   @Test

@@ -125,7 +125,7 @@ final class LiveBatches {
     }
     BatchAllowance limit = allowance;
     if (limit == null || limit.hasBeenPartedForLong()) {
-      usual.tick(now, elsewhere);
+      usual.tick(now, elsewhere, isParted);
     }
     if (limit == null) {
       return;

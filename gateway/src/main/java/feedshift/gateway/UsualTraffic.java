@@ -21,6 +21,9 @@ final class UsualTraffic {
   /** Trouble is noticed this late, so the last seconds before that are not usual ones. */
   private static final int UNNOTICED_SECONDS = 3;
 
+  /** In a long partition nothing shows a surge, so traffic must have lasted to be usual. */
+  private static final int UNTRIED_SECONDS = 30;
+
   /** Callers that fail over are seldom spread evenly. */
   private static final double UNEVENNESS = 4;
 
@@ -79,7 +82,7 @@ final class UsualTraffic {
   }
 
   /** Call often while traffic counts as usual, with what {@link Rates#elsewhere} has just been. */
-  void tick(long now, double elsewhere) {
+  void tick(long now, double elsewhere, boolean isParted) {
     if (now - secondBegan < SECOND) {
       return;
     }
@@ -89,7 +92,7 @@ final class UsualTraffic {
           new Second(
               nanos, (mirrored - mirroredBefore) * failoverPart, elsewhere, now - secondBegan));
     }
-    if (unproven.size() > UNNOTICED_SECONDS) {
+    if (unproven.size() > (isParted ? UNTRIED_SECONDS : UNNOTICED_SECONDS)) {
       known.add(unproven.remove());
     }
     if (known.size() > USUAL_SECONDS) {

@@ -352,7 +352,7 @@ class LiveBatchesTest {
     isParted = true;
     run(70, new Caller(1));
     run(120, new Caller(20));
-    run(2, new Caller(20), new Caller(100).from("other").on(300));
+    run(15, new Caller(20), new Caller(100).from("other").on(300));
     isParted = false;
     cutback = 1;
     Caller surge = new Caller(100).from("other").on(300);

@@ -3,10 +3,12 @@
 The west trails by under 5 s, so it counts as moving, and the east cuts batches back to its own usual rate and 15%. It is not parted,
 so it adds nothing for a failover, and has no limit of a minute. Slower batches do not help the west.
 The node stands still for 0.85 s of every 0.9. control: the same switch, with no starved node.
+restart: the app has always used east-gateway-1, which restarts while the west is behind, and then knows no usual rate.
 """
 
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -19,10 +21,11 @@ from steady_lib import Steady
 def run():
     with Cluster(launcher(), "--memory-gb", "6", "--shards", "2") as c:
         warm(c)
-        app = Steady(c, c.names("west", "gateway"))
+        restarts = "restart" in sys.argv[2:]
+        app = Steady(c, ["east-gateway-1"] if restarts else c.names("west", "gateway"))
         readers = Traffic(c, write_gap=0, read_gap=0.1, gateway="west-gateway-1")
         for _ in range(3):
-            app.watch("at the west")
+            app.watch("before")
         pid, over = c.node(c.names("west", "list")[0])["pid"], threading.Event()
 
         def starve():
@@ -35,8 +38,12 @@ def run():
         thread = threading.Thread(target=starve)
         thread.start()
         try:
-            app.watch("at the west, starved")
-            app.use(c.names("east", "gateway"))
+            app.watch("starved")
+            if restarts:
+                c.kill("east-gateway-1")
+                c.start("east-gateway-1")
+            else:
+                app.use(c.names("east", "gateway"))
             for _ in range(int(os.environ.get("ROUNDS", 6))):
                 got, worst = app.watch("at the east")
         finally:

@@ -24,8 +24,7 @@ A surge may use an allowance that no failover needs, which makes the catch-up lo
 
 ## Still open
 
-A standby gateway knows no usual rate for callers that come to it from another gateway of its own side in a partition. `standby_gateway_takes_a_steady_app_for_a_surge.py` shows that.
-Crediting the whole side's earlier rate would also credit its imports. A batching client that does not send the header still gets an import's pace after a failover.
+A batching client that does not send the header still gets an import's pace after a failover. Callers that come from [a gateway of the same side](gateway-takes-its-sides-callers-for-a-surge.md) were fixed later.
 
 ## Test
 

@@ -382,7 +382,8 @@ final class Controller {
         ledger.limitPercent(),
         timeLeft.seconds(),
         flow.batchCutback(),
-        flow.liveNanos());
+        flow.liveNanos(),
+        flow.usualLiveNanos());
   }
 
   private ControlApi.ListUsage listUsage() {

@@ -179,11 +179,12 @@ class FlowControlTest {
 
   @Test
   void theSidesLiveWritesAreThoseOfTheGatewaysThatStillReport() {
-    east.flow.heardLive(new FlowApi.LiveReport(1, 300));
-    east.flow.heardLive(new FlowApi.LiveReport(2, 20));
+    east.flow.heardLive(new FlowApi.LiveReport(1, 300, 400));
+    east.flow.heardLive(new FlowApi.LiveReport(2, 20, 390));
     assertThat(east.flow.liveNanos()).isEqualTo(320);
+    assertThat(east.flow.usualLiveNanos()).isEqualTo(400);
 
-    model.run(1200, () -> east.flow.heardLive(new FlowApi.LiveReport(2, 50)));
+    model.run(1200, () -> east.flow.heardLive(new FlowApi.LiveReport(2, 50, 0)));
     assertThat(east.flow.liveNanos()).isEqualTo(50);
   }
 

@@ -499,6 +499,7 @@ public final class ControlApi {
    * @param batchCutback the part of their rate that live batches are to give up, since the other
    *     data center is behind
    * @param liveNanos the sum of the gateways' recent {@link FlowApi.LiveReport}s
+   * @param usualLiveNanos the highest usual rate in those reports
    */
   public record Status(
       long version,
@@ -518,7 +519,8 @@ public final class ControlApi {
       int limitPercent,
       double secondsLeft,
       double batchCutback,
-      long liveNanos) {}
+      long liveNanos,
+      long usualLiveNanos) {}
 
   /**
    * How full the fullest list node is, as a share of its room.

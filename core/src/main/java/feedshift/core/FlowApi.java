@@ -82,8 +82,13 @@ public final class FlowApi {
   /** How long the gateway is to wait after each unit that it lets through. */
   public record BulkPace(long[] nanosPerUnit) {}
 
-  /** The stores' time that a gateway's live writes of about the last second are assumed to take. */
-  public record LiveReport(int gateway, long nanos) {}
+  /**
+   * The stores' time that a second's live writes are assumed to take.
+   *
+   * @param nanos for those that this gateway has just taken
+   * @param sidesUsualNanos for the usual ones of all gateways, or 0 while batches have no limit
+   */
+  public record LiveReport(int gateway, long nanos, long sidesUsualNanos) {}
 
   /**
    * Which writes gateways may take.

@@ -70,6 +70,7 @@ final class BatchAllowance {
   /** Counts the stores' time for callers that may have come from this side's other gateways. */
   private final Unsent moved = new Unsent();
 
+  private double usualElsewhere;
   private double rate;
   private double cutback;
   private long now;
@@ -85,6 +86,7 @@ final class BatchAllowance {
   /** Takes the rate at which batches have just been going. */
   BatchAllowance(Rates usual, int gateways, double rate, long now) {
     this.usual = usual;
+    usualElsewhere = usual.elsewhere();
     this.rate = rate;
     this.now = now;
     share = FlowApi.PARTED_SHARE * SECOND / gateways;
@@ -126,7 +128,7 @@ final class BatchAllowance {
     futileNanos = Math.max(0, futileNanos + (cutback == 1 && !isParted ? elapsed : -elapsed));
     isOutage = !isCalm() && (isOutage || Math.max(partedNanos, futileNanos) >= SHORT_TROUBLE_NANOS);
     failedOver.usual = Math.max(0, usual.mirrored() - (hasBeenParted() ? 0 : recentMirrored));
-    moved.usual = Math.max(0, usual.elsewhere() - recentElsewhere);
+    moved.usual = Math.max(0, usualElsewhere - recentElsewhere);
     double rise =
         Math.min(RISE * (now - troubleAt) / SECOND, isInUse ? MOST_RISE_IN_USE : Double.MAX_VALUE);
     // A full cutback says nothing about the rate, which is then not in use.
@@ -153,9 +155,25 @@ final class BatchAllowance {
     return partedNanos >= SHORT_TROUBLE_NANOS;
   }
 
-  /** Treats the time from now on as the catch-up after a short partition. */
-  void beginCatchUp() {
-    partedNanos = 1;
+  /**
+   * The allowance after a long partition, which is like that after a short one. The other side's
+   * callers may have failed over too lately to be usual here.
+   */
+  BatchAllowance forCatchUp(Rates grown, int gateways) {
+    Rates rates = new Rates(grown.byCaller(), grown.batches(), usual.mirrored(), grown.elsewhere());
+    BatchAllowance next = new BatchAllowance(rates, gateways, 0, now);
+    next.partedNanos = 1;
+    return next;
+  }
+
+  /** The usual rate of all live writes of this side. */
+  double sidesUsual() {
+    return usualElsewhere + usual.byCaller().values().stream().mapToDouble(nanos -> nanos).sum();
+  }
+
+  /** For a gateway that has started in the trouble, to which any of its side's callers may come. */
+  void expectElsewhere(double sidesUsual) {
+    usualElsewhere = Math.max(usualElsewhere, sidesUsual);
   }
 
   double weightOf(Caller caller) {

@@ -100,13 +100,19 @@ final class LiveBatches {
     return (long) recentLive;
   }
 
+  /** Under a limit, the same for the usual live writes of all gateways, and otherwise 0. */
+  long sidesUsualNanos() {
+    return allowance == null ? 0 : (long) allowance.sidesUsual();
+  }
+
   /**
    * Moves on in time.
    *
    * @param cutback the part of their rate that control wants batches to give up
    * @param sidesLiveNanos the sum of {@link #liveNanos} over this side's gateways
+   * @param sidesUsualNanos the highest {@link #sidesUsualNanos} among them
    */
-  void tick(long now, boolean isParted, double cutback, long sidesLiveNanos) {
+  void tick(long now, boolean isParted, double cutback, long sidesLiveNanos, long sidesUsualNanos) {
     double kept = StrictMath.exp((double) (tickedAt - now) / SECOND);
     long mirrored = mirroredEvents.getAsLong();
     recentNanos *= kept;
@@ -120,8 +126,7 @@ final class LiveBatches {
     } else if (allowance != null && allowance.hasBeenPartedForLong() && !isParted) {
       // What has become usual meanwhile goes on. A surge has been let through, and must start anew.
       recentNanos = 0;
-      allowance = new BatchAllowance(usual.beforeTrouble(false), gateways, recentNanos, now);
-      allowance.beginCatchUp();
+      allowance = allowance.forCatchUp(usual.beforeTrouble(false), gateways);
     }
     BatchAllowance limit = allowance;
     if (limit == null || limit.hasBeenPartedForLong()) {
@@ -129,6 +134,9 @@ final class LiveBatches {
     }
     if (limit == null) {
       return;
+    }
+    if (!usual.isKnown()) {
+      limit.expectElsewhere((double) sidesUsualNanos);
     }
     limit.tick(
         now,

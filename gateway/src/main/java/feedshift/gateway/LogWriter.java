@@ -125,8 +125,10 @@ final class LogWriter {
               host.nanoTime(),
               isParted.getAsBoolean(),
               word == null ? 0 : word.batchCutback(),
-              word == null ? 0 : word.liveNanos());
-          metrics.setLive(new FlowApi.LiveReport(host.node(), batches.liveNanos()));
+              word == null ? 0 : word.liveNanos(),
+              word == null ? 0 : word.usualLiveNanos());
+          metrics.setLive(
+              new FlowApi.LiveReport(host.node(), batches.liveNanos(), batches.sidesUsualNanos()));
           partitions.forEach(PartitionWriter::tick);
           reachedAll = partitions.stream().allMatch(PartitionWriter::hasAnswered);
         });

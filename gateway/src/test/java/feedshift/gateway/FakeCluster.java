@@ -246,7 +246,8 @@ final class FakeCluster {
         100,
         0,
         batchCutback,
-        liveNanos);
+        liveNanos,
+        0);
   }
 
   private synchronized LogApi.Appended append(int node, LogApi.Append append) {

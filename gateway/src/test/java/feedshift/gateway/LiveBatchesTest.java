@@ -29,6 +29,8 @@ class LiveBatchesTest {
   /** What this side's other gateways take in a second. */
   private long postsElsewhere;
 
+  private long sidesUsualNanos;
+
   private final LiveBatches batches = new LiveBatches(() -> mirrored, 2, now);
 
   /** Sends a batch of posts every 10 ms, unless it is told otherwise. */
@@ -99,7 +101,8 @@ class LiveBatchesTest {
       }
       if (turn % 5 == 0) {
         eachTick.run();
-        batches.tick(now, isParted, cutback, batches.liveNanos() + postsElsewhere * POST);
+        batches.tick(
+            now, isParted, cutback, batches.liveNanos() + postsElsewhere * POST, sidesUsualNanos);
       }
     }
     return callers[0];
@@ -207,6 +210,28 @@ class LiveBatchesTest {
 
     assertThat(moved.refused).isZero();
     assertThat(moved.longestWaitMillis).isLessThan(200);
+  }
+
+  @Test
+  void aGatewayTellsItsSidesUsualRateUnderALimit() {
+    postsElsewhere = 1000;
+    run(20, new Caller(40));
+    cutback = 1;
+    run(10, new Caller(1));
+
+    assertThat(batches.sidesUsualNanos()).isBetween(4900 * POST, 5100 * POST);
+  }
+
+  @Test
+  void aGatewayThatStartsWhileTheOtherSideIsBehindTakesItsSidesUsualCallers() {
+    cutback = 1;
+    sidesUsualNanos = 4000 * POST;
+    Caller returned = run(30, new Caller(40));
+
+    assertThat(returned.refused).isZero();
+    assertThat(returned.longestWaitMillis).isLessThan(200);
+    postsElsewhere = 4000;
+    assertThat(run(25, new Caller(80)).saved * POST / 28e9).isLessThan(FlowApi.PARTED_SHARE / 2);
   }
 
   @ParameterizedTest
@@ -363,6 +388,19 @@ class LiveBatchesTest {
     assertThat(grown.longestWaitMillis).isLessThan(1200);
     run(11, new Caller(1));
     assertThat(run(60, new Caller(100)).refused).as("in a long catch-up").isZero();
+  }
+
+  @Test
+  void norCallersThatFailedOverLate() {
+    mirroredEachTurn = 80;
+    run(20, new Caller(1));
+    isParted = true;
+    run(300, new Caller(1));
+    Caller moved = run(10, new Caller(80));
+    isParted = false;
+    cutback = 1;
+
+    assertThat(run(50, moved).refused).isZero();
   }
 
   @Test

@@ -89,7 +89,7 @@ public final class FlowControl {
   private static final long LONGEST_CUT_GAP = 400;
   private static final double NANOS_PER_MILLI = 1e6;
 
-  private record Live(long nanos, long heardAt) {}
+  private record Live(LiveReport report, long heardAt) {}
 
   private final long slack;
   private final boolean hasRemote;
@@ -229,12 +229,20 @@ public final class FlowControl {
   }
 
   public void heardLive(LiveReport report) {
-    liveByGateway.put(report.gateway(), new Live(report.nanos(), now));
+    liveByGateway.put(report.gateway(), new Live(report, now));
   }
 
   /** The live writes of all gateways, which tell each of them what callers may have come to it. */
   public long liveNanos() {
-    return liveByGateway.values().stream().mapToLong(Live::nanos).sum();
+    return liveByGateway.values().stream().mapToLong(live -> live.report.nanos()).sum();
+  }
+
+  /** Their usual rate, for a gateway that has started too lately to know it. */
+  public long usualLiveNanos() {
+    return liveByGateway.values().stream()
+        .mapToLong(live -> live.report.sidesUsualNanos())
+        .max()
+        .orElse(0);
   }
 
   public WriteGate writeGate() {

@@ -94,6 +94,7 @@ class HistoryTest {
               100,
               0,
               0,
+              0,
               0),
           now);
     }

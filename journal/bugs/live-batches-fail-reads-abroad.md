@@ -32,6 +32,13 @@ On shared cores, a steady 4,000 posts a second that began on a cold cluster also
 
 Small writes are still held only for their own side's lag, and so is traffic that has become usual.
 
+## A bound on the rise, which was taken out again
+
+Control knows only the age of the other side's oldest work, which shows an overshoot late. The rate rises by up to half in a second. In a model of that signal, a bound of a fifth a second cut the worst age from 3.5 to 5.2 s down to 2.2 s.
+
+On real processes it did not mend the script, which passed once and failed twice, with 1 and 84 refused reads. The machine's load average was over 100. In the trace of the run that passed, the west stood still for up to 1.8 s
+while the east was at its least rate, so the overshoot is not the only cause. The bound also holds a new steady caller longer, by 2 s in theory. With it, 3,000 posts a second on a cold cluster once waited 5.5 s, where 6 s bring a 429.
+
 ## Test
 
 `LiveBatchesTest.aSurgeGetsWhatTheOtherSideCanApplyAndTheUsualBatchesGoOn`, `WriteFlowTest.aSurgeOfBatchesIsSlowedWhileTheOtherSideIsBehind`,

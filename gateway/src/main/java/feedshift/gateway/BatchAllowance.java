@@ -38,9 +38,6 @@ final class BatchAllowance {
   /** Its rise, for each second since the last trouble: slow near a limit, and fast past it. */
   private static final double RISE = 0.04;
 
-  /** The most while batches wait for it, or it would be far too high by the time that shows. */
-  private static final double MOST_RISE_IN_USE = 0.2;
-
   private static final double FAILOVER_FACTOR = 2;
 
   /** About so many callers fit one address, and together they weigh as much as the share. */
@@ -107,7 +104,6 @@ final class BatchAllowance {
    * Moves on in time.
    *
    * @param cutback the part of their rate that control wants batches to give up
-   * @param isInUse whether batches are waiting
    * @param recentRate at which batches have just been going
    * @param recentMirrored what {@link Rates#mirrored} has just been
    * @param recentElsewhere the same for {@link Rates#elsewhere}
@@ -116,7 +112,6 @@ final class BatchAllowance {
       long now,
       boolean isParted,
       double cutback,
-      boolean isInUse,
       double recentRate,
       double recentMirrored,
       double recentElsewhere) {
@@ -129,10 +124,9 @@ final class BatchAllowance {
     isOutage = !isCalm() && (isOutage || Math.max(partedNanos, futileNanos) >= SHORT_TROUBLE_NANOS);
     failedOver.usual = Math.max(0, usual.mirrored() - (hasBeenParted() ? 0 : recentMirrored));
     moved.usual = Math.max(0, usualElsewhere - recentElsewhere);
-    double rise =
-        Math.min(RISE * (now - troubleAt) / SECOND, isInUse ? MOST_RISE_IN_USE : Double.MAX_VALUE);
     // A full cutback says nothing about the rate, which is then not in use.
-    double change = this.cutback == 0 ? rise : this.cutback < 1 ? -FALL : 0;
+    double change =
+        this.cutback == 0 ? RISE * (now - troubleAt) / SECOND : this.cutback < 1 ? -FALL : 0;
     rate = isParted ? 0 : rate * StrictMath.exp(change * elapsed / SECOND);
     // Callers that have failed over may stay.
     rate = Math.max(Math.max(rate, least()), hasBeenParted() ? recentRate : 0);

@@ -139,13 +139,7 @@ final class LiveBatches {
       limit.expectElsewhere((double) sidesUsualNanos);
     }
     limit.tick(
-        now,
-        isParted,
-        cutback,
-        !waiting.isEmpty(),
-        recentNanos,
-        recentMirrored * usual.failoverPart(),
-        elsewhere);
+        now, isParted, cutback, recentNanos, recentMirrored * usual.failoverPart(), elsewhere);
     giveTurns(limit, now);
     endWaits(limit, now);
     if (waiting.isEmpty() && limit.isNeedless(recentNanos)) {

@@ -306,30 +306,6 @@ class LiveBatchesTest {
     assertThat(steady.longestWaitMillis).isLessThan(300);
   }
 
-  /** Control knows only the age of the oldest work there, which shows an overshoot late. */
-  @ParameterizedTest
-  @ValueSource(doubles = {0.3, 0.6, 0.9})
-  void aRisingRateLeavesTheOtherSideFresh(double capacity) {
-    run(20, new Caller(1));
-    cutback = 1;
-    run(1, new Caller(1));
-    work = 0;
-    List<Long> sentByTick = new ArrayList<>();
-    List<Integer> ages = new ArrayList<>(Collections.nCopies(8, 0));
-    double[] applied = {0};
-    eachTick =
-        () -> {
-          sentByTick.add(work);
-          applied[0] = Math.min((double) work, applied[0] + capacity * 50 * MILLI);
-          ages.add(50 * (int) sentByTick.stream().filter(sent -> sent > applied[0]).count());
-          cutback = Math.clamp((ages.get(ages.size() - 8) - 800) / 700.0, 0, 1);
-        };
-    Caller surge = run(120, new Caller(100).on(200));
-
-    assertThat(Collections.max(ages)).isLessThan(2500);
-    assertThat(surge.saved * POST / 120e9).isGreaterThan(0.75 * capacity);
-  }
-
   @Test
   void anAddressMaySendInOtherWaysOnlyWhatItLacksOfItsUsualWrites() {
     Caller small = new Caller(5);

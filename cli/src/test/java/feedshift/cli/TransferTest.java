@@ -119,7 +119,7 @@ class TransferTest {
           ingest(exchange);
         });
     try (Socket notListening = new Socket()) {
-      notListening.bind(new InetSocketAddress("127.0.0.1", 0));
+      notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       String down = "http://127.0.0.1:" + notListening.getLocalPort();
       Duration time = Duration.ofSeconds(20);
       Gateways gateways = new Gateways(List.of(down, up), "token", time, time);

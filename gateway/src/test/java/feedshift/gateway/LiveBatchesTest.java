@@ -29,6 +29,7 @@ class LiveBatchesTest {
   /** What this side's other gateways take in a second. */
   private long postsElsewhere;
 
+  private long reportedNanos;
   private long sidesUsualNanos;
 
   private final LiveBatches batches = new LiveBatches(() -> mirrored, 2, now);
@@ -102,7 +103,8 @@ class LiveBatchesTest {
       if (turn % 5 == 0) {
         eachTick.run();
         batches.tick(
-            now, isParted, cutback, batches.liveNanos() + postsElsewhere * POST, sidesUsualNanos);
+            now, isParted, cutback, reportedNanos + postsElsewhere * POST, sidesUsualNanos);
+        reportedNanos = batches.liveNanos();
       }
     }
     return callers[0];

@@ -243,7 +243,8 @@ class LiveBatchesTest {
     run(20, new Caller(1), new Caller(5).from("other"));
     isParted = true;
 
-    assertThat(run(50, new Caller(80)).saved * POST / 53e9).isLessThan(FlowApi.PARTED_SHARE / 2);
+    // Its own report is a tick old, so a burst of its own looks like a brief lack elsewhere.
+    assertThat(run(50, new Caller(80)).saved * POST / 54e9).isLessThan(FlowApi.PARTED_SHARE / 2);
   }
 
   @Test

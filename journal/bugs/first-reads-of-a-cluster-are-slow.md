@@ -1,5 +1,7 @@
 # Reads in a new cluster's first seconds took over a second
 
+This bug is smaller than it was, and still open on a busy machine.
+
 ## Found by
 
 A `chaos` run of release 0.4.0, by a model. [The earlier entry](../cold-start.md) has that run.
@@ -61,10 +63,20 @@ The machine's load average was 70 to 200, and single runs differed too much to c
 Those runs lacked the rehearsal's codecs and digests. Two more tries were on whole clusters. Compiler threads at niceness 5 made it far worse, with 37 slow reads.
 A method handle's `CUSTOMIZE_THRESHOLD` of -1 was meant to generate fewer classes, and generated more.
 
-It costs about a second of processor time on each such node, once, and a list node keeps up to 3 MB outside its budget.
+A first `local up` on two busy cores took 65 s in place of 59, in one run each. A list node keeps up to 3 MB outside its budget.
 
 Raft's appends, the mirror, a gateway's writes and control's part of a move are still cold. Eighteen nodes and the client, which takes a third, fill four slow cores for over 7 s. So a starved machine can still hold a read for a second.
 
 ### Test
 
 `StepRehearsalTest` checks the rehearsal, and `AdminIT` that a node is ready only after it. `faults/first_reads_of_a_cluster_are_slow.py` now tries both seeds.
+It passes only at times, and was not run whole. These are all the runs of `chaos` with the finished rehearsal, on four cores. None had an idle machine.
+
+| seed | length | the machine's load average | reads over a second |
+| --- | --- | --- | --- |
+| 930107151 | no faults | 170 | none; the slowest took 0.4 s |
+| 930107151 | whole | 109 | 15, up to 1.4 s. Two waited for a cut in the second second, and the rest came with the first move |
+| 1469725491 | whole | 53 | none |
+| 362581200 | whole | 66 | 4, up to 1.3 s, from the fifth to the seventh second. They waited at every stage |
+
+Every other promise held in all four. Next to try are a rehearsal of appends and of a move, and less work for each message on the log nodes, which take two fifths of the cores.

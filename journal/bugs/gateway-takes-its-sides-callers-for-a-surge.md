@@ -9,7 +9,7 @@ An independent test of the operator's tasks, by a model, found the standby. Its 
 | script in `faults` | what happened |
 | --- | --- |
 | `standby_gateway_takes_a_steady_app_for_a_surge` | in a partition an app's gateway died, and the other one gave its 4,000 posts a second 429 |
-| `restarted_gateway_takes_a_steady_app_for_a_surge` | an app's gateway restarted while the other side was behind, and then refused its batches |
+| `restarted_gateway_takes_a_steady_app_for_a_surge` | an app's gateway restarts while the other side is behind. The script **passed** its one run on 0.6.0, on cores shared with a simulation, so only `LiveBatchesTest` has shown these refusals |
 
 ## Cause
 

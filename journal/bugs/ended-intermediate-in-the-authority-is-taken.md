@@ -14,13 +14,14 @@ Each certificate of the authority is a trust anchor. So the path stopped at the 
 
 ## Fix
 
-`CertificateCheck` follows the bundle on from the anchor to a root, and checks the dates of the intermediates on the way. The gauge and `nodes list` use the same path.
+`CertificateCheck` follows the bundle on from the anchor to a root, and the gauge counts all on the way. A running node refuses a new chain if a served intermediate among them has ended.
 It prefers a root to its cross-signed twin, and the served copy of an intermediate to one in the bundle, as an app does.
 
 The nodes' own `tls` is not refused for this, since nodes do trust each certificate of their authority whatever its dates. The gauge counts those dates too.
 
-The cost: a gateway no longer starts with such a chain, even if all its apps trust the intermediate itself and ignore its end.
+The first fix also checked at a start, and checked what is not served. A second independent test, by a model, found that an ended cross-signature in the authority then kept gateways from starting, though apps were fine.
+So a start and `nodes list` judge as in 0.6.0, and only the gauge tells of an intermediate in the authority that ends while it is in use.
 
 ## Test
 
-`CertificateEndTest`, and `faults/ended_intermediate_in_the_authority_is_taken.py`.
+`CertificateEndTest`, `faults/ended_cross_signature_stops_gateways.py` and `faults/ended_intermediate_in_the_authority_is_taken.py`.

@@ -43,13 +43,13 @@ public record CertificateCheck(String field, Tls tls) {
   }
 
   /**
-   * Also checks the intermediates in the authority. Nodes take those on trust, whatever their
-   * dates, but an app that trusts the root does not.
+   * Also checks the served intermediates that are in the authority, as an app that trusts the root
+   * does. Only for a swap: at a start there is no better certificate to keep.
    */
   void requireUsableForApps() {
     requireUsable();
     Instant now = Instant.now();
-    for (X509Certificate each : intermediatesAndOwn()) {
+    for (X509Certificate each : servedAndNeeded()) {
       String name = "the intermediate " + each.getSubjectX500Principal();
       Instant start = each.getNotBefore().toInstant();
       require(!now.isAfter(endOf(each)), name + " ended at " + endOf(each));
@@ -58,10 +58,17 @@ public record CertificateCheck(String field, Tls tls) {
   }
 
   /**
-   * When the certificate ends, or an intermediate that it needs. No gateway starts with it then.
+   * When the certificate ends, or an intermediate below the authority. No gateway starts with it
+   * then.
    */
   public Instant chainEnd() {
-    return earliestEnd(intermediatesAndOwn());
+    return earliestEnd(
+        pathToAuthority()
+            .map(path ->
+                path.getCertPath().getCertificates().stream()
+                    .map(X509Certificate.class::cast)
+                    .toList())
+            .orElseGet(() -> Pem.certificates(tls.certificate())));
   }
 
   /** The same, or when its root ends if that is sooner. Java ignores that, but most apps do not. */
@@ -69,8 +76,9 @@ public record CertificateCheck(String field, Tls tls) {
     return earliestEnd(needed());
   }
 
-  private List<X509Certificate> intermediatesAndOwn() {
-    return needed().stream().filter(each -> !isRoot(each)).toList();
+  private List<X509Certificate> servedAndNeeded() {
+    List<X509Certificate> served = Pem.certificates(tls.certificate());
+    return needed().stream().filter(each -> served.contains(each) && !isRoot(each)).toList();
   }
 
   /**

@@ -43,7 +43,7 @@ final class Encryption {
       new CertificateCheck("tls", config.tls()).requireUsable();
     }
     if (config.gatewayTls() != null && servesHttps) {
-      new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsableForApps();
+      new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsable();
     }
   }
 

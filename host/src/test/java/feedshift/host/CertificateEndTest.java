@@ -41,15 +41,20 @@ class CertificateEndTest {
     Issued leaf = issue("leaf", middle, leafDays);
     String unneeded = selfSigned("other", 1).pem();
 
-    for (var check :
-        List.of(
-            check(unneeded + root.pem(), leaf, middle.pem() + unneeded),
-            check(middle.pem() + unneeded + root.pem(), leaf, middle.pem()),
-            check(root.pem() + middle.pem(), leaf, ""))) {
-      assertThat(check.chainEnd()).isEqualTo(now.plus(chainEnd, DAYS));
+    var plain = check(unneeded + root.pem(), leaf, middle.pem() + unneeded);
+    var bundled = check(middle.pem() + unneeded + root.pem(), leaf, middle.pem());
+    var unserved = check(root.pem() + middle.pem(), leaf, "");
+
+    assertThat(plain.chainEnd()).isEqualTo(now.plus(chainEnd, DAYS));
+    for (var check : List.of(plain, bundled, unserved)) {
       assertThat(check.firstEnd()).isEqualTo(now.plus(firstEnd, DAYS));
+    }
+    for (var check : List.of(plain, bundled)) {
       assertThat(catchThrowable(check::requireUsableForApps) != null).isEqualTo(chainEnd < 0);
     }
+    unserved.requireUsableForApps();
+    bundled.requireUsable();
+    assertThat(bundled.chainEnd()).isEqualTo(now.plus(leafDays, DAYS));
   }
 
   @Test

@@ -169,24 +169,29 @@ final class Segment implements Records {
   void append(List<Entry> entries) {
     SparseIndex marks = index();
     long offset = size();
-    write(offset, entries);
+    write(offset, entries, 0);
     for (Entry entry : entries) {
       marks.offer(entry.index(), offset);
       offset += entry.size();
     }
   }
 
-  /** Durably writes a peer's copies of records over the damaged ones. */
-  void overwrite(long offset, List<Entry> entries) {
+  /**
+   * Durably writes a peer's copies of records over the damaged ones.
+   *
+   * @param blanksRest whether the same write also zeroes up to a sector after them
+   */
+  void overwrite(long offset, List<Entry> entries, boolean blanksRest) {
     long before = size();
-    write(offset, entries);
+    long end = offset + entries.stream().mapToLong(Entry::size).sum();
+    write(offset, entries, blanksRest ? Math.clamp(before - end, 0, LARGEST_SECTOR_BYTES) : 0);
     settle();
     if (size != before) {
       index = null;
     }
   }
 
-  private void write(long offset, List<Entry> entries) {
+  private void write(long offset, List<Entry> entries, int zeros) {
     ByteWriter out = new ByteWriter(entries.stream().mapToInt(Entry::size).sum());
     // A disk replaces a bad sector only if one write covers it, and the first one has the header.
     long start = offset == HEADER_BYTES ? 0 : offset;
@@ -194,6 +199,7 @@ final class Segment implements Records {
       putHeader(out);
     }
     entries.forEach(entry -> RecordCursor.encode(entry, out));
+    out.put(new byte[zeros], 0, zeros);
     file().write(start, out.array(), 0, out.size());
     size = Math.max(size, start + out.size());
   }

@@ -423,9 +423,14 @@ final class SegmentLog {
     if (!segment.equals(localSegmentOf(next - 1))) {
       return; // it has left the disk meanwhile
     }
-    segment.overwrite(damage.offset(), entries);
-    // Many files may be lost, and their entries must not all go into one.
     long end = damage.offset() + entries.stream().mapToLong(Entry::size).sum();
+    // A damaged entry that is not known to be committed is dropped next, so it may be blanked.
+    boolean reachesTail =
+        next > committed()
+            && next <= Math.min(last.index(), lastIndexOf(segment))
+            && !new RecordCursor(segment, end).holds(next);
+    segment.overwrite(damage.offset(), entries, reachesTail);
+    // Many files may be lost, and their entries must not all go into one.
     if (end >= Math.max(segmentBytes, segment.size())
         && segment.equals(segments.get(segment.firstIndex()))
         && next <= lastIndexOf(segment)

@@ -92,12 +92,27 @@ class SegmentLogTest {
         } catch (DamagedData e) {
           SegmentLog.Damage damage = log.findDamage(reported.getLast());
           int index = (int) damage.index();
-          damage.segment().overwrite(damage.offset(), written.subList(index - 1, index));
+          damage.segment().overwrite(damage.offset(), written.subList(index - 1, index), false);
         }
         from = next[0];
       }
     }
     assertThat(reported).isNotEmpty();
+  }
+
+  @Test
+  void aBadSectorThatReachesIntoTheUncommittedTailIsMended() {
+    SimDisk disk = new SimDisk();
+    SegmentLog log = open(disk);
+    Entry committed = new Entry(1, 1, 0, false, new byte[100]);
+    log.append(List.of(committed, new Entry(2, 1, 1, false, new byte[2000])));
+    log.sync();
+    log = open(disk);
+    disk.failReads(Segment.nameOf(1, Segment.SUFFIX), 0, 512);
+
+    log.mend(log.findDamage(1), List.of(committed));
+
+    assertThat(log.findDamage(1).index()).isEqualTo(2);
   }
 
   private static void mangle(SimDisk disk, RandomGenerator random) {

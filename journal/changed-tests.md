@@ -67,3 +67,17 @@ One run at d59876d, on a machine whose load average reached 80, took 64 minutes.
 
 - `FullListStoreIT` met [the 503 after a heal](bugs/partition-overfills-list-store.md). Its two fills also take 350 s now, since a partition slows them.
 - `UpgradeIT`'s cluster of 0.5.0 did not have all its nodes answer within two minutes of its start, before any upgrade. That case had passed on four cores.
+
+## Release 0.6.1
+
+An independent check, by a model, read every change to an existing test through 8fc8331.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `SlowClientsTest` | asked again for a first page that timed out | a loosening, so it was [undone](bugs/slow-clients-test-fails-on-a-starved-machine.md) |
+| `OldLogsTest` | its set-up waits for any replica, and not for the third | acceptable: the seed, limit and assertion are the same |
+| `LiveBatchesTest` | its gateway reports after the tick. One new case's bound was eased by 2% | the cases of 0.6.0 are intact |
+| `SlowCatchUpTest` | runs its sixth case, as expected to fail | the other cases are intact |
+
+`ArchiveScenariosTest.aMoveARollbackAnExportAndAnEmptyReplicaReadTheArchive` failed from c7ccbc3 to 7cfa091, with five local segments where it allows four.
+It passes again, unchanged, but only since later commits gave its seed another course. It counts at one moment while clients write, and the cause was not sought further.

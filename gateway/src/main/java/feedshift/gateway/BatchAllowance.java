@@ -5,6 +5,7 @@ import feedshift.gateway.UsualTraffic.Caller;
 import feedshift.gateway.UsualTraffic.Rates;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -151,10 +152,17 @@ final class BatchAllowance {
 
   /**
    * The allowance after a long partition, which is like that after a short one. The other side's
-   * callers may have failed over too lately to be usual here.
+   * callers may have failed over too lately to be usual here, and this side's may have been away.
    */
   BatchAllowance forCatchUp(Rates grown, int gateways) {
-    Rates rates = new Rates(grown.byCaller(), grown.batches(), usual.mirrored(), grown.elsewhere());
+    Map<Caller, Double> byCaller = new LinkedHashMap<>(usual.byCaller());
+    grown.byCaller().forEach((caller, nanos) -> byCaller.merge(caller, nanos, Math::max));
+    Rates rates =
+        new Rates(
+            byCaller,
+            Math.max(usual.batches(), grown.batches()),
+            usual.mirrored(),
+            Math.max(usual.elsewhere(), grown.elsewhere()));
     BatchAllowance next = new BatchAllowance(rates, gateways, 0, now);
     next.partedNanos = 1;
     return next;

@@ -370,6 +370,20 @@ class LiveBatchesTest {
   }
 
   @Test
+  void norCallersThatWereAwayInIt() {
+    run(70, new Caller(80));
+    isParted = true;
+    run(200, new Caller(1));
+    isParted = false;
+    cutback = 1;
+
+    Caller returned = run(50, new Caller(80));
+
+    assertThat(returned.refused).isZero();
+    assertThat(returned.longestWaitMillis).isLessThan(1200);
+  }
+
+  @Test
   void norCallersThatFailedOverLate() {
     mirroredEachTurn = 80;
     run(20, new Caller(1));

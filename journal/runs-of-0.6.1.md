@@ -34,3 +34,16 @@ Bold marks a run's figure that is over the bar. "Withheld" is the CPU time for w
 - **The median ack ratio was higher, but lies within 0.6.0's range.** The 0.92 comes from a slow baseline, in the run with the busiest host. One run of f321c34 met the floor of 1.25, and it had the slowest baseline of the three.
 - **The worst page p99 was about 2 lower in each pair.** The ranges do not overlap, but the quieter host may be the whole cause.
 - A whole run's median CPU time fell from 7,841 to 6,695 s, with the shorter moves.
+
+## Fault runs
+
+Each had four cores of a shared machine.
+
+| what | commit | result |
+| --- | --- | --- |
+| the 104 outside scripts for the bugs of 0.4.0 | 8c849de, or 8fc8331 on two of the seven sets of cores | all passed |
+| seeds 84100001 to 84100100 of the simulation | 8c849de | all passed |
+| `chaos --seed 84100777`, on a quiet machine | 8c849de | passed |
+| `demo`, from a fresh clone | 8c849de | passed |
+
+[On a busy machine](bugs/first-reads-of-a-cluster-are-slow.md), `chaos` has failed on slow first reads.

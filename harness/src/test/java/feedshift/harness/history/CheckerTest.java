@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -503,6 +504,31 @@ class CheckerTest {
     finalRead(EAST, COUNTERS);
     finalRead(WEST, COUNTERS);
     expect(NEVER_LOST);
+  }
+
+  /** An open bug: the checker does not know what a side on old disks has forgotten. */
+  @Test
+  void aRivalThatASideTookOnOldDisksStays() {
+    save(EAST, P);
+    pass(4);
+    faults.add(new Fault("loss", Fault.Reach.LOSS, now, now + Exchange.SECOND, EAST));
+    save(EAST, RIVAL);
+    pass(20);
+    add(write(EAST, RIVAL), reply(200, "{\"saved\":0,\"duplicates\":1}"));
+    try {
+      expect();
+    } catch (AssertionError expected) {
+      Assumptions.abort("expected to fail: " + expected.getMessage());
+    }
+  }
+
+  @Test
+  void aLossExcusesNoLaterRival() {
+    save(EAST, P);
+    pass(4);
+    lose(EAST);
+    save(EAST, RIVAL);
+    expect(ONE_IDENTITY);
   }
 
   @Test

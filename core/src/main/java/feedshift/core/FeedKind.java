@@ -1,8 +1,0 @@
-package feedshift.core;
-
-/** The three feeds. The first two belong to a user, the last to a restaurant. */
-public enum FeedKind {
-  HOME,
-  POSTS,
-  RESTAURANT
-}

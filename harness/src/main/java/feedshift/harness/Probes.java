@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   static final long PROMISE_NANOS = 3_000_000_000L;
 
+  private static final String BEHIND_HEADER = "Feedshift-Behind";
   private static final long GIVE_UP_NANOS = 30_000_000_000L;
   private static final long LONGEST_PARTITION_NANOS = Duration.ofMinutes(10).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -23,9 +24,17 @@ final class Probes {
    *
    * @param home the data center that saved the post
    * @param missedAt when the last question that got 404 was asked
+   * @param unmarkedAt the same, of those whose answer had no {@code Feedshift-Behind}
    */
   record Outcome(
-      String path, int home, int asked, long savedAt, long missedAt, long endedAt, boolean found) {
+      String path,
+      int home,
+      int asked,
+      long savedAt,
+      long missedAt,
+      long unmarkedAt,
+      long endedAt,
+      boolean found) {
     boolean isStaleAt(long deadline) {
       return missedAt > deadline;
     }
@@ -41,19 +50,27 @@ final class Probes {
               found ? endedAt - savedAt : Measurements.FAILED_NANOS);
     }
 
+    /** A partition may move the deadline, but it never excuses an answer that hides its age. */
     void judge(Rig rig, long deadline) {
       rig.findings()
           .check(
               asked,
               path,
               () -> {
+                if (unmarkedAt > savedAt + PROMISE_NANOS) {
+                  throw late("stale", unmarkedAt, "without");
+                }
                 if (isStaleAt(deadline)) {
-                  throw new WrongAnswer(
-                      "stale",
-                      "still unknown %d ms after it was saved"
-                          .formatted((missedAt - savedAt) / 1_000_000));
+                  throw late("behind", missedAt, "with");
                 }
               });
+    }
+
+    private WrongAnswer late(String rule, long askedAt, String with) {
+      return new WrongAnswer(
+          rule,
+          "still unknown %d ms after it was saved, %s %s"
+              .formatted((askedAt - savedAt) / 1_000_000, with, BEHIND_HEADER));
     }
   }
 
@@ -97,6 +114,7 @@ final class Probes {
     private final int dc;
     private final @Nullable Consumer<Outcome> later;
     private long missedAt;
+    private long unmarkedAt;
 
     Probe(Request request, long savedAt, int dc) {
       this.request = request;
@@ -117,6 +135,7 @@ final class Probes {
           answer -> {
             boolean missed = answer.status() == 404;
             missedAt = missed ? askedAt : missedAt;
+            unmarkedAt = missed && !answer.headers().contains(BEHIND_HEADER) ? askedAt : unmarkedAt;
             boolean unseen = missed || answer.isUnknown();
             if (unseen && age() < (later == null ? GIVE_UP_NANOS : LONGEST_PARTITION_NANOS)) {
               askSoon();
@@ -131,7 +150,8 @@ final class Probes {
 
     private void end(boolean found) {
       Outcome outcome =
-          new Outcome(request.path(), lane.dc(), dc, savedAt, missedAt, lane.now(), found);
+          new Outcome(
+              request.path(), lane.dc(), dc, savedAt, missedAt, unmarkedAt, lane.now(), found);
       if (later == null) {
         outcome.measure(lane.rig());
         outcome.judge(lane.rig(), savedAt + PROMISE_NANOS);

@@ -48,6 +48,12 @@ final class MockCluster implements AutoCloseable {
   /** Requests whose path matches are never answered. */
   volatile Predicate<String> ignores = _ -> false;
 
+  /** Single posts are unknown while this holds. */
+  volatile BooleanSupplier hidesPosts = () -> false;
+
+  /** Headers that every answer of the API gets. */
+  volatile Map<String, String> headers = Map.of();
+
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 512);
   private int writes;
@@ -109,6 +115,7 @@ final class MockCluster implements AutoCloseable {
     int status =
         route(List.of(exchange.getRequestURI().getPath().split("/", -1)), query, body, answer);
     tamper.accept(answer);
+    headers.forEach(exchange.getResponseHeaders()::add);
     exchange.getResponseHeaders().add("Feedshift-Store", serving());
     exchange.getResponseHeaders().add("Feedshift-Shard", "0");
     exchange.getResponseHeaders().add("Feedshift-Epoch", String.valueOf(epoch));
@@ -147,7 +154,7 @@ final class MockCluster implements AutoCloseable {
           answer.setAll(
               post != null ? counters("posts", post) : counters(path.get(2), path.get(3)));
         } else if (post != null) {
-          return store.has(post) ? 200 : 404;
+          return store.has(post) && !hidesPosts.getAsBoolean() ? 200 : 404;
         } else {
           boolean home = path.get(2).equals("users") && path.get(4).equals("feed");
           page(store.feed(path.get(2) + "/" + path.get(3), home), query, answer);

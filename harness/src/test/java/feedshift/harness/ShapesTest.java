@@ -120,7 +120,7 @@ class ShapesTest {
 
   private static Probes.Outcome probe(long savedS, long missedS) {
     long missed = missedS * 1_000_000_000;
-    return new Probes.Outcome("/", 0, 1, savedS * 1_000_000_000, missed, missed, true);
+    return new Probes.Outcome("/", 0, 1, savedS * 1_000_000_000, missed, 0, missed, true);
   }
 
   private static long stale(Probes.Outcome probe) {

@@ -4,6 +4,7 @@ import feedshift.runtime.Bytes;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class SimCall<Q, R> {
   private final SimWorld world;
   private final SimConnection connection;
   private final Method<Q, R> method;
+  private final long id;
   private Loop.@Nullable Reply<R> reply;
   private Loop.@Nullable Timer timeout;
   private @Nullable SimHost server;
@@ -26,10 +28,25 @@ final class SimCall<Q, R> {
     this.connection = connection;
     this.method = method;
     this.reply = reply;
+    id = connection.nextCallId();
   }
 
-  void expireWith(Loop.Timer timer) {
-    timeout = timer;
+  void expireAfter(Loop loop, Duration limit) {
+    timeout = loop.schedule(limit, this::timeOut);
+  }
+
+  /** For a transfer. */
+  void expireWithoutProgress(Loop loop, Duration patience) {
+    timeout = loop.schedule(patience, () -> extend(loop, patience, connection.lastCallId()));
+  }
+
+  private void extend(Loop loop, Duration patience, long horizon) {
+    long left = connection.progress().nanosLeft(horizon, patience.toNanos(), world.nanoTime());
+    if (left > 0) {
+      timeout = loop.schedule(Duration.ofNanos(left), () -> extend(loop, patience, horizon));
+    } else {
+      timeOut();
+    }
   }
 
   void start(Q request) {
@@ -49,16 +66,16 @@ final class SimCall<Q, R> {
     if (reply != null) {
       target.unanswered().add(this);
     }
-    connection.toServer(target, () -> arrive(target, bytes));
+    connection.toServer(target, bytes.length, () -> arrive(target, bytes));
   }
 
   void unreachable() {
     Refused refusal =
         new Refused(Refused.Reason.UNREACHABLE, "node " + connection.target() + " is down");
-    connection.toCaller(() -> finish(waiting -> waiting.refused(refusal)));
+    connection.toCaller(0, () -> {}, () -> finish(waiting -> waiting.refused(refusal)));
   }
 
-  void timeOut() {
+  private void timeOut() {
     Refused refusal = new Refused(Refused.Reason.TIMEOUT, method.name() + " timed out");
     finish(waiting -> waiting.refused(refusal));
   }
@@ -88,10 +105,27 @@ final class SimCall<Q, R> {
   }
 
   private void respond(SimHost target, int bytes, Consumer<Loop.Reply<R>> outcome) {
-    if (reply != null && target.isAlive()) {
+    if (!target.isAlive()) {
+      return;
+    }
+    // An answer that nobody waits for any more still takes its time on a narrow link.
+    if (reply != null || (timeout != null && connection.isNarrow())) {
       target.unanswered().remove(this);
       world.tap().sent(connection.target(), connection.callerNode(), method.name(), bytes);
-      connection.toCaller(() -> finish(outcome));
+      connection.toCaller(
+          bytes,
+          this::arriving,
+          () -> {
+            connection.progress().arrived(id, world.nanoTime());
+            finish(outcome);
+          });
+    }
+  }
+
+  private void arriving() {
+    connection.progress().arrived(id, world.nanoTime());
+    if (reply != null) {
+      reply.arriving();
     }
   }
 

@@ -1,21 +1,23 @@
 package feedshift.simhost;
 
-/** Carries messages between one loop and one node, in order each way. */
+import feedshift.runtime.Progress;
+
+/** Carries messages between one lane of a loop and one node, in order each way. */
 final class SimConnection {
   private final SimWorld world;
   private final SimHost caller;
   private final int target;
-  private final SimNetwork.Link there;
-  private final SimNetwork.Link back;
-  private long lastRequestDue;
-  private long lastAnswerDue;
+  private final SimPipe there;
+  private final SimPipe back;
+  private final Progress progress = new Progress();
+  private long lastCallId;
 
   SimConnection(SimWorld world, SimHost caller, int target) {
     this.world = world;
     this.caller = caller;
     this.target = target;
-    there = world.network().link(caller.node(), target);
-    back = world.network().link(target, caller.node());
+    there = new SimPipe(world, world.network().link(caller.node(), target));
+    back = new SimPipe(world, world.network().link(target, caller.node()));
   }
 
   SimHost caller() {
@@ -30,34 +32,35 @@ final class SimConnection {
     return target;
   }
 
+  Progress progress() {
+    return progress;
+  }
+
+  long nextCallId() {
+    return ++lastCallId;
+  }
+
+  long lastCallId() {
+    return lastCallId;
+  }
+
   boolean canSend() {
-    return caller.isAlive() && !there.cut;
+    return caller.isAlive() && !there.isCut();
   }
 
-  void toServer(SimHost server, Runnable arrival) {
-    lastRequestDue = carry(there, lastRequestDue, server, arrival);
+  boolean isNarrow() {
+    return back.isNarrow();
   }
 
-  void toCaller(Runnable arrival) {
+  void toServer(SimHost server, int bytes, Runnable arrival) {
+    there.send(new SimPipe.Message(server, bytes, () -> {}, arrival));
+  }
+
+  void toCaller(int bytes, Runnable onPart, Runnable arrival) {
     world.afterSyncs(() -> {
-      if (!back.cut) {
-        lastAnswerDue = carry(back, lastAnswerDue, caller, arrival);
+      if (!back.isCut()) {
+        back.send(new SimPipe.Message(caller, bytes, onPart, arrival));
       }
     });
-  }
-
-  private long carry(SimNetwork.Link link, long notBefore, SimHost to, Runnable arrival) {
-    long due = Math.max(notBefore, world.nanoTime() + link.drawDelay());
-    world
-        .agenda()
-        .add(
-            due,
-            to,
-            () -> {
-              if (!link.cut) {
-                arrival.run();
-              }
-            });
-    return due;
   }
 }

@@ -2,6 +2,7 @@ package feedshift.simhost;
 
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -15,10 +16,12 @@ final class SimLoop implements Loop {
   private static final long TASK_DELAY_NANOS = 20_000;
   private static final long DISK_POLL_NANOS = 10_000_000;
 
+  private record Way(Lane lane, int node) {}
+
   private final SimWorld world;
   private final SimHost host;
   private final SplittableRandom random;
-  private final Map<Integer, SimConnection> connections = new HashMap<>();
+  private final Map<Way, SimConnection> connections = new HashMap<>();
   private final Volume volume;
   private final ArrayDeque<Runnable> behindTheDisk = new ArrayDeque<>();
   private boolean waitsForDisk;
@@ -67,22 +70,45 @@ final class SimLoop implements Loop {
   @Override
   public <Q, R> void call(
       int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
-    Reply<R> onThisLoop =
-        Reply.of(
-            answer -> run(() -> reply.answered(answer)),
-            refusal -> run(() -> reply.refused(refusal)));
-    SimCall<Q, R> call = new SimCall<>(world, connection(node), method, onThisLoop);
-    call.expireWith(schedule(timeout, call::timeOut));
+    var call = new SimCall<>(world, connection(Lane.CALLS, node), method, onThisLoop(reply));
+    call.expireAfter(this, timeout);
     call.start(request);
   }
 
   @Override
-  public <Q> void send(int node, Method<Q, ?> method, Q request) {
-    new SimCall<>(world, connection(node), method, null).start(request);
+  public <Q, R> void transfer(
+      Lane lane, int node, Method<Q, R> method, Q request, Duration patience, Reply<R> reply) {
+    var call = new SimCall<>(world, connection(lane, node), method, onThisLoop(reply));
+    call.expireWithoutProgress(this, patience);
+    call.start(request);
+  }
+
+  private <R> Reply<R> onThisLoop(Reply<R> reply) {
+    return new Reply<>() {
+      @Override
+      public void answered(R answer) {
+        run(() -> reply.answered(answer));
+      }
+
+      @Override
+      public void refused(Refused refusal) {
+        run(() -> reply.refused(refusal));
+      }
+
+      @Override
+      public void arriving() {
+        run(reply::arriving);
+      }
+    };
   }
 
   @Override
-  public void keepWarm(int node) {}
+  public <Q> void send(int node, Method<Q, ?> method, Q request) {
+    new SimCall<>(world, connection(Lane.CALLS, node), method, null).start(request);
+  }
+
+  @Override
+  public void keepWarm(Lane lane, int node) {}
 
   private void run(Runnable task) {
     if (waitsForDisk) {
@@ -118,7 +144,8 @@ final class SimLoop implements Loop {
     }
   }
 
-  private SimConnection connection(int node) {
-    return connections.computeIfAbsent(node, _ -> new SimConnection(world, host, node));
+  private SimConnection connection(Lane lane, int node) {
+    return connections.computeIfAbsent(
+        new Way(lane, node), _ -> new SimConnection(world, host, node));
   }
 }

@@ -1,15 +1,18 @@
 package feedshift.simhost;
 
+import feedshift.runtime.Bottleneck;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The state of each one-way link. */
 final class SimNetwork {
   /** One direction between two nodes. */
   final class Link {
     boolean cut;
+    @Nullable Bottleneck bottleneck;
     private long leastNanos = 100_000;
     private long jitterNanos = 200_000;
 

@@ -1,5 +1,6 @@
 package feedshift.simhost;
 
+import feedshift.runtime.Bottleneck;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
@@ -229,6 +230,23 @@ public final class SimWorld {
   /** Sets one direction's delay. The default is 0.1 ms and up to 0.2 ms of jitter. */
   public void setDelay(int from, int to, Duration least, Duration jitter) {
     network.link(from, to).setDelay(least, jitter);
+  }
+
+  /**
+   * Makes all that some nodes send to some others share one link of limited bandwidth. The other
+   * direction is left as it is.
+   *
+   * @param queue how long the link's queue grows if its connections send all that they can
+   */
+  public void setBandwidth(int[] from, int[] to, long bytesPerSecond, Duration queue) {
+    Bottleneck shared = new Bottleneck(bytesPerSecond, queue.toNanos());
+    for (int sender : from) {
+      for (int receiver : to) {
+        if (sender != receiver) {
+          network.link(sender, receiver).bottleneck = shared;
+        }
+      }
+    }
   }
 
   /** Makes each sync of a node's disk take so long. All that its thread does next is that late. */

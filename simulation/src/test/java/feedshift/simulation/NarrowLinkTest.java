@@ -77,6 +77,19 @@ class NarrowLinkTest {
   }
 
   @Test
+  void aLinkThatIsTooNarrowForItsWritesStaysFullAndBothSidesServe() {
+    start(2, 60);
+    limit(cluster.nodes(EAST), cluster.nodes(WEST), 2, QUEUE);
+    List<String> flaws = watchReads(WEST);
+    keepWriting(3, 1000);
+
+    world.runFor(Duration.ofSeconds(25));
+
+    assertThat(flaws).containsOnly("behind");
+    assertThat(app.counter(WEST, COUNTERS, "reviews")).isGreaterThan(reviews / 2);
+  }
+
+  @Test
   void aLinkThatDiesInATransferIsSoonTakenForAPartition() {
     start(2, 60);
     limit(cluster.nodes(EAST), cluster.nodes(WEST), 2, QUEUE);

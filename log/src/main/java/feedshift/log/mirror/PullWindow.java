@@ -26,9 +26,6 @@ public final class PullWindow {
 
     /** No pull is left under way. */
     void refused(Refused refusal);
-
-    /** A part of an answer has crossed the link. */
-    default void progressed() {}
   }
 
   /** Makes a pull's request. */
@@ -147,7 +144,6 @@ public final class PullWindow {
         isArriving = true;
         firstByteAt = host.nanoTime();
       }
-      owner.progressed();
     }
 
     @Override

@@ -147,7 +147,7 @@ final class Admin {
     for (int i = 0; i < TRIES; i++) {
       Answer answer = clients.get(dc).call(request);
       if (answer.isOk()) {
-        return Optional.of(answer);
+        return Optional.of(answeredBy(dc, answer));
       }
     }
     return Optional.empty();
@@ -167,6 +167,15 @@ final class Admin {
     Answer answer = clients.get(dc).insist(request);
     if (!answer.isOk()) {
       throw new RunFailed(Share.DC_NAMES.get(dc) + " refused " + request + "; " + answer);
+    }
+    return answeredBy(dc, answer);
+  }
+
+  private static Answer answeredBy(int dc, Answer answer) {
+    String meant = Share.DC_NAMES.get(dc);
+    String reached = answer.headers().get("Feedshift-Dc", meant);
+    if (!reached.equals(meant)) {
+      throw new RunFailed("the " + reached + " answered a call for the " + meant);
     }
     return answer;
   }

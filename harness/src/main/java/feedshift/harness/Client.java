@@ -23,7 +23,10 @@ final class Client {
   Client(EventLoop loop, ClusterFile cluster, int dc) {
     this.loop = loop;
     int each = Math.ceilDiv(MAX_CONNECTIONS, cluster.gateways(dc).size());
-    pools = cluster.gateways(dc).stream().map(url -> new GatewayPool(loop, url, each)).toList();
+    pools =
+        cluster.gateways(dc).stream()
+            .map(url -> new GatewayPool(loop, url, Share.DC_NAMES.get(dc), each))
+            .toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 

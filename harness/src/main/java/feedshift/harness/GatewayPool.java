@@ -43,6 +43,8 @@ final class GatewayPool {
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
   private final int maxConnections;
   private final EventLoop loop;
+  private final URI url;
+  private final String dc;
   private final String host;
   private final InetSocketAddress address;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
@@ -53,9 +55,11 @@ final class GatewayPool {
   private boolean checking;
   private long shunnedUntil = System.nanoTime();
 
-  GatewayPool(EventLoop loop, URI url, int maxConnections) {
+  GatewayPool(EventLoop loop, URI url, String dc, int maxConnections) {
     this.maxConnections = maxConnections;
     this.loop = loop;
+    this.url = url;
+    this.dc = dc;
     host = url.getAuthority();
     address = new InetSocketAddress(url.getHost(), url.getPort());
   }
@@ -169,7 +173,7 @@ final class GatewayPool {
               () -> fail(Answer.TIMED_OUT, host + " was silent for " + request.timeout()),
               request.timeout().toNanos(),
               TimeUnit.NANOSECONDS);
-      String head = request.head(host);
+      String head = request.head(url, dc);
       ByteBuf bytes = to.alloc().ioBuffer(head.length() + request.body().length);
       bytes.writeCharSequence(head, StandardCharsets.US_ASCII);
       var _ = to.writeAndFlush(bytes.writeBytes(request.body()), to.voidPromise());

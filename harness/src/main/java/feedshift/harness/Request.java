@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import java.net.URI;
 import java.time.Duration;
 
 /** An HTTP request for any gateway. A request with no content type is a GET. */
@@ -17,19 +18,30 @@ record Request(String path, String token, String contentType, byte[] body, Durat
     return new Request("/v1/events", token, "application/json", json, timeout);
   }
 
-  String head(String host) {
+  /** Names the data center, so that a gateway of the other one refuses it. */
+  String head(URI gateway, String dc) {
     boolean get = contentType.isEmpty();
     String content =
         get ? "" : "Content-Type: " + contentType + "\r\nContent-Length: " + body.length + "\r\n";
     return (get ? "GET " : "POST ")
-        + path
+        + target(gateway, dc)
         + " HTTP/1.1\r\nHost: "
-        + host
+        + gateway.getRawAuthority()
+        + "\r\nFeedshift-Dc: "
+        + dc
         + "\r\nAuthorization: Bearer "
         + token
         + "\r\n"
         + content
         + "\r\n";
+  }
+
+  /** The gateway's own path comes first. Gateways of every release heed an admin call's dc. */
+  String target(URI gateway, String dc) {
+    String base = gateway.getRawPath();
+    return (base.endsWith("/") ? base.substring(0, base.length() - 1) : base)
+        + path
+        + (path.startsWith("/v1/admin/") ? "?dc=" + dc : "");
   }
 
   @Override

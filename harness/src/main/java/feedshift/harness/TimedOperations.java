@@ -3,6 +3,7 @@ package feedshift.harness;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -66,10 +67,16 @@ final class TimedOperations {
 
   private void export() {
     try {
+      URI gateway = rig.cluster().gateways(0).getFirst();
+      Request export =
+          Request.get("/v1/admin/export", rig.cluster().adminToken(), Duration.ofMinutes(1));
       URLConnection connection =
-          rig.cluster().gateways(0).getFirst().resolve("/v1/admin/export").toURL().openConnection();
-      connection.setRequestProperty("Authorization", "Bearer " + rig.cluster().adminToken());
-      connection.setReadTimeout((int) Duration.ofMinutes(1).toMillis());
+          gateway
+              .resolve(export.target(gateway, Share.DC_NAMES.getFirst()))
+              .toURL()
+              .openConnection();
+      connection.setRequestProperty("Authorization", "Bearer " + export.token());
+      connection.setReadTimeout((int) export.timeout().toMillis());
       BitSet tiedIds = new BitSet();
       long events = 0;
       try (var lines =

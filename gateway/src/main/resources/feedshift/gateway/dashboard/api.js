@@ -17,14 +17,15 @@ export class Failure extends Error {
   }
 }
 
-/** A GET, or a POST if there is a command. Parameters that are empty are left out. */
+/** A GET, or a POST if there is a command. Parameters that are empty are left out. Only `parameters.dc` may answer. */
 export async function call(path, parameters, command, headers = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  const meant = parameters.dc ? { "Feedshift-Dc": parameters.dc } : {};
   let response, answer;
   try {
     response = await fetch(`v1/admin/${path}?${query}`, {
       method: command ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", ...headers },
+      headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json", ...meant, ...headers },
       body: JSON.stringify(command),
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),
@@ -34,6 +35,8 @@ export async function call(path, parameters, command, headers = {}) {
     throw new Failure(0, "the gateway that served this page does not answer");
   }
   if (!response.ok) throw new Failure(response.status, answer.detail);
+  const answeredBy = response.headers.get("Feedshift-Dc") ?? answer.dc ?? parameters.dc;
+  if (parameters.dc && answeredBy !== parameters.dc) throw new Failure(421, `the ${answeredBy} answered in its place`);
   return answer;
 }
 

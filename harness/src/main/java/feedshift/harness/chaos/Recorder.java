@@ -109,6 +109,7 @@ final class Recorder implements AutoCloseable {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(gateway.url() + call.path()))
             .timeout(timeout)
+            .header("Feedshift-Dc", gateway.dc())
             .header(
                 "Authorization",
                 "Bearer " + (call.needsAdminToken() ? cluster.adminToken() : cluster.appToken()));

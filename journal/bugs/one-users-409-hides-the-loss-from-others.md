@@ -19,7 +19,7 @@ A refusal is noted with the read's viewer. For a shared token it counts only for
 
 ## Cost
 
-An app that reads with a shared token, names no viewer and reads no home feed gets the 409 with each new token for a minute.
+An app that reads with a shared token, names no viewer and reads no home feed got the 409 with each new token for a minute. [That minute has since gone](batcher-hides-a-loss-after-a-minute.md).
 
 ## Test
 

@@ -109,7 +109,7 @@ public final class Batcher implements AutoCloseable {
         sent.get(position).outcome().completeExceptionally(Session.conflict());
       }
       List<Long> actors = events(sent).stream().map(Event::actor).toList();
-      Map<Long, String> tokens = chains.saved(outcome.answer(), actors, System.nanoTime());
+      Map<Long, String> tokens = chains.saved(outcome.answer(), actors);
       sent.forEach(pending -> pending.outcome().complete(tokens.get(pending.event().actor())));
       sent.clear();
     } catch (RuntimeException | Error e) {

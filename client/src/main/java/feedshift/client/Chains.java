@@ -18,10 +18,13 @@ import java.util.stream.Collectors;
 final class Chains {
   static final String HEADER = "Feedshift-Chains";
 
-  private static final int MOST_LOST = 4;
+  /** It bounds the memory, and the length of a token. */
+  static final int MOST_LOST = 4;
 
-  private final List<Chain> chains = new ArrayList<>();
+  private final List<Chain> open = new ArrayList<>();
+  private final List<LostChain> lost = new ArrayList<>();
   private final RefusedTokens refused;
+  private int losses;
 
   Chains(RefusedTokens refused) {
     this.refused = refused;
@@ -29,19 +32,19 @@ final class Chains {
 
   /** The header for the next write. */
   String heads() {
-    return open().stream().map(Chain::head).collect(Collectors.joining(","));
+    return open.stream().map(Chain::head).collect(Collectors.joining(","));
   }
 
   /**
    * Takes the answer to a write that was sent with {@link #heads}, and gives the actors' tokens.
    */
-  Map<Long, String> saved(Answer answer, Collection<Long> actors, long nanos) {
+  Map<Long, String> saved(Answer answer, Collection<Long> actors) {
     String token = answer.headers().firstValue(Transport.SESSION_HEADER).orElse("");
     Chain continued = follow(fatesIn(answer), token);
     Map<Long, String> tokens = new HashMap<>();
     Set<Long> distinct = new LinkedHashSet<>(actors);
     for (long actor : distinct) {
-      Chain.Given given = joined(token, distinct.size() > 1, actor, continued, nanos);
+      Given given = joined(token, distinct.size() > 1, actor, continued);
       tokens.put(actor, given.token());
       continued.add(actor, token, given);
     }
@@ -50,7 +53,7 @@ final class Chains {
 
   /** Without them, no token is known to include an earlier write. */
   private String fatesIn(Answer answer) {
-    if (open().isEmpty()) {
+    if (open.isEmpty()) {
       return "";
     }
     return answer
@@ -65,44 +68,52 @@ final class Chains {
   }
 
   private Chain follow(String header, String token) {
-    List<Chain> sent = open();
+    List<Chain> sent = List.copyOf(open);
     String[] fates = header.split(",", -1);
     Chain continued = null;
     for (int i = 0; i < Math.min(sent.size(), fates.length); i++) {
+      Chain chain = sent.get(i);
       if (fates[i].equals("continued") && continued == null) {
-        continued = sent.get(i);
+        continued = chain;
       } else if (fates[i].equals("continued") && continued != null) {
-        continued.absorb(sent.get(i), token);
-        chains.remove(sent.get(i));
+        continued.absorb(chain, token);
+        open.remove(chain);
       } else if (fates[i].equals("lost")) {
-        sent.get(i).markLost();
+        lost.add(chain.end(++losses));
+        open.remove(chain);
       }
     }
-    List<Chain> lost = chains.stream().filter(Chain::isLost).toList();
-    chains.removeAll(lost.subList(0, Math.max(0, lost.size() - MOST_LOST)));
+    lost.removeIf(LostChain::hasToldAll);
+    while (lost.size() > MOST_LOST) {
+      LostChain oldest = lost.remove(0);
+      lost.get(0).absorb(oldest);
+    }
     if (continued == null) {
       continued = new Chain();
-      chains.add(continued);
+      open.add(continued);
     }
     return continued;
   }
 
-  private Chain.Given joined(
-      String token, boolean isShared, long actor, Chain continued, long nanos) {
-    Map<Chain, String> earlier = new LinkedHashMap<>();
-    for (Chain chain : chains) {
-      String last = chain.equals(continued) ? null : chain.tokenOf(actor, refused, nanos);
+  private Given joined(String token, boolean isShared, long actor, Chain continued) {
+    Map<LostChain, String> owed = new LinkedHashMap<>();
+    for (LostChain chain : lost) {
+      String last = chain.tokenOf(actor, refused, losses);
       if (last != null) {
-        earlier.put(chain, last);
+        owed.put(chain, last);
       }
     }
-    String joined = earlier.isEmpty() ? token : token + "." + String.join(".", earlier.values());
-    Chain.Given given = new Chain.Given(joined, isShared);
-    earlier.keySet().forEach(chain -> chain.handedOut(actor, given, nanos));
+    List<String> earlier = new ArrayList<>(owed.values());
+    for (Chain chain : open) {
+      String last = chain.equals(continued) ? null : chain.tokenOf(actor);
+      if (last != null) {
+        earlier.add(last);
+      }
+    }
+    String text = earlier.isEmpty() ? token : token + "." + String.join(".", earlier);
+    Given given = new Given(text, isShared, !earlier.isEmpty(), !owed.isEmpty(), losses);
+    owed.forEach((chain, last) -> chain.handedOut(actor, last, given));
+    open.forEach(chain -> chain.handedOut(actor, given));
     return given;
-  }
-
-  private List<Chain> open() {
-    return chains.stream().filter(chain -> !chain.isLost()).toList();
   }
 }

@@ -38,6 +38,15 @@ public final class Feedshift {
     return Batcher.start(transport);
   }
 
+  /**
+   * Tells this client's batchers that a read of the user's with this token got status 409 in
+   * another process, so that the user's later tokens no longer report that loss. Reads through this
+   * client do that by themselves.
+   */
+  public void noteLossHeard(long user, String refusedToken) {
+    transport.refused().add(refusedToken, user);
+  }
+
   /** The settings of a client. */
   public static final class Builder {
     private final List<URI> gateways;

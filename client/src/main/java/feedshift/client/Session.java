@@ -99,7 +99,9 @@ public final class Session {
 
   /** Whether a user now follows another. It includes that user's own writes. */
   public boolean follows(long user, long other) {
-    return read("/v1/users/" + user + "/follows/" + other, "").expect(Follows.class).follows();
+    return read("/v1/users/" + user + "/follows/" + other, "", user)
+        .expect(Follows.class)
+        .follows();
   }
 
   /** The counters of up to 500 subjects in all. */
@@ -119,7 +121,7 @@ public final class Session {
     return read(path, query, RefusedTokens.ANYONE);
   }
 
-  /** Takes the owner of a home feed, who is its viewer. */
+  /** Takes the user in the path of a home feed or a follow, who is its viewer. */
   synchronized Answer read(String path, String query, long owner) {
     long reader = viewerParameter.isEmpty() ? owner : viewer;
     Answer answer = transport.read(path + "?" + query + viewerParameter, token, reader);

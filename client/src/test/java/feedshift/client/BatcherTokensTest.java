@@ -3,7 +3,6 @@ package feedshift.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -135,27 +134,60 @@ class BatcherTokensTest {
   }
 
   @Test
-  void aLossThatNoReadHereReportsEndsAfterAMinute() {
-    Chain chain = new Chain();
-    chain.add(1, "lost", new Chain.Given("lost", false));
-    chain.markLost();
-    long hour = Duration.ofHours(1).toNanos();
-    assertThat(chain.tokenOf(1, new RefusedTokens(), hour)).isEqualTo("lost");
-    chain.handedOut(1, new Chain.Given("new.lost", false), hour);
-    assertThat(chain.tokenOf(1, new RefusedTokens(), hour + Duration.ofSeconds(60).toNanos()))
-        .isNotNull();
-    assertThat(chain.tokenOf(1, new RefusedTokens(), hour + Duration.ofSeconds(61).toNanos()))
-        .isNull();
+  void aLossOutlastsAnyNumberOfLaterOnes() throws Exception {
+    try (var gateway = new ScriptedGateway();
+        Batcher batcher = client(gateway).batcher()) {
+      save(batcher, 1);
+      gateway.chainFates = "lost";
+      for (int actor = 2; actor <= 20; actor++) {
+        assertThat(save(batcher, actor)).doesNotContain(".");
+      }
+      gateway.chainFates = "continued";
+      for (int actor = 1; actor < 20; actor++) {
+        assertThat(save(batcher, actor)).matches("after-\\d+\\.after-1?\\d");
+      }
+      assertThat(save(batcher, 99)).doesNotContain(".");
+    }
+  }
+
+  @Test
+  void aRefusalForOneLossDoesNotEndALaterOne() throws Exception {
+    try (var gateway = new ScriptedGateway(200, 200, 409)) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        save(batcher, 1);
+        gateway.chainFates = "lost";
+        String token = save(batcher, 1);
+        assertThatThrownBy(() -> client.resume(token).rating(7))
+            .isInstanceOf(RefusedException.class);
+        assertThat(save(batcher, 1)).isEqualTo("after-4.after-2");
+      }
+    }
+  }
+
+  @Test
+  void anAppCanSayThatALossWasHeardInAnotherProcess() throws Exception {
+    try (var gateway = new ScriptedGateway()) {
+      Feedshift client = client(gateway);
+      try (Batcher batcher = client.batcher()) {
+        save(batcher, 1);
+        gateway.chainFates = "lost";
+        String token = save(batcher, 1);
+        gateway.chainFates = "continued";
+        client.noteLossHeard(1, token);
+        assertThat(save(batcher, 1)).isEqualTo("after-3");
+      }
+    }
   }
 
   @Test
   void aForgottenActorGetsALaterToken() {
     Chain chain = new Chain();
     for (int actor = 0; actor < Chain.MOST_ACTORS + 2; actor++) {
-      chain.add(actor, "after-" + actor, new Chain.Given("", false));
+      chain.add(actor, "after-" + actor, new Given("", false, false, false, 0));
     }
-    assertThat(chain.tokenOf(0, new RefusedTokens(), 0)).isEqualTo("after-1");
-    assertThat(chain.tokenOf(2, new RefusedTokens(), 0)).isEqualTo("after-2");
+    assertThat(chain.tokenOf(0)).isEqualTo("after-1");
+    assertThat(chain.tokenOf(2)).isEqualTo("after-2");
   }
 
   private static String save(Batcher batcher, long actor) throws Exception {

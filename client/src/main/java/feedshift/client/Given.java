@@ -1,0 +1,24 @@
+package feedshift.client;
+
+/**
+ * A token that a batcher gave an actor. A read that is refused with it may end that actor's loss.
+ *
+ * @param isShared whether other actors may have got the same text
+ * @param isJoined whether it includes more than one chain
+ * @param hadLoss whether one of those was known to be lost
+ * @param losses how many chains the batcher had seen lost by then
+ */
+record Given(String token, boolean isShared, boolean isJoined, boolean hadLoss, int losses) {
+  /** A read with a shared token is known to be this actor's only if it has them as its viewer. */
+  boolean wasRefusedTo(long actor, RefusedTokens refused) {
+    return refused.contains(token, isShared ? actor : RefusedTokens.ANYONE);
+  }
+
+  /**
+   * Whether its refusal has told of the batcher's loss with that number. Otherwise the refusal may
+   * have been for another chain, before this one was lost.
+   */
+  boolean tellsOf(int loss, int lossesNow) {
+    return loss <= losses || !isJoined || (!hadLoss && lossesNow == losses + 1);
+  }
+}

@@ -347,9 +347,9 @@ class DashboardIT {
   }
 
   @Test
-  void aReadTokenWatchesAndPagesThroughTheAuditTrail() {
+  void aWatchTokenWatchesAndPagesThroughTheAuditTrail() {
     String token =
-        cluster.command("tokens", "add", "eyes", "--scope=read").succeeded().out().strip();
+        cluster.command("tokens", "add", "eyes", "--scope=watch").succeeded().out().strip();
     cluster.ask("pause", "{\"shards\":[1,3,5,7]}");
     for (int i = 0; i < 52; i++) {
       cluster.admin("east").post("/v1/admin/migration/finish", "{}").is(202);

@@ -96,12 +96,15 @@ class UpgradeIT {
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
+      Shell.feedshift("tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
+          .failed(1, "runs release " + release, "Upgrade every node first");
       for (String step : steps("0.4.0 or 0.5.0")) {
         take(cluster, step);
         town.writeAndCheck(cluster.gateway());
         town.check(cluster.gateway().withSession(oldSession));
       }
       assertAllRun(cluster, VERSION);
+      cluster.command("tokens", "add", "eyes", "--scope=watch").succeeded();
       // The row copies are those that the old release wrote, and the list copy is new.
       cluster.command("migrate", "verify", "--shards", "0", "--wait").succeeded();
       cluster.command("migrate", "start", "--wait").succeeded();

@@ -96,7 +96,8 @@ class UpgradeIT {
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
-      Shell.feedshift("tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
+      Shell.feedshift(
+              "tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
           .failed(1, "runs release " + release, "Upgrade every node first");
       for (String step : steps("0.4.0 or 0.5.0")) {
         take(cluster, step);

@@ -91,7 +91,8 @@ final class RedisApp implements AutoCloseable {
       change(redis, post.key("post"), "edit", text(random));
     } else if (kind < 99) {
       create(redis, random);
-    } else {
+    } else if (redis.exists("feedshift:stage")) {
+      // A post that went before the move leaves no trace, so it would not be counted.
       change(redis, post.key("post"), "delete");
     }
   }

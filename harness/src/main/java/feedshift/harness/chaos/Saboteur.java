@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -260,11 +261,13 @@ final class Saboteur {
     List<ClusterFile.Node> all = nodes.all().stream().filter(node -> node.dc().equals(dc)).toList();
     boolean goesBack = random.nextInt(3) > 0;
     boolean goesOn = goesBack && random.nextBoolean();
+    AtomicLong copiedAt = new AtomicLong();
     if (goesBack) {
       restart(
           Kind.KILL_GROUP,
           all,
           () -> {
+            copiedAt.set(recorder.now());
             for (ClusterFile.Node node : all) {
               DiskDamage.copy(nodes.dataDir(node), oldCopy(node));
             }
@@ -285,7 +288,9 @@ final class Saboteur {
         }
       }
       Setback setback = goesOn ? Setback.goOn(cluster, nodes, recorder, all) : null;
-      Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number);
+      Fault.OldDisks oldDisks =
+          setback == null ? null : new Fault.OldDisks(copiedAt.get(), setback.vouchedAt());
+      Fault loss = new Fault("loss", Fault.Reach.LOSS, start, recorder.now(), number, oldDisks);
       recorder.add(loss);
       cluster.run("heal", List.of());
       copied.removeAll(all); // after the refill they are foreign, and not merely old

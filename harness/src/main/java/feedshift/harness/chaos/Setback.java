@@ -22,10 +22,12 @@ final class Setback {
   private static final int MOST_ATTEMPTS = 100;
 
   private final Recorder recorder;
+  private final long vouchedAt;
   private final List<Call> acknowledged;
 
-  private Setback(Recorder recorder, List<Call> acknowledged) {
+  private Setback(Recorder recorder, long vouchedAt, List<Call> acknowledged) {
     this.recorder = recorder;
+    this.vouchedAt = vouchedAt;
     this.acknowledged = acknowledged;
   }
 
@@ -38,11 +40,18 @@ final class Setback {
     if (!answeredSince(recorder, dc, start).isEmpty()) {
       throw new RunFailed("the " + dc + " answered from old disks that nobody had vouched for");
     }
+    long vouchedAt = recorder.now();
     cluster.run("vouch", "--dc=" + dc, List.of());
     Threads.sleep(SERVING_TIME);
     nodes.kill(all);
     return new Setback(
-        recorder, answeredSince(recorder, dc, start).stream().filter(Call::isWrite).toList());
+        recorder,
+        vouchedAt,
+        answeredSince(recorder, dc, start).stream().filter(Call::isWrite).toList());
+  }
+
+  long vouchedAt() {
+    return vouchedAt;
   }
 
   private static List<Call> answeredSince(Recorder recorder, String dc, long start) {

@@ -19,7 +19,7 @@ public final class Checker {
   private final History history;
   private final Scoreboard score = new Scoreboard();
   private final Ledger ledger = new Ledger();
-  private final WriteCheck writes = new WriteCheck(ledger, score);
+  private final WriteCheck writes;
   private final EpochCheck epochs = new EpochCheck(score);
   private final RefreshCheck refreshes = new RefreshCheck(ledger, score);
   private final StateCheck states;
@@ -31,6 +31,7 @@ public final class Checker {
 
   private Checker(History history) {
     this.history = history;
+    writes = new WriteCheck(ledger, history.faults(), score);
     history.exchanges().stream()
         .filter(exchange -> exchange.call().isWrite())
         .sorted(Comparator.comparingLong(Exchange::start))

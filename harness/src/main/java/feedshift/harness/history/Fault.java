@@ -6,11 +6,28 @@ import org.jspecify.annotations.Nullable;
  * A time in which something was broken on purpose. It ends when all is up and ready again.
  *
  * @param dc the only data center whose calls may fail, or null for both
+ * @param oldDisks for a loss, the old disks on which the data center went on serving, if it did
  */
-public record Fault(String kind, Reach reach, long start, long end, @Nullable Integer dc) {
+public record Fault(
+    String kind,
+    Reach reach,
+    long start,
+    long end,
+    @Nullable Integer dc,
+    @Nullable OldDisks oldDisks) {
   public Fault(String kind, Reach reach, long start, long end) {
     this(kind, reach, start, end, null);
   }
+
+  public Fault(String kind, Reach reach, long start, long end, @Nullable Integer dc) {
+    this(kind, reach, start, end, dc, null);
+  }
+
+  /**
+   * Disks that hold all that was acknowledged before {@code copiedAt}. They served from {@code
+   * vouchedAt} to the end of the loss.
+   */
+  public record OldDisks(long copiedAt, long vouchedAt) {}
 
   /** What a fault excuses. None excuses a wrong answer, or a stale one in an event's home. */
   public enum Reach {

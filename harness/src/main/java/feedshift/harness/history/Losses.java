@@ -51,6 +51,20 @@ public final class Losses {
         history.faults());
   }
 
+  /** The time before which the data center that took a write knew all that it had acknowledged. */
+  static long knownUntil(Exchange write, List<Fault> faults) {
+    for (Fault loss : faults) {
+      Fault.OldDisks disks = loss.oldDisks();
+      if (disks != null
+          && loss.hits(write)
+          && write.end() >= disks.vouchedAt()
+          && write.start() <= loss.end()) {
+        return disks.copiedAt();
+      }
+    }
+    return write.start();
+  }
+
   static boolean mayBeVoidedBy(Fault loss, Exchange exchange) {
     return loss.hits(exchange)
         && exchange.end() >= loss.start() - FRESH

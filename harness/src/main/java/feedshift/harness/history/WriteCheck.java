@@ -11,10 +11,12 @@ import tools.jackson.databind.JsonNode;
 /** Enters the writes into the ledger, and checks what their answers say about identities. */
 final class WriteCheck {
   private final Ledger ledger;
+  private final List<Fault> faults;
   private final Scoreboard score;
 
-  WriteCheck(Ledger ledger, Scoreboard score) {
+  WriteCheck(Ledger ledger, List<Fault> faults, Scoreboard score) {
     this.ledger = ledger;
+    this.faults = faults;
     this.score = score;
   }
 
@@ -127,12 +129,14 @@ final class WriteCheck {
   }
 
   /**
-   * Whether the data center had already acknowledged other content, so that it cannot save this.
+   * Whether the data center had already acknowledged other content, and still knew that, so that it
+   * cannot save this.
    */
   private boolean isBarred(Fate fate, Exchange write) {
+    long knownUntil = Losses.knownUntil(write, faults);
     return fate.firstOffered() == Fate.NEVER
         && ledger.versions(fate.event.identity()).stream()
-            .anyMatch(other -> other.acknowledged[write.dc()] < write.start());
+            .anyMatch(other -> other.acknowledged[write.dc()] < knownUntil);
   }
 
   private static boolean isAcknowledgement(Exchange write) {

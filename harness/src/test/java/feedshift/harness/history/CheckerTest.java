@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -40,6 +39,7 @@ class CheckerTest {
   private static final String COUNTERS = "/v1/users/1/counters";
   private static final long HOUR = 3_600_000;
   private static final Reply NOTHING_NEW = ModelCluster.read(POSTS, List.of(), "s");
+  private static final Reply ONE_DUPLICATE = reply(200, "{\"saved\":0,\"duplicates\":1}");
 
   private static final Event P = new Event(1, 10, 1000, Event.Type.CHECKIN, 7, 0, 0, "p", "");
   private static final Event RIVAL =
@@ -509,17 +509,59 @@ class CheckerTest {
   /** An open bug: the checker does not know what a side on old disks has forgotten. */
   @Test
   void aRivalThatASideTookOnOldDisksStays() {
+    long copiedAt = now;
     save(EAST, P);
     pass(4);
-    faults.add(new Fault("loss", Fault.Reach.LOSS, now, now + Exchange.SECOND, EAST));
+    goOnOldDisks(EAST, copiedAt, now);
     save(EAST, RIVAL);
     pass(20);
-    add(write(EAST, RIVAL), reply(200, "{\"saved\":0,\"duplicates\":1}"));
-    try {
-      expect();
-    } catch (AssertionError expected) {
-      Assumptions.abort("expected to fail: " + expected.getMessage());
-    }
+    add(write(EAST, RIVAL), ONE_DUPLICATE);
+    expect();
+  }
+
+  @Test
+  void oldDisksExcuseNoRivalOfWhatTheyHold() {
+    save(EAST, P);
+    long copiedAt = now;
+    pass(4);
+    goOnOldDisks(EAST, copiedAt, now);
+    save(EAST, RIVAL);
+    pass(20);
+    add(write(EAST, RIVAL), ONE_DUPLICATE);
+    expect(ONE_IDENTITY);
+  }
+
+  @Test
+  void oldDisksExcuseNoRivalFromBeforeTheyServed() {
+    long copiedAt = now;
+    save(EAST, P);
+    pass(4);
+    goOnOldDisks(EAST, copiedAt, now + Exchange.SECOND / 2);
+    save(EAST, RIVAL);
+    pass(20);
+    add(write(EAST, RIVAL), ONE_DUPLICATE);
+    expect(ONE_IDENTITY);
+  }
+
+  @Test
+  void oldDisksExcuseNoRefillThatForgetsAnIdentity() {
+    long copiedAt = now;
+    save(EAST, P);
+    pass(4);
+    goOnOldDisks(EAST, copiedAt, now);
+    pass(2);
+    save(EAST, RIVAL);
+    expect(ONE_IDENTITY);
+  }
+
+  @Test
+  void oldDisksExcuseNoRivalOnTheOtherSide() {
+    long copiedAt = now;
+    save(WEST, P);
+    pass(4);
+    goOnOldDisks(EAST, copiedAt, now);
+    save(WEST, RIVAL);
+    expect(ONE_IDENTITY);
   }
 
   @Test
@@ -581,6 +623,12 @@ class CheckerTest {
     add(Call.get(WEST, COUNTERS).inSession(2, "s"), ModelCluster.read(COUNTERS, List.of(), "s"));
     add(Call.get(EAST, COUNTERS).inSession(2, "s"), reply(409, "{}"));
     expect(WELL_FORMED);
+  }
+
+  /** The loss begins now, and lasts a second. */
+  private void goOnOldDisks(int dc, long copiedAt, long vouchedAt) {
+    Fault.OldDisks disks = new Fault.OldDisks(copiedAt, vouchedAt);
+    faults.add(new Fault("loss", Fault.Reach.LOSS, now, now + Exchange.SECOND, dc, disks));
   }
 
   private void lose(int dc) {

@@ -99,9 +99,9 @@ final class RedisApp implements AutoCloseable {
 
   private void create(Jedis redis, Random random) {
     Post post = new Post(pick(users, random), Events.newId());
-    String fields = "create type review time %d restaurant %d rating 4 text";
-    List<String> words =
-        new ArrayList<>(List.of(fields.formatted(Events.TIME, restaurant).split(" ")));
+    String fields =
+        "create type review time %d restaurant %d rating 4 text".formatted(Events.TIME, restaurant);
+    List<String> words = new ArrayList<>(List.of(fields.split(" ")));
     words.add(text(random));
     change(redis, post.key("post"), words.toArray(String[]::new));
     posts.add(post);

@@ -113,7 +113,13 @@ class PageReadsTest {
     }
 
     @Override
-    public void keepWarm(int node) {
+    public <Q, R> void transfer(
+        Lane lane, int node, Method<Q, R> method, Q request, Duration patience, Reply<R> reply) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void keepWarm(Lane lane, int node) {
       throw new UnsupportedOperationException();
     }
   }

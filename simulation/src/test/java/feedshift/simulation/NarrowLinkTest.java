@@ -121,7 +121,7 @@ class NarrowLinkTest {
   void aRefillTakesLittleLongerThanItsBytes() {
     start(3, 60);
     for (int batch = 0; batch < 3; batch++) {
-      long first = batch * 20;
+      long first = batch * 20L;
       app.save(WEST, App.each(first, 20, id -> app.review(id, id, "x".repeat(25_000))));
     }
     world.runFor(Duration.ofSeconds(5));

@@ -7,7 +7,7 @@ import time
 from fs import checkin, until
 from move_lib import text
 
-THREADS = 4
+THREADS = 16  # so that slow syncs do not lower the rate
 
 
 class NarrowLink:

@@ -48,7 +48,18 @@ A window that goes by delay alone has a collapse of its own: a slow source or a 
 - **A link that is too narrow for its writes** used to look like a partition, so the far side served with `Feedshift-Behind`. The first version counted every byte as a success, and by the gateways' rules that side would have answered 503 until the backlog had crossed.
   Now a success is to reach the end that the source had at the last success.
 
-A quiet mirror also asked both other replicas for one event, so after a pause a text of 32 KB crossed three times. It now asks only whether there is news.
+### A second collapse
+
+The first version gave a pull up after 1.2 s without a byte. A second model then cut a link under 16 partitions, saved 2 MB in texts of 32 KB, and healed it at 1 Mbit/s. Nothing had arrived after 45 s.
+An answer holds at least one event, so the window could not shrink. Each busy connection got a packet less often than every 1.2 s, and each answer that was given up still crossed, on one more busy connection.
+
+Silence cannot tell a crowded link from a dead source, but a comparison can. After 1 s the mirror now asks the other replicas whether there is news, and gives its pull up only if one answers while the source is still silent.
+On a crowded link their answers are as late as the source's. In the simulation, with 8 partitions at 0.3 Mbit/s, the sources had sent 5.3 MB of a backlog of 0.77 MB in 30 s, and now send no event twice.
+Doubling the patience after each timeout was not built: it would also have grown during a partition, and delayed the catch-up.
+
+### Asking for news
+
+A quiet mirror asked both other replicas for one event, so after a pause a text of 32 KB crossed three times. It now asks only whether there is news.
 
 ## Results
 

@@ -89,6 +89,24 @@ class NarrowLinkTest {
     assertThat(app.counter(WEST, COUNTERS, "reviews")).isGreaterThan(reviews / 2);
   }
 
+  /** The link takes over a second to give each busy connection one packet. */
+  @Test
+  void longTextsOfManyPartitionsCrossACrowdedLinkOnce() {
+    start(8, 60);
+    cluster.cutLink();
+    saveReviews(24, 32_000);
+    world.runFor(Duration.ofSeconds(3));
+    long[] mirrored = countAnswers("mirror_pull", cluster.nodes(WEST), 32_000);
+    limit(cluster.nodes(EAST), cluster.nodes(WEST), 0.3, QUEUE);
+
+    world.heal();
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(mirrored[0]).isBetween(10 * 32_000L, 25 * 32_000L);
+    limit(cluster.nodes(EAST), cluster.nodes(WEST), 1000, QUEUE);
+    assertAllReviewsShow(WEST);
+  }
+
   @Test
   void aLinkThatDiesInATransferIsSoonTakenForAPartition() {
     start(2, 60);

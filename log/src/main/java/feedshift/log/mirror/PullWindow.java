@@ -44,6 +44,7 @@ public final class PullWindow {
   private boolean hasBacklog;
   private long position;
   private long deliveredBytes;
+  private long heardAt;
 
   public PullWindow(Partition partition, Loop loop, Duration patience, Owner owner) {
     host = partition.host();
@@ -53,6 +54,11 @@ public final class PullWindow {
     size =
         new WindowSize(
             partition.layout().partitions(), (long) MOST_PULLS * MirrorApi.answerBytes(partition));
+  }
+
+  /** The node that was last pulled from. */
+  public int source() {
+    return source;
   }
 
   public boolean isEmpty() {
@@ -69,6 +75,11 @@ public final class PullWindow {
     return pulls.stream().mapToLong(pull -> pull.maxBytes).sum();
   }
 
+  /** How long the pulls under way have had no byte from their source, or 0 if there are none. */
+  public long silentNanos() {
+    return pulls.isEmpty() ? 0 : host.nanoTime() - heardAt;
+  }
+
   /** Whether a pull may go to a node now. A new source waits for the last one's answers. */
   public boolean isOpenTo(int node) {
     return pulls.isEmpty() || (node == source && hasBacklog && pulls.size() < MOST_PULLS);
@@ -79,6 +90,7 @@ public final class PullWindow {
     hasBacklog &= node == source;
     source = node;
     position = held;
+    heardAt = pulls.isEmpty() ? host.nanoTime() : heardAt;
     Pull pull = new Pull(!pulls.isEmpty());
     pulls.add(pull);
     loop.transfer(
@@ -89,6 +101,13 @@ public final class PullWindow {
   public void voidAll() {
     hasBacklog = false;
     pulls.forEach(pull -> pull.isVoid = true);
+  }
+
+  /** Forgets the pulls that are under way. The owner hears no more of them. */
+  public void abandon() {
+    pulls.clear();
+    hasBacklog = false;
+    size.restart();
   }
 
   private void handOver() {
@@ -138,8 +157,13 @@ public final class PullWindow {
       return answer != null || refusal != null;
     }
 
+    private void noteHeard() {
+      heardAt = pulls.contains(this) ? host.nanoTime() : heardAt;
+    }
+
     @Override
     public void arriving() {
+      noteHeard();
       if (!isArriving) {
         isArriving = true;
         firstByteAt = host.nanoTime();
@@ -148,6 +172,7 @@ public final class PullWindow {
 
     @Override
     public void answered(Pulled pulled) {
+      noteHeard();
       answer = pulled;
       long bytes = pulled.bytes();
       if (bytes > 0) {

@@ -1,6 +1,6 @@
 # `chaos` forbids a rival that was taken on old disks
 
-This bug is open. It is in the checker.
+This bug was in the checker.
 
 ## Found by
 
@@ -17,10 +17,12 @@ Both sides had saved a content for one identity. The east then went back to disk
 
 ## Fix
 
-None yet. A try lifted the bar for every write during a side's loss, and the same history then had no violation.
+A first try lifted the bar for every write during a side's loss, and the same history then had no violation.
 An independent check, by a model, agreed on the cause, but found the try less strict: it would also excuse a refill that forgets identities. So it was undone.
-A strict fix lifts the bar only between the `vouch` and the refill, and only for rivals that are newer than the disks. The history does not record those times.
+The history now records when the disks were copied and when they were vouched for (`Fault.OldDisks`). The bar is lifted only between the `vouch` and the end of the loss,
+only on that side, and only where the content that it had acknowledged is newer than the disks. A second independent check, by a model, found that as strict as before.
 
 ## Test
 
-`CheckerTest.aRivalThatASideTookOnOldDisksStays` is expected to fail.
+`CheckerTest.aRivalThatASideTookOnOldDisksStays` failed before. Four cases beside it show that the bar holds for what the disks have, before the `vouch`, after the loss and on the other side.
+The same seed of `chaos` then went through a `vouch` and a refill, and broke no promise but that of prompt reads, on a starved machine. Whether it drew such a rival again is not known.

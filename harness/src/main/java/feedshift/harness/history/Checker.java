@@ -21,7 +21,7 @@ public final class Checker {
   private final Ledger ledger = new Ledger();
   private final WriteCheck writes;
   private final EpochCheck epochs = new EpochCheck(score);
-  private final RefreshCheck refreshes = new RefreshCheck(ledger, score);
+  private final RefreshCheck refreshes;
   private final StateCheck states;
   private final ExportCheck exports;
   private final Map<String, Place> cursors = new HashMap<>();
@@ -37,6 +37,7 @@ public final class Checker {
         .sorted(Comparator.comparingLong(Exchange::start))
         .forEach(writes::enter);
     ledger.close(history.faults());
+    refreshes = new RefreshCheck(ledger, history.faults(), score);
     states = new StateCheck(ledger, score);
     exports = new ExportCheck(ledger, score);
   }

@@ -62,6 +62,15 @@ final class Read {
   final Map<CounterKey, Set<Long>> counters = new LinkedHashMap<>();
 
   Read(Exchange exchange) {
+    this(exchange, false);
+  }
+
+  /** Only the question of a read that was refused. */
+  static Read refused(Exchange exchange) {
+    return new Read(exchange, true);
+  }
+
+  private Read(Exchange exchange, boolean isRefused) {
     this.exchange = exchange;
     URI uri = URI.create(exchange.call().path());
     resource = uri.getPath();
@@ -82,7 +91,7 @@ final class Read {
         parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
 
     int status = exchange.reply().status();
-    if (post != null && (status == 404 || status == 410)) {
+    if (isRefused || (post != null && (status == 404 || status == 410))) {
       next = "";
       top = "";
       fact = null;

@@ -1,5 +1,6 @@
 package feedshift.harness.history;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,13 +20,23 @@ final class RefreshCheck {
   private static final int BUSY_POSTS = 1000;
 
   private static final long BUSY_MILLIS = 180_000;
+  private static final long MILLI = Exchange.SECOND / 1000;
 
   private final Ledger ledger;
+
+  /** The faults that can leave a data center behind, the last to be over first. */
+  private final List<Fault> separations;
+
   private final Scoreboard score;
   private final Map<Long, Chain> chains = new HashMap<>();
 
-  RefreshCheck(Ledger ledger, Scoreboard score) {
+  RefreshCheck(Ledger ledger, List<Fault> faults, Scoreboard score) {
     this.ledger = ledger;
+    separations =
+        faults.stream()
+            .filter(Fault::separates)
+            .sorted(Comparator.comparingLong(Fault::caughtUp).reversed())
+            .toList();
     this.score = score;
   }
 
@@ -48,20 +59,27 @@ final class RefreshCheck {
   }
 
   /**
-   * Whether a 410 is due: the reader may have unfollowed someone since the refresh's first page.
+   * Whether a 410 is due. A refresh's first page may get one if its feed outgrew a {@code top}
+   * while a data center was behind, and a later page if the reader may have unfollowed someone
+   * since the first.
    */
   boolean mayBeToldToReload(Exchange refusal) {
     Call call = refusal.call();
     Call.Chain tag = call.chain();
     Chain chain = tag == null ? null : chains.remove(tag.id());
+    if (tag == null) {
+      return false;
+    }
+    if (!call.path().contains("cursor=")) {
+      return mayHaveOutgrownItsTop(Read.refused(refusal), tag.keptAtMillis());
+    }
     if (chain == null) {
-      return tag != null && call.path().contains("cursor="); // one of its answers was lost
+      return true; // one of its answers was lost
     }
     Exchange first = chain.first.exchange;
     // If a loss has voided the real first page, that was a later one, in either data center.
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
     return chain.origin.isHome
-        && call.path().contains("cursor=")
         && World.USERS.stream()
             .flatMap(user -> ledger.follows(chain.origin.owner, user).stream())
             .anyMatch(fate ->
@@ -71,6 +89,45 @@ final class RefreshCheck {
                             ? fate.visible(first.dc())
                             : Math.max(fate.visible(0), fate.visible(1)))
                         >= first.start());
+  }
+
+  /**
+   * Time behind does not count toward the recent span, and a refilled side has been behind for
+   * ever.
+   */
+  private boolean mayHaveOutgrownItsTop(Read refresh, long keptAtMillis) {
+    long now = refresh.exchange.end();
+    long usualSpan = BUSY_MILLIS * MILLI;
+    long span = usualSpan;
+    for (Fault fault : separations) {
+      if (fault.start() < now && fault.caughtUp() >= now - span) {
+        span +=
+            fault.reach() == Fault.Reach.LOSS
+                ? keptAtMillis * MILLI
+                : Math.min(now, fault.caughtUp()) - fault.start();
+      }
+    }
+    return !refresh.newerThan.isEmpty()
+        && span > usualSpan
+        && isBusy(refresh, keptAtMillis - span / MILLI);
+  }
+
+  /** Whether a feed may have more posts since a time than a {@code top} can mark. */
+  private boolean isBusy(Read page, long sinceMillis) {
+    return ledger.postsBelow(Place.TOP).stream()
+            .takeWhile(post -> post.event.time() >= sinceMillis)
+            .filter(post -> post.firstOffered() <= page.exchange.end() && page.covers(post.event))
+            .filter(post -> !needsFollow(page, post) || !follows(page, post).isEmpty())
+            .count()
+        >= BUSY_POSTS;
+  }
+
+  private static boolean needsFollow(Read page, Fate post) {
+    return page.isHome && post.event.actor() != page.owner;
+  }
+
+  private List<Fate> follows(Read page, Fate post) {
+    return needsFollow(page, post) ? ledger.follows(page.owner, post.event.actor()) : List.of();
   }
 
   private final class Chain {
@@ -107,7 +164,7 @@ final class RefreshCheck {
       boolean isFirst = page.cursor.isEmpty();
       first = isFirst ? page : first;
       keptAtMillis = Math.max(keptAtMillis, keptAt);
-      wasBusy = wasBusy || isBusy(page, keptAt);
+      wasBusy = wasBusy || isBusy(page, keptAt - BUSY_MILLIS);
       checkState.accept(
           new Span(
               below,
@@ -149,8 +206,8 @@ final class RefreshCheck {
           || post.event.place().isAbove(Place.of(origin.entries.getLast()))
           || ledger.versions(post.event.identity()).stream()
               .allMatch(version -> version.firstOffered() > end)
-          || (needsFollow(post)
-              && follows(post).stream().allMatch(follow -> follow.firstOffered() > end));
+          || (needsFollow(origin, post)
+              && follows(origin, post).stream().allMatch(follow -> follow.firstOffered() > end));
     }
 
     private boolean mayHaveLeftInMidRefresh(Fate post) {
@@ -164,27 +221,11 @@ final class RefreshCheck {
 
     /** A post that arrives between two pages may wait for the next refresh. */
     private boolean wasInFirstPagesState(Fate post, Read page) {
-      return Stream.concat(ledger.versions(post.event.identity()).stream(), follows(post).stream())
+      return Stream.concat(
+              ledger.versions(post.event.identity()).stream(), follows(origin, post).stream())
           .allMatch(fate ->
               fate.firstOffered() > page.exchange.end()
                   || fate.visible(first.exchange.dc()) < first.exchange.start());
-    }
-
-    private boolean isBusy(Read page, long keptAt) {
-      return ledger.postsBelow(Place.TOP).stream()
-              .takeWhile(post -> post.event.time() >= keptAt - BUSY_MILLIS)
-              .filter(post -> post.firstOffered() <= page.exchange.end() && page.covers(post.event))
-              .filter(post -> !needsFollow(post) || !follows(post).isEmpty())
-              .count()
-          >= BUSY_POSTS;
-    }
-
-    private boolean needsFollow(Fate post) {
-      return origin.isHome && post.event.actor() != origin.owner;
-    }
-
-    private List<Fate> follows(Fate post) {
-      return needsFollow(post) ? ledger.follows(origin.owner, post.event.actor()) : List.of();
     }
   }
 }

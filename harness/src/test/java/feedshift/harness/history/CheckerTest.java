@@ -25,8 +25,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Plants one violation at a time, and expects exactly its promise to be reported. */
@@ -441,6 +444,34 @@ class CheckerTest {
     String top = beginChain(Q);
     refresh(top, 0, ModelCluster.read(POSTS, List.of(Q), "s"));
     expect(RIGHT_ENTRIES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1000, PARTITION, 20, 0, true",
+    "999, PARTITION, 20, 0, false",
+    "1000, MINORITY, 20, 0, false",
+    "1000, PARTITION, 200, 0, false",
+    "1000, PARTITION, 20, 190, true",
+    "1000, PARTITION, 20, 200, false",
+    "1000, LOSS, 20, 3600, true"
+  })
+  void aRefreshIsToldToReloadOnlyIfItsFeedOutgrewATopWhileASideWasBehind(
+      int posts,
+      Fault.Reach reach,
+      int secondsSinceFault,
+      int ageOfPostsSeconds,
+      boolean isAllowed) {
+    save(
+        EAST,
+        IntStream.range(0, posts)
+            .mapToObj(id -> new Event(1, id, 1000, Event.Type.CHECKIN, 7, 0, 0, "", ""))
+            .toArray(Event[]::new));
+    pass(4);
+    faults.add(new Fault("fault", reach, now, now + 5 * Exchange.SECOND));
+    pass(5 + secondsSinceFault);
+    refresh("top", 1000 + 1000L * ageOfPostsSeconds, reply(410, "{}"));
+    expect(isAllowed ? new Promise[0] : new Promise[] {WELL_FORMED});
   }
 
   @Test

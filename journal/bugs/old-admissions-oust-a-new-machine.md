@@ -1,0 +1,24 @@
+# A replaced machine's old admissions oust its successor
+
+## Found by
+
+`simulation/sweep 910052 1` at 8ff1d4c: two row nodes were not ready 30 s after the faults had stopped.
+
+## Cause
+
+Both nodes had been given new machines by a hand edit. A control node then lost its disk, listed the new machines from its file, and was given an older file. The old machines woke
+and greeted it. A greeting says whether two control nodes have admitted the caller, and these said so, from admissions that were older than their replacement. So that one control node recorded a move
+back, and shut the new machines out for good. Its peers learned that, and refused the newest file. No answer was wrong, but an operator would have had to replace both nodes again.
+
+My first guess was a row copy that waited for its verification. Its state showed that it had never fetched anything.
+
+## Fix
+
+Only admissions count that were asked for after the peer had answered that it had the node on another machine (`Admissions`). That needs no clock and no change to the wire.
+A node that hears such an answer greets all of control at once, so a new machine is recorded no later than before.
+
+If two control nodes get an older file before the new machine is recorded, the old one can still come back. That is the documented way to put a mistyped address right.
+
+## Test
+
+`ReplacedMachineTest.anOldMachinesEarlierAdmissionsDoNotOustItsSuccessor` fails without the fix. The seed passes with it, and is in `failed-once.csv`.

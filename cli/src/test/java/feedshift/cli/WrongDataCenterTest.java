@@ -96,8 +96,15 @@ class WrongDataCenterTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"w1:8400", "", "http://w1/a b", "http://w1/?side=west", "http://w1/#west"})
-  void aUrlThatCannotTakeAPathIsRefused(String url) throws IOException {
+      strings = {
+        "127.0.0.1:PORT",
+        "",
+        "http://127.0.0.1:PORT/a b",
+        "http://127.0.0.1:PORT/?side=west",
+        "http://127.0.0.1:PORT/#west"
+      })
+  void aUrlThatCannotTakeAPathIsRefused(String pattern) throws IOException {
+    String url = pattern.replace("PORT", String.valueOf(proxy.getAddress().getPort()));
     assertThat(run("migrate status", url)).isEqualTo(2);
     assertThat(errors.toString()).contains("is not a URL");
   }

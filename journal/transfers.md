@@ -57,6 +57,9 @@ Silence cannot tell a crowded link from a dead source, but a comparison can. Aft
 On a crowded link their answers are as late as the source's. In the simulation, with 8 partitions at 0.3 Mbit/s, the sources had sent 5.3 MB of a backlog of 0.77 MB in 30 s, and now send no event twice.
 Doubling the patience after each timeout was not built: it would also have grown during a partition, and delayed the catch-up.
 
+With that change, the test of one replica with a narrow way failed: the west was behind for a while. The window had stayed large from an earlier catch-up, since small answers that are on time never shrank it.
+An answer that takes over 50 ms to arrive now limits the window to what that speed can carry.
+
 ### Asking for news
 
 A quiet mirror asked both other replicas for one event, so after a pause a text of 32 KB crossed three times. It now asks only whether there is news.
@@ -77,7 +80,14 @@ In the simulation, old is 0.6.1's callers over the new transport, which they do 
 
 Tasks take no time there, so the last two rows show only that round trips do not limit a catch-up. The gains of the window and of the second connection were not measured apart.
 
-REAL
+On real processes, on four cores of a busy machine, each once. These ran before the last two fixes above.
+
+| script | old | new |
+| --- | --- | --- |
+| `short_cut_of_a_narrow_link_never_heals.py` | all 123 reads from 10 s after the heal were behind | none of 119 was |
+| `burst_collapses_a_narrow_link.py` | not run | none of 168 reads was behind or failed |
+| an import of 56 MB over 20 Mbit/s, limited by `tc` | passed in the first study | 35 s, and no other call failed |
+| the first study's cut and burst, with `tc` at 20 Mbit/s | failed in that study | passed, but this proves little: slow syncs held its four writers to 3.5 of the 13 Mbit/s |
 
 ## Wrong guesses
 

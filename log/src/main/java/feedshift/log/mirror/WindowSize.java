@@ -19,6 +19,9 @@ final class WindowSize {
   /** An answer that comes in one piece is taken to have needed this long. */
   private static final long LEAST_CROSSING_NANOS = 1_000_000;
 
+  /** A shorter crossing may only show that this node was busy between two packets. */
+  private static final long CRAWLING_NANOS = 50_000_000;
+
   /**
    * One answered pull.
    *
@@ -62,9 +65,13 @@ final class WindowSize {
             / Math.max(sample.crossingNanos(), LEAST_CROSSING_NANOS)
             / (2 * partitions);
     long fitting = (long) Math.max(byDelay, bySpeed) + EXTRA_BYTES / partitions;
-    // An answer that is small and on time says nothing against a larger window.
+    // An answer that is small and on time says nothing against a larger window, unless it crawled.
+    long kept =
+        sample.crossingNanos() < CRAWLING_NANOS
+            ? bytes
+            : Math.min(bytes, sample.answerBytes() * aimedNanos / sample.crossingNanos());
     boolean isOnTime = sample.nanos() - sample.heldNanos() <= aimedNanos;
     long ceiling = Math.min(Math.max(bytes, MOST_GROWTH * sample.deliveredBytes()), mostBytes);
-    bytes = Math.min(isOnTime ? Math.max(bytes, fitting) : fitting, ceiling);
+    bytes = Math.min(isOnTime ? Math.max(kept, fitting) : fitting, ceiling);
   }
 }

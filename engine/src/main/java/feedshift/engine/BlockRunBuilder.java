@@ -11,6 +11,9 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     /** Whether the segment ends before another block. */
     boolean isFull(SegmentDraft segment);
 
+    /** Says whose blocks come next. */
+    default void beginTable(Table table) {}
+
     void addBlock(byte[] block, int length);
 
     void endSegment(Table table, SegmentDraft segment);
@@ -53,6 +56,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     endTable();
     lastTableId = next.id();
     table = next;
+    output.beginTable(next);
     // A point read copies and walks a whole block, while a row read uses most of what it copies.
     int rowBytes =
         next.merger() instanceof Table.RowMerger ? WHOLE_ROW_BLOCK_BYTES : ROW_BLOCK_BYTES;

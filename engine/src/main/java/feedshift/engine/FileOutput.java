@@ -19,13 +19,18 @@ final class FileOutput implements BlockRunBuilder.Output {
 
   private static final int MOST_SEGMENT_BYTES = 16 << 20;
 
+  /** The part of the heap that a node's writers keep of their hot tables, with one for each core. */
+  private static final int KEPT_HEAP_PART = 12;
+
   private final StoreFolder folder;
   private final Pacer pacer;
   private final String name;
   private final ByteWriter slice = new ByteWriter();
   private final IntArrayList segmentsOfTable = new IntArrayList();
   private final ByteWriter directory = new ByteWriter();
+  private final WrittenBlocks kept;
   private @Nullable DiskFile file;
+  private boolean isHot;
   private long written;
   private long writtenBack;
 
@@ -34,7 +39,13 @@ final class FileOutput implements BlockRunBuilder.Output {
     this.pacer = pacer;
     this.folder = folder;
     name = folder.newFileName();
+    kept = new WrittenBlocks(folder.host.heapBytes() / KEPT_HEAP_PART / folder.host.cores());
     RowFile.writeHeader(slice);
+  }
+
+  @Override
+  public void beginTable(Table table) {
+    isHot = folder.hot.stream().anyMatch(hot -> hot.table().id() == table.id());
   }
 
   @Override
@@ -49,14 +60,23 @@ final class FileOutput implements BlockRunBuilder.Output {
       writePages();
     }
     slice.put(block, 0, length);
+    keepFrom(slice.size() - length);
   }
 
   @Override
   public void endSegment(Table table, SegmentDraft segment) {
     Directory.writeEntry(segment, written + slice.size() - segment.blockBytes(), directory);
+    int summaryAt = slice.size();
     Summary.write(segment, slice);
+    keepFrom(summaryAt);
     segmentsOfTable.size(table.id() + 1);
     segmentsOfTable.set(table.id(), segmentsOfTable.getInt(table.id()) + 1);
+  }
+
+  private void keepFrom(int at) {
+    if (isHot) {
+      kept.add(written + at, slice.array(), at, slice.size() - at);
+    }
   }
 
   @Override
@@ -68,7 +88,7 @@ final class FileOutput implements BlockRunBuilder.Output {
     folder.sync();
     FileRun run = new FileRun(folder, name, complete);
     try {
-      run.fillCache(pacer);
+      run.fillCacheFrom(kept, pacer);
       folder.holdUntilClaimed(run);
     } catch (RuntimeException e) {
       run.freeCache();

@@ -171,6 +171,11 @@ final class Index {
     setSlot(bucket, at, hash << Integer.SIZE | Integer.toUnsignedLong(block));
   }
 
+  /** Whether it is one bucket, which the processor's cache soon holds. */
+  boolean isSmall() {
+    return directory.length == 1;
+  }
+
   boolean isEmpty() {
     return bucket(0) == 0;
   }

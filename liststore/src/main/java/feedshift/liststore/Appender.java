@@ -28,6 +28,7 @@ final class Appender {
   private final ObjLongConsumer<Index> onMarkers;
   private final Parts parts;
   private final BlockWriter writer;
+  private final ShortSums shortSums;
   private final Content older;
   private final Content newer;
   private final Chunk chunk = new Chunk();
@@ -48,6 +49,7 @@ final class Appender {
     this.onMarkers = onMarkers;
     parts = new Parts(blocks);
     writer = new BlockWriter(blocks, tables[0].table);
+    shortSums = new ShortSums(blocks);
     older = new Content(blocks);
     newer = new Content(blocks);
   }
@@ -111,6 +113,11 @@ final class Appender {
   }
 
   private int sum(Table table, int block, int top) {
+    int summed = shortSums.sumCells(table, block, top);
+    if (summed != 0) {
+      blocks.retire(top);
+      return summed;
+    }
     ((Table.CellMerger) table.merger())
         .merge(older.open(table, top).all(), newer.open(table, block).all(), sum.clear());
     writer.start(table, blocks.row(top), blocks.column(table, top));
@@ -122,9 +129,14 @@ final class Appender {
   private int addLink(Index index, int block, int top) {
     long row = blocks.row(block);
     int kept = firstKept(index.table, top, blocks.length(block));
-    parts.clear().addOlder(index.table, row, block, 0);
-    int newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
-    int joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
+    boolean isLoneEntry = index.isFeed && shortSums.takesLoneEntry(block);
+    int joined = isLoneEntry && kept == blocks.below(index.table, top) ? prepend(top) : 0;
+    int newVoids = 0;
+    if (joined == 0 && !(isLoneEntry && kept == top)) {
+      parts.clear().addOlder(index.table, row, block, 0);
+      newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
+      joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
+    }
     int newest = joined == 0 ? block : joined;
     int below = joined == 0 ? top : kept;
     voids += blocks.stack(newest, below, below == 0 ? 0 : blocks.voids(top) + newVoids);
@@ -133,6 +145,23 @@ final class Appender {
       onMarkers.accept(index, row);
     }
     return newest;
+  }
+
+  /** As {@link #join}, for a lone entry and the newest link. 0 if it takes that to join them. */
+  private int prepend(int top) {
+    Pages.Use before = blocks.allocator.use;
+    blocks.allocator.use = Pages.Use.COMPACTION;
+    try {
+      int joined = shortSums.prepend(top);
+      if (joined != 0) {
+        blocks.retire(top);
+      }
+      return joined;
+    } catch (Pages.Full _) {
+      return 0;
+    } finally {
+      blocks.allocator.use = before;
+    }
   }
 
   /** Counts the removals and markers of the only link in {@code parts}. */

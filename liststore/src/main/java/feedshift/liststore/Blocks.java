@@ -44,6 +44,7 @@ final class Blocks {
   private static final int CELLS_LENGTH = 44;
   private static final int LONG_BYTES = 48;
 
+  private static final int MOST_COPIED_BY_WORDS = 96;
   private static final int TYPE_BITS = 2;
   private static final int MOST_VOIDS = 0xffff;
 
@@ -96,6 +97,14 @@ final class Blocks {
     return block;
   }
 
+  /** A short block from an image on the heap, which has all of its head but the length. */
+  int takeShort(byte[] image, int start, int headBytes, int length) {
+    int block = allocator.take(headBytes + length);
+    pages.writeWords(block, ROW, image, start, headBytes + length);
+    pages.setShort(block, LENGTH, length);
+    return block;
+  }
+
   /** An equal block elsewhere. */
   int copy(int block) {
     return copy(block, Math.min(allocator.bytes(block), allocator.mostBlockBytes()));
@@ -103,7 +112,14 @@ final class Blocks {
 
   int copy(int block, int bytes) {
     int copy = allocator.take(bytes);
-    pages.copy(block, copy, Allocator.TAG_BYTES, bytes - Allocator.TAG_BYTES);
+    if (bytes <= MOST_COPIED_BY_WORDS) {
+      pages.setShort(copy, LENGTH, pages.getShort(block, LENGTH));
+      for (int at = ROW; at < bytes; at += Long.BYTES) {
+        pages.setLong(copy, at, pages.getLong(block, at));
+      }
+    } else {
+      pages.copy(block, copy, Allocator.TAG_BYTES, bytes - Allocator.TAG_BYTES);
+    }
     return copy;
   }
 

@@ -1,5 +1,6 @@
 package feedshift.liststore;
 
+import feedshift.engine.Lines;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.stream.Stream;
@@ -31,6 +32,8 @@ final class Allocator {
   /** Blocks up to this long are recycled whole, up to this part of the store. */
   private static final int RECYCLED_UNITS = 40;
 
+  private static final int TOUCHED_BLOCKS = 16;
+  private static final int LINE_BYTES = 64;
   private static final int RECYCLED_PART = 256;
   private static final int MOST_RECYCLED_UNITS = 1 << 18;
 
@@ -48,6 +51,11 @@ final class Allocator {
   private final BitSet classesWithGaps = new BitSet();
   private final IntArrayList[] recycled =
       Stream.generate(IntArrayList::new).limit(RECYCLED_UNITS + 1).toArray(IntArrayList[]::new);
+
+  /** For each size, how many of the next recycled blocks are in the processor's cache. */
+  private final int[] touched = new int[RECYCLED_UNITS + 1];
+
+  private final Lines lines = new Lines();
   private int recycledUnits;
   private long takenUnits;
   private long openGapUnits;
@@ -70,6 +78,9 @@ final class Allocator {
     int units = Math.max(LEAST_UNITS, Math.ceilDiv(bytes, 1 << pages.unitBits));
     if (units <= RECYCLED_UNITS && !recycled[units].isEmpty()) {
       recycledUnits -= units;
+      if (--touched[units] < 0) {
+        touchRecycled(units);
+      }
       return recycled[units].popInt();
     }
     int fitting = classesWithGaps.nextSetBit(units);
@@ -86,12 +97,28 @@ final class Allocator {
     return block;
   }
 
+  /** Writes wait for their lines one after another, where these reads overlap. */
+  private void touchRecycled(int units) {
+    IntArrayList blocks = recycled[units];
+    int count = Math.min(TOUCHED_BLOCKS, blocks.size());
+    int last = (units << pages.unitBits) - 1;
+    for (int i = blocks.size() - count; i < blocks.size(); i++) {
+      long start = pages.line(blocks.getInt(i), 0);
+      for (long line = start & -LINE_BYTES; line <= start + last; line += LINE_BYTES) {
+        lines.add(Math.max(line, start));
+      }
+    }
+    lines.touch();
+    touched[units] = count - 1;
+  }
+
   /** Frees a block, but keeps a short one as it is for the next appends, which want its like. */
   void recycle(int block) {
     int units = units(block);
     if (units <= RECYCLED_UNITS && recycledUnits < mostRecycledUnits() && isOpen(block)) {
       recycledUnits += units;
       recycled[units].add(block);
+      touched[units] = 0;
     } else {
       free(block);
     }

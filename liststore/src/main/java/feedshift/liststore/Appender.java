@@ -1,6 +1,5 @@
 package feedshift.liststore;
 
-import feedshift.engine.Lines;
 import feedshift.engine.Table;
 import feedshift.engine.Touches;
 import feedshift.runtime.ByteWriter;
@@ -36,7 +35,7 @@ final class Appender {
   private final int[] added = new int[Touches.BATCH];
   private final Index[] indexes = new Index[Touches.BATCH];
   private final long[] hashes = new long[Touches.BATCH];
-  private final Lines lines = new Lines();
+  private final KeysAhead ahead;
   private long voids;
 
   /**
@@ -47,6 +46,7 @@ final class Appender {
     this.blocks = blocks;
     this.tables = tables;
     this.onMarkers = onMarkers;
+    ahead = new KeysAhead(blocks.pages);
     parts = new Parts(blocks);
     writer = new BlockWriter(blocks, tables[0].table);
     shortSums = new ShortSums(blocks);
@@ -72,23 +72,13 @@ final class Appender {
         added[count] = block;
         indexes[count] = index;
         hashes[count] = index.hash(blocks.row(block), blocks.column(index.table, block));
+        ahead.add(index, hashes[count]);
       }
-      touch(count);
+      ahead.touch();
       for (int i = 0; i < count; i++) {
         add(indexes[i], hashes[i], added[i], version);
       }
     } while (count > 0);
-  }
-
-  private void touch(int count) {
-    for (int i = 0; i < count; i++) {
-      indexes[i].noteSlot(hashes[i], lines);
-    }
-    lines.touch();
-    for (int i = 0; i < count; i++) {
-      indexes[i].noteBlock(hashes[i], lines);
-    }
-    lines.touch();
   }
 
   private void add(Index index, long hash, int block, long version) {

@@ -39,10 +39,12 @@ final class Index {
   final Table table;
   final boolean isFeed;
 
+  /** How much of a block is touched ahead. */
+  final int notedBytes;
+
   private final Blocks blocks;
   private final Pages pages;
   private final int mostSlots;
-  private final int notedBytes;
 
   /** The bucket for each value of a hash's leading bits. It takes a 250th of their memory. */
   private volatile long[] directory = {0};
@@ -87,7 +89,7 @@ final class Index {
     return END >>> depth(bucket);
   }
 
-  private static int home(long hash, long bucket) {
+  static int home(long hash, long bucket) {
     return (int) ((((hash << depth(bucket)) & (END - 1)) * slots(bucket)) >>> Integer.SIZE);
   }
 

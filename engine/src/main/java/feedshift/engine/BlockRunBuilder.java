@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   interface Output {
     /** Whether the segment ends before another block. */
     boolean isFull(SegmentDraft segment);
+
+    /** What is to hear of each of the table's values, if anything. */
+    default CellIndex.@Nullable Sizes startTable(Table table) {
+      return null;
+    }
 
     void addBlock(byte[] block, int length);
 
@@ -30,7 +36,9 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private final WorkMeter meter;
   private final BlockWriter block = new BlockWriter();
   private final SegmentDraft segment = new SegmentDraft();
+  private final ByteReader counted = new ByteReader();
   private @Nullable Table table;
+  private CellIndex.@Nullable Sizes sizes;
   private int blockBytes;
   private int blockCells;
   private int cellsInBlock;
@@ -53,6 +61,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     endTable();
     lastTableId = next.id();
     table = next;
+    sizes = output.startTable(next);
     // A point read copies and walks a whole block, while a row read uses most of what it copies.
     int rowBytes =
         next.merger() instanceof Table.RowMerger ? WHOLE_ROW_BLOCK_BYTES : ROW_BLOCK_BYTES;
@@ -85,6 +94,9 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     }
     if (newRow || !current.readByRow() || segment.hashes.isEmpty()) {
       segment.hashes.add(Filter.hash(current, row, column));
+    }
+    if (sizes != null) {
+      sizes.add(counted.wrap(value, offset, length));
     }
     lastRow = row;
     lastColumn = column;

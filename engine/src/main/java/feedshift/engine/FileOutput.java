@@ -4,6 +4,8 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's blocks to a new row file, which is created at the first write. */
@@ -25,6 +27,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   private final ByteWriter slice = new ByteWriter();
   private final IntArrayList segmentsOfTable = new IntArrayList();
   private final ByteWriter directory = new ByteWriter();
+  private final List<CellIndex.Sizes> sizes = new ArrayList<>();
   private @Nullable DiskFile file;
   private long written;
   private long writtenBack;
@@ -41,6 +44,17 @@ final class FileOutput implements BlockRunBuilder.Output {
   public boolean isFull(SegmentDraft segment) {
     return Summary.bytes(segment.filterLines(), segment.blocks()) >= Summary.USUAL_BYTES
         || segment.blockBytes() >= MOST_SEGMENT_BYTES;
+  }
+
+  @Override
+  public CellIndex.@Nullable Sizes startTable(Table table) {
+    for (HotTable hot : folder.hot) {
+      if (hot.table().id() == table.id() && !table.readByRow()) {
+        sizes.add(new CellIndex.Sizes(hot, folder.host.wallMillis()));
+        return sizes.getLast();
+      }
+    }
+    return null;
   }
 
   @Override
@@ -67,6 +81,12 @@ final class FileOutput implements BlockRunBuilder.Output {
     complete.sync();
     folder.sync();
     FileRun run = new FileRun(folder, name, complete);
+    for (CellIndex.Sizes ofTable : sizes) {
+      FileTable content = run.content(ofTable.hot.table());
+      if (content != null) {
+        content.writtenSizes = ofTable;
+      }
+    }
     try {
       run.fillCache(pacer);
       folder.holdUntilClaimed(run);

@@ -21,7 +21,9 @@ final class FileOutput implements BlockRunBuilder.Output {
 
   private static final int MOST_SEGMENT_BYTES = 16 << 20;
 
-  /** The part of the heap that a node's writers keep of their hot tables, with one for each core. */
+  /**
+   * The part of the heap that a node's writers keep of their hot tables, with one for each core.
+   */
   private static final int KEPT_HEAP_PART = 12;
 
   private final StoreFolder folder;

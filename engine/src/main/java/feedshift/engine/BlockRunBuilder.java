@@ -96,7 +96,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
       segment.hashes.add(Filter.hash(current, row, column));
     }
     if (sizes != null) {
-      sizes.add(counted.wrap(value, offset, length));
+      sizes.add(row, counted.wrap(value, offset, length));
     }
     lastRow = row;
     lastColumn = column;

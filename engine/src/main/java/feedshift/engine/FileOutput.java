@@ -49,7 +49,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   @Override
   public CellIndex.@Nullable Sizes startTable(Table table) {
     for (HotTable hot : folder.hot) {
-      if (hot.table().id() == table.id() && !table.readByRow()) {
+      if (hot.table().id() == table.id() && hot.isIndexed()) {
         sizes.add(new CellIndex.Sizes(hot, folder.host.wallMillis()));
         return sizes.getLast();
       }

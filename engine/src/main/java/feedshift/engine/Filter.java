@@ -2,9 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /** A Bloom filter in which a key sets one bit in each word of a single 64-byte line. */
 final class Filter {
@@ -12,8 +10,6 @@ final class Filter {
   private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
   private static final int BITS_PER_KEY = 14;
   private static final long SPREAD = 0x9e3779b97f4a7c15L;
-  private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private Filter() {}
 
@@ -53,37 +49,6 @@ final class Filter {
       found &= words[line + i] >>> (bits >>> (16 + 6 * i));
     }
     return (int) found;
-  }
-
-  /** The same by a line's first words, which rule out nine in ten absent keys. */
-  static int probeStart(long[] words, long hash) {
-    int line = lineStart(words, hash);
-    long bits = hash * SPREAD;
-    return (int)
-        (1
-            & words[line] >>> (bits >>> 16)
-            & words[line + 1] >>> (bits >>> 22)
-            & words[line + 2] >>> (bits >>> 28));
-  }
-
-  /** The same for the line at an address. */
-  static int probeStart(long line, long hash) {
-    long bits = hash * SPREAD;
-    return (int) (1 & bit(line, 0, bits) & bit(line, 1, bits) & bit(line, 2, bits));
-  }
-
-  /** Asks the words that {@link #probeStart} has left out. */
-  static int probeRest(long line, long hash) {
-    long bits = hash * SPREAD;
-    long found = 1;
-    for (int word = 3; word < LINE_WORDS; word++) {
-      found &= bit(line, word, bits);
-    }
-    return (int) found;
-  }
-
-  private static long bit(long line, int word, long bits) {
-    return Lines.ALL.get(WORD, line + (long) word * Long.BYTES) >>> (bits >>> (16 + 6 * word));
   }
 
   /** The same for a stored filter that starts at {@code at}. */

@@ -2,7 +2,6 @@ package feedshift.engine;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Objects;
 
 /**
  * Collects places outside the heap for {@link Touches}. The processor looks only a few hundred
@@ -16,11 +15,7 @@ public final class Lines {
   private final long[] addresses = new long[2 * Touches.BATCH];
   private int size;
 
-  /** The segment must stay mapped until the next {@link #touch}. */
-  void add(MemorySegment segment, long place) {
-    add(segment.address() + Objects.checkIndex(place, segment.byteSize()));
-  }
-
+  /** The address must stay mapped until the next {@link #touch}. */
   public void add(long address) {
     addresses[size++] = address;
     if (size == addresses.length) {

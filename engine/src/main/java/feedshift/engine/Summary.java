@@ -1,7 +1,6 @@
 package feedshift.engine;
 
 import feedshift.runtime.ByteWriter;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** The layout of a file segment's filter and block index, which are searched as they are stored. */
@@ -49,36 +48,6 @@ final class Summary {
     int index = at + directory.filterLines(segment) * Filter.LINE_BYTES;
     return StoredKeys.floor(
         bytes, index, INDEX_ENTRY_BYTES, directory.blocks(segment), row, column);
-  }
-
-  /** Notes the lines of a cached summary at which {@link #describeRow} begins. */
-  static void noteIndex(
-      MemorySegment cached, Directory directory, int segment, long row, Lines lines) {
-    long entry =
-        cachedIndex(directory, segment)
-            + (long) directory.guessBlock(segment, row) * INDEX_ENTRY_BYTES;
-    lines.add(cached, entry - 2 * INDEX_ENTRY_BYTES);
-    lines.add(cached, entry + INDEX_ENTRY_BYTES);
-    lines.add(cached, Math.min(entry + 4 * INDEX_ENTRY_BYTES, cached.byteSize() - 1));
-  }
-
-  /** Finds a row's first block by the cached summaries. */
-  static void describeRow(
-      ByteBuffer cached, Directory directory, int segment, long row, Block into) {
-    int block =
-        StoredKeys.floorNear(
-            directory.guessBlock(segment, row),
-            cached,
-            cachedIndex(directory, segment),
-            INDEX_ENTRY_BYTES,
-            directory.blocks(segment),
-            row,
-            0);
-    describe(cached, (int) directory.cachedAt(segment), directory, segment, block, into);
-  }
-
-  private static int cachedIndex(Directory directory, int segment) {
-    return (int) directory.cachedAt(segment) + directory.filterLines(segment) * Filter.LINE_BYTES;
   }
 
   static void describe(

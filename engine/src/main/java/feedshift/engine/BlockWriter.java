@@ -48,6 +48,11 @@ final class BlockWriter {
     size = at + length;
   }
 
+  /** Starts a new block without sealing this one. */
+  void clear() {
+    size = 0;
+  }
+
   /** Adds the checksum and returns the block's length. The next cell starts a new block. */
   int seal() {
     Bytes.setInt(bytes, size, Bytes.checksum(bytes, 0, size));

@@ -7,7 +7,7 @@ final class Candidates {
   /** Each run's number in its {@link TableReader}. */
   int[] runs;
 
-  /** The place of the key's record in the run's {@link CellIndex}, if it is above 0. */
+  /** The place of the key's record in the run's {@link CellIndex} or memtable, if it is above 0. */
   long[] places;
 
   int size;

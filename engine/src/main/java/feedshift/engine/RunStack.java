@@ -47,6 +47,13 @@ final class RunStack {
     versions.add(runs);
   }
 
+  /** Puts the top run's memtable, which has grown, in that run's place. */
+  void extend(MemtableRun grown, byte[] position) {
+    runs.set(runs.size() - 1, grown);
+    positions.set(runs.size(), position);
+    versions.add(runs);
+  }
+
   /** Replaces neighbouring runs with their sum, which is dropped if it is empty. */
   void replace(List<Run> inputs, Run merged) {
     int at = Collections.indexOfSubList(runs, inputs);

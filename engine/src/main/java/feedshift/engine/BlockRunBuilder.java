@@ -55,9 +55,7 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
 
   @Override
   public CellSink table(Table next) {
-    if (ended || next.id() <= lastTableId) {
-      throw new IllegalStateException("table " + next.name() + " is out of order");
-    }
+    checkOrder(next, ended ? Integer.MAX_VALUE : lastTableId);
     endTable();
     lastTableId = next.id();
     table = next;
@@ -73,12 +71,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
 
   @Override
   public void add(long row, long column, byte[] value, int offset, int length) {
-    Table current = Objects.requireNonNull(table, "the run has ended");
+    Table current = checkOrder(table, row, column, lastRow, lastColumn);
     boolean newRow = row != lastRow;
-    if ((row | column) < 0 || row < lastRow || (!newRow && column <= lastColumn)) {
-      throw new IllegalArgumentException(
-          "%s: key %d/%d is negative or out of order".formatted(current.name(), row, column));
-    }
     if (cellsInBlock > 0 && (cellsInBlock == blockCells || block.size() + length > blockBytes)) {
       endBlock();
       if (output.isFull(segment)) {
@@ -101,6 +95,23 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     lastRow = row;
     lastColumn = column;
     meter.count(length);
+  }
+
+  static void checkOrder(Table next, int lastTableId) {
+    if (next.id() <= lastTableId) {
+      throw new IllegalStateException("table " + next.name() + " is out of order");
+    }
+  }
+
+  /** Returns the table, which is null once the run has ended. */
+  static Table checkOrder(
+      @Nullable Table table, long row, long column, long lastRow, long lastColumn) {
+    Objects.requireNonNull(table, "the run has ended");
+    if ((row | column) < 0 || row < lastRow || (row == lastRow && column <= lastColumn)) {
+      throw new IllegalArgumentException(
+          "%s: key %d/%d is negative or out of order".formatted(table.name(), row, column));
+    }
+    return table;
   }
 
   private void endBlock() {

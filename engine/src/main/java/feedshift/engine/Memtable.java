@@ -3,7 +3,7 @@ package feedshift.engine;
 import static feedshift.engine.RecordLog.NONE;
 
 import feedshift.runtime.ByteReader;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,23 +21,32 @@ final class Memtable {
   /** So many parts of a row are joined, since a read has to compare them all for each entry. */
   private static final int JOINED_PARTS = 16;
 
-  private static final int LEAST_SLOTS = 8;
-
   /** Stands for this without keeping it on the heap. */
   final Object stamp = new Object();
 
-  private final List<Table> tables;
   private final RecordLog log = new RecordLog();
   private final @Nullable RecordIndex[] indexes;
   private final long[] hashes = new long[Touches.BATCH];
+
+  /** Where each key of a batch has its first cell, and then where the last one's end. */
+  private final int[] starts = new int[Touches.BATCH + 1];
+
   private final int[] guesses = new int[Touches.BATCH];
   private final BlockWriter part = new BlockWriter();
   private final ByteReader older = new ByteReader();
+  private final ByteReader added = new ByteReader();
+  private final int[] usualKeys;
   private boolean isSpoiled;
 
-  Memtable(List<Table> tables) {
-    this.tables = tables;
-    indexes = new RecordIndex[tables.stream().mapToInt(Table::id).max().orElse(0) + 1];
+  /** Takes {@link #keys} of the memtable before it, so that its indexes seldom have to grow. */
+  Memtable(int[] usualKeys) {
+    this.usualKeys = usualKeys;
+    indexes = new RecordIndex[usualKeys.length];
+  }
+
+  /** How many keys it has, by table id. */
+  int[] keys() {
+    return Arrays.stream(indexes).mapToInt(index -> index == null ? 0 : index.keys()).toArray();
   }
 
   /** False once it is too large for its addresses, or has failed halfway through a run. */
@@ -46,42 +55,42 @@ final class Memtable {
   }
 
   /** Adds a run, and returns the sum of all that have been added. */
-  MemtableRun add(MemoryRun run) {
+  MemtableRun add(SmallRun run) {
     isSpoiled = true;
-    long bytes = 0;
-    for (Table table : tables) {
-      if (run.content(table) != null) {
-        add(table, run);
-      }
-      RecordIndex index = indexes[table.id()];
+    run.stretches.forEach(stretch -> add(run, stretch));
+    isSpoiled = false;
+    long bytes = log.bytes();
+    for (RecordIndex index : indexes) {
       bytes += index == null ? 0 : (long) Long.BYTES * index.slots();
     }
-    isSpoiled = false;
-    return new MemtableRun(this, indexes.clone(), log.end(), bytes + log.bytes());
+    return new MemtableRun(this, indexes.clone(), log.end(), bytes);
   }
 
-  /** One cursor goes a batch ahead of the other, so that the keys' cache misses overlap. */
-  private void add(Table table, MemoryRun run) {
-    Cells ahead = run.cells(table);
-    Cells cells = run.cells(table);
+  /** Takes a batch of keys at a time, so that their cache misses overlap. */
+  private void add(SmallRun run, SmallRun.Stretch stretch) {
+    Table table = stretch.table();
     CellSum sum = table.readByRow() ? null : new CellSum((Table.CellMerger) table.merger());
     RecordIndex index = indexes[table.id()];
-    index = index == null ? new RecordIndex(table, log, LEAST_SLOTS) : index;
-    for (boolean hasMore = ahead.next() && cells.next(); hasMore; ) {
+    index = index == null ? new RecordIndex(table, log, usualKeys[table.id()]) : index;
+    for (int cell = stretch.from(); cell < stretch.to(); ) {
       int count = 0;
-      for (; hasMore && count < hashes.length; count++) {
-        long row = ahead.row();
-        hashes[count] = Filter.hash(table, row, ahead.column());
+      for (; cell < stretch.to() && count < hashes.length; count++) {
+        long row = run.row(cell);
+        starts[count] = cell;
+        hashes[count] = Filter.hash(table, row, run.column(cell));
         do {
-          hasMore = ahead.next();
-        } while (hasMore && table.readByRow() && ahead.row() == row);
+          cell++;
+        } while (sum == null && cell < stretch.to() && run.row(cell) == row);
       }
+      starts[count] = cell;
       index = index.withRoomFor(count);
       touch(index, count);
-      if (sum == null) {
-        addRows(index, cells, count);
-      } else {
-        addCells(index, cells, count, sum);
+      for (int i = 0; i < count; i++) {
+        if (sum == null) {
+          addRow(index, run, starts[i], starts[i + 1], hashes[i]);
+        } else {
+          addCell(index, run, starts[i], hashes[i], sum);
+        }
       }
     }
     indexes[table.id()] = index;
@@ -103,45 +112,33 @@ final class Memtable {
     Touches.keep(sum);
   }
 
-  private void addCells(RecordIndex index, Cells cells, int count, CellSum sum) {
-    for (int i = 0; i < count; i++, cells.next()) {
-      int slot = index.find(cells.row(), cells.column(), hashes[i]);
-      int previous = index.recordIn(slot, Integer.MAX_VALUE);
-      ByteReader value = cells.value();
-      if (previous != NONE) {
-        older.wrap(log.pageOf(previous), RecordLog.valueAt(previous), log.length(previous));
-        value = sum.add(older, value);
-      }
-      int record =
-          log.add(
-              cells.row(),
-              cells.column(),
-              previous,
-              value.array(),
-              value.position(),
-              value.remaining());
-      index.set(slot, cells.row(), hashes[i], record);
+  private void addCell(RecordIndex index, SmallRun run, int cell, long hash, CellSum sum) {
+    long row = run.row(cell);
+    long column = run.column(cell);
+    int slot = index.find(row, column, hash);
+    int previous = index.recordIn(slot, Integer.MAX_VALUE);
+    ByteReader value = run.value(cell, added);
+    if (previous != NONE) {
+      value = sum.add(log.value(previous, older), value);
     }
+    int record = log.add(row, column, previous, value.array(), value.position(), value.remaining());
+    index.set(slot, row, hash, record);
   }
 
-  private void addRows(RecordIndex index, Cells cells, int count) {
-    for (int i = 0; i < count; i++) {
-      long row = cells.row();
-      long lastColumn = 0;
-      part.clear();
-      do {
-        ByteReader value = cells.value();
-        part.add(
-            0, cells.column() - lastColumn, value.array(), value.position(), value.remaining());
-        lastColumn = cells.column();
-      } while (cells.next() && cells.row() == row);
-      int slot = index.find(row, 0, hashes[i]);
-      int previous = index.recordIn(slot, Integer.MAX_VALUE);
-      int unjoined = previous == NONE ? 1 : RowParts.unjoined(log.word(previous)) + 1;
-      int record =
-          log.add(row, RowParts.word(previous, unjoined), previous, part.array(), 0, part.size());
-      index.set(slot, row, hashes[i], unjoined < JOINED_PARTS ? record : join(index.table, record));
+  private void addRow(RecordIndex index, SmallRun run, int from, int to, long hash) {
+    part.clear();
+    for (int cell = from; cell < to; cell++) {
+      ByteReader value = run.value(cell, added);
+      long step = run.column(cell) - (cell == from ? 0 : run.column(cell - 1));
+      part.add(0, step, value.array(), value.position(), value.remaining());
     }
+    long row = run.row(from);
+    int slot = index.find(row, 0, hash);
+    int previous = index.recordIn(slot, Integer.MAX_VALUE);
+    int unjoined = previous == NONE ? 1 : RowParts.unjoined(log.word(previous)) + 1;
+    int record =
+        log.add(row, RowParts.word(previous, unjoined), previous, part.array(), 0, part.size());
+    index.set(slot, row, hash, unjoined < JOINED_PARTS ? record : join(index.table, record));
   }
 
   /** Writes a record that stands for the newest parts of a row. */

@@ -144,6 +144,6 @@ final class MemtableCursor implements Cells {
   public ByteReader value() {
     return isByRow
         ? ofRow.value()
-        : value.wrap(log.pageOf(record), RecordLog.valueAt(record), log.length(record));
+        : log.value(record, value);
   }
 }

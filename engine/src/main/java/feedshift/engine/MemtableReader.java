@@ -57,7 +57,7 @@ final class MemtableReader {
       return null;
     }
     if (!index.table.readByRow()) {
-      return value.wrap(log.pageOf(record), RecordLog.valueAt(record), log.length(record));
+      return log.value(record, value);
     }
     CellSum sum = new CellSum((Table.CellMerger) index.table.merger());
     ByteReader total = null;

@@ -21,19 +21,19 @@ final class RecordIndex {
   /** Every bit that is set in any row. It only gains bits, so a later value is as good. */
   private long rowMask;
 
-  RecordIndex(Table table, RecordLog log, int slots) {
+  RecordIndex(Table table, RecordLog log, int expectedKeys) {
     this.table = table;
     this.log = log;
-    this.slots = new long[slots];
+    slots = new long[2 * expectedKeys + 1];
   }
 
   /** This, or a larger copy, with room for so many more keys. */
   RecordIndex withRoomFor(int more) {
     int wanted = keys + more;
-    if (wanted <= slots.length / 8 * 5) {
+    if (wanted <= slots.length / 3 * 2) {
       return this;
     }
-    RecordIndex larger = new RecordIndex(table, log, Math.max(2 * slots.length, 2 * wanted));
+    RecordIndex larger = new RecordIndex(table, log, Math.max(slots.length, wanted));
     for (long slot : slots) {
       if (slot != 0) {
         int at = larger.home(slot);
@@ -46,6 +46,10 @@ final class RecordIndex {
     larger.keys = keys;
     larger.rowMask = rowMask;
     return larger;
+  }
+
+  int keys() {
+    return keys;
   }
 
   int slots() {

@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Bytes;
 import java.util.Arrays;
 
@@ -81,6 +82,10 @@ final class RecordLog {
   /** Where a record's value starts in its page. */
   static int valueAt(int address) {
     return (address & OFFSET_MASK) + HEAD_BYTES;
+  }
+
+  ByteReader value(int address, ByteReader into) {
+    return into.wrap(pageOf(address), valueAt(address), length(address));
   }
 
   long row(int address) {

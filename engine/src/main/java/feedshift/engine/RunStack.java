@@ -88,12 +88,15 @@ final class RunStack {
         FileRun.among(runs.subList(0, count)), Objects.requireNonNull(positions.get(count)));
   }
 
-  long memoryBytes() {
+  /** What the runs in memory take, less so much of what memtables do. */
+  long memoryBytes(long freeForMemtables) {
     long bytes = 0;
+    long inMemtables = 0;
     for (Run run : runs) {
       bytes += run instanceof FileRun ? 0 : run.bytes();
+      inMemtables += run instanceof MemtableRun ? run.bytes() : 0;
     }
-    return bytes;
+    return bytes - Math.min(inMemtables, freeForMemtables);
   }
 
   void close() {

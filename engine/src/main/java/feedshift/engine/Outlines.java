@@ -89,6 +89,9 @@ public final class Outlines {
   private boolean addRun(int run, long place, long row) {
     CellIndex index = indexes[run];
     if (index != null && place > 0 && index.read(place, row, 0, record)) {
+      if (record.size() == MOST_ENTRIES * ENTRY_BYTES) {
+        return false;
+      }
       int older = size;
       byte[] bytes = record.array();
       for (int at = 0; at < record.size(); at += ENTRY_BYTES) {

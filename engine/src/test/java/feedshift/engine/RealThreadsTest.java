@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation has one thread, so it cannot race reads against merges and a shrinking cache. */
 class RealThreadsTest {
@@ -22,9 +23,11 @@ class RealThreadsTest {
           (Table.CellMerger)
               (older, newer, out) -> out.putVarLong(older.getVarLong() + newer.getVarLong()));
 
-  @Test
-  void readersSeeWholeVersionsWhileFilesComeAndGo(@TempDir Path folder) {
-    try (ThreadedStore threaded = new ThreadedStore(folder, List.of(COUNTS), 4000)) {
+  @ParameterizedTest
+  @CsvSource({"4000, false", "8000, true"})
+  void readersSeeWholeVersionsWhileFilesComeAndGo(
+      long memoryBytes, boolean hasMemtable, @TempDir Path folder) {
+    try (ThreadedStore threaded = new ThreadedStore(folder, List.of(COUNTS), memoryBytes, hasMemtable)) {
       Store store = threaded.store;
       store.cache(List.of(new HotTable(COUNTS, 1)));
       AtomicBoolean done = new AtomicBoolean();

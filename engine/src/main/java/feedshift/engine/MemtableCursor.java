@@ -36,7 +36,9 @@ final class MemtableCursor implements Cells {
     sort(index.rowBits());
   }
 
-  /** One sort of plain numbers orders nearly all keys. Those that begin alike are compared whole. */
+  /**
+   * One sort of plain numbers orders nearly all keys. Those that begin alike are compared whole.
+   */
   private void sort(int rowBits) {
     int shift = Math.max(0, rowBits - (Integer.SIZE - 1));
     for (int i = 0; i < count; i++) {
@@ -142,8 +144,6 @@ final class MemtableCursor implements Cells {
 
   @Override
   public ByteReader value() {
-    return isByRow
-        ? ofRow.value()
-        : log.value(record, value);
+    return isByRow ? ofRow.value() : log.value(record, value);
   }
 }

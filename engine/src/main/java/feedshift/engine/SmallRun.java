@@ -129,7 +129,11 @@ final class SmallRun implements Run {
       }
       int last = run.count - 1;
       BlockRunBuilder.checkOrder(
-          table, row, column, last < tableStart ? -1 : run.row(last), run.column(Math.max(0, last)));
+          table,
+          row,
+          column,
+          last < tableStart ? -1 : run.row(last),
+          run.column(Math.max(0, last)));
       int at = FIELDS * run.count++;
       if (at == run.cells.length) {
         run.cells = Arrays.copyOf(run.cells, 2 * at);

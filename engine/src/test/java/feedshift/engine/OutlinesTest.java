@@ -40,7 +40,8 @@ class OutlinesTest {
             Counting.withCache(world.host(0), cacheBytes),
             world.disk(0).folder("s"),
             List.of(ROWS),
-            new RowStore.Options(1 << 20, Duration.ofHours(1), () -> Pacer.NONE, _ -> {}).withMemtable());
+            new RowStore.Options(1 << 20, Duration.ofHours(1), () -> Pacer.NONE, _ -> {})
+                .withMemtable());
     store.cache(List.of(HotTable.outlined(ROWS, 1, OutlinesTest::gistOf)));
     for (int run = 0; run < 7; run++) {
       append(store, run < 3, run == 0 ? OutlineCells.MOST_ENTRIES + 9 : 0);

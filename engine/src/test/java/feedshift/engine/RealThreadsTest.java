@@ -27,7 +27,8 @@ class RealThreadsTest {
   @CsvSource({"4000, false", "8000, true"})
   void readersSeeWholeVersionsWhileFilesComeAndGo(
       long memoryBytes, boolean hasMemtable, @TempDir Path folder) {
-    try (ThreadedStore threaded = new ThreadedStore(folder, List.of(COUNTS), memoryBytes, hasMemtable)) {
+    try (ThreadedStore threaded =
+        new ThreadedStore(folder, List.of(COUNTS), memoryBytes, hasMemtable)) {
       Store store = threaded.store;
       store.cache(List.of(new HotTable(COUNTS, 1)));
       AtomicBoolean done = new AtomicBoolean();

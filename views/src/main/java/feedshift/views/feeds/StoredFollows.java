@@ -110,8 +110,8 @@ public final class StoredFollows {
   }
 
   /**
-   * Null for a pair with no events, and otherwise a cell as {@link Visitor#meet} takes it. Followers
-   * are asked for in rising order.
+   * Null for a pair with no events, and otherwise a cell as {@link Visitor#meet} takes it.
+   * Followers are asked for in rising order.
    */
   @Nullable ByteReader get(long follower, long stampToMeet) {
     if (outlines == null || entry < 0) {

@@ -32,9 +32,11 @@ class MemtableTest {
         case 0 -> rig.append(12, true);
         case 1 -> rig.append(150, false);
         case 2 -> rig.appendTogether(4);
-        case 3 -> rig.starved = true;
-        case 4, 5 -> rig.endStarvation();
         default -> rig.append(6, false);
+      }
+      if (rig.random.nextInt(20) == 0) {
+        rig.endStarvation();
+        rig.starved = rig.random.nextBoolean();
       }
       rig.world.runFor(Duration.ofNanos(1L << rig.random.nextInt(10, 27)));
       long version = rig.random.nextLong(Math.max(0, step - 30), step + 2);

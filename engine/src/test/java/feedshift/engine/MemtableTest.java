@@ -8,7 +8,9 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Pacer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +128,26 @@ class MemtableTest {
       rig.store.forgetBefore(rig.store.version());
       rig.world.runFor(Duration.ofMillis(1));
       assertThat(rig.store.bytes() - rig.disk.usedBytes()).isLessThan(5 * 20_000);
+    }
+  }
+
+  @Test
+  void aFlushForMemoryIsNotFollowedByATinyOneForTime() {
+    Rig rig = Rig.withMemtable(1, 10_000);
+    Map<String, Integer> flushedAt = new LinkedHashMap<>();
+    // The memtable fills in about 0.6 of the longest period, and the shortest is half.
+    for (int step = 0; flushedAt.size() < 7; step++) {
+      Model change = new Model();
+      change.cells(Model.JOINED).put(new Model.Key(step, 0), "x".repeat(400));
+      rig.append(change, false);
+      rig.world.runFor(Rig.FLUSH_EVERY.dividedBy(100));
+      for (String file : rig.rowFiles()) {
+        flushedAt.putIfAbsent(file, step);
+      }
+    }
+    List<Integer> steps = List.copyOf(flushedAt.values());
+    for (int i = 1; i < steps.size(); i++) {
+      assertThat(steps.get(i) - steps.get(i - 1)).isGreaterThan(45);
     }
   }
 

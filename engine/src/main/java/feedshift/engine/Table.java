@@ -25,8 +25,8 @@ public record Table(int id, String name, boolean readByRow, Merger merger) {
   public non-sealed interface RowMerger extends Merger {
     /**
      * Merges one row. Each part, oldest first, stands at its first cell of the row. This takes all
-     * of the row's cells from every part, through {@link RowPart#next}. That may merge a
-     * memtable's next row, so this can be called again before it has returned.
+     * of the row's cells from every part, through {@link RowPart#next}. That may merge a memtable's
+     * next row, so this can be called again before it has returned.
      *
      * @param isWhole whether the store has no older run than these
      */

@@ -47,6 +47,13 @@ final class RunStack {
     versions.add(runs);
   }
 
+  /** Puts the top run's memtable, which has grown, in that run's place. */
+  void extend(MemtableRun grown, byte[] position) {
+    runs.set(runs.size() - 1, grown);
+    positions.set(runs.size(), position);
+    versions.add(runs);
+  }
+
   /** Replaces neighbouring runs with their sum, which is dropped if it is empty. */
   void replace(List<Run> inputs, Run merged) {
     int at = Collections.indexOfSubList(runs, inputs);
@@ -81,12 +88,15 @@ final class RunStack {
         FileRun.among(runs.subList(0, count)), Objects.requireNonNull(positions.get(count)));
   }
 
-  long memoryBytes() {
+  /** What the runs in memory take, less so much of what memtables do. */
+  long memoryBytes(long freeForMemtables) {
     long bytes = 0;
+    long inMemtables = 0;
     for (Run run : runs) {
       bytes += run instanceof FileRun ? 0 : run.bytes();
+      inMemtables += run instanceof MemtableRun ? run.bytes() : 0;
     }
-    return bytes;
+    return bytes - Math.min(inMemtables, freeForMemtables);
   }
 
   void close() {

@@ -39,12 +39,11 @@
       <artifactId>feedshift-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only for the archive's lib/client folder. It stays out of feedshift.jar. -->
+    <!-- For the archive's lib/client folder. -->
     <dependency>
       <groupId>feedshift</groupId>
       <artifactId>feedshift-client</artifactId>
       <version>${project.version}</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

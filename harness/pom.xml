@@ -9,6 +9,12 @@
   <artifactId>feedshift-harness</artifactId>
   <description>Load generator, reference model and history checker</description>
   <dependencies>
+    <!-- Only for its choice of gateways, which the load must make in the same way. -->
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>

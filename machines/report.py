@@ -28,6 +28,11 @@ def show(kit: Kit, outs: Path, name: str) -> None:
         return
     result = json.loads(file.read_text())
     print({key: value for key, value in result.items() if isinstance(value, int | float | str)})
+    loads = kit.having("load")
+    for figures in result.get("per_load_machine", []):
+        print(f"  {loads[figures['part']].name}: {figures}")
+    for gateway, figures in result.get("per_gateway", {}).items():
+        print(f"  {gateway}: {figures}")
     began = result["start_unix_ms"] / 1000
     for phase, figures in result["phases"].items():
         start = began + figures["from_s"]

@@ -1,6 +1,9 @@
 package feedshift.client;
 
+import feedshift.client.balance.Balancer;
+import feedshift.client.balance.Balancer.Traffic;
 import java.net.URI;
+import java.net.http.HttpHeaders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,32 +12,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decides in which order a call tries the gateways. Thread-safe. */
 final class Gateways {
   private static final Duration SHUNNED_FOR = Duration.ofSeconds(10);
 
-  private final List<URI> nearest;
-  private final List<URI> fallbacks;
+  /** One data center's gateways. */
+  private record Side(List<URI> urls, Balancer balancer) {
+    Side(List<URI> urls) {
+      this(urls, new Balancer(urls.size(), System::nanoTime));
+    }
+  }
+
+  private final Side nearest;
+  private final Side fallbacks;
   private final AtomicInteger turn = new AtomicInteger();
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<URI, Integer> openRequests = new ConcurrentHashMap<>();
 
   Gateways(List<URI> nearest, List<URI> fallbacks) {
-    this.nearest = nearest;
-    this.fallbacks = fallbacks;
+    this.nearest = new Side(nearest);
+    this.fallbacks = new Side(fallbacks);
   }
 
   /**
-   * The nearest, then the fallbacks, and last those that failed a moment ago. Within each, the one
-   * with the fewest open requests is first, and equals take turns.
+   * The nearest, then the fallbacks, and last those that failed a moment ago. Within each, the
+   * balancer's rank decides, and then the fewest open requests. Equals take turns.
    */
-  List<URI> inOrder() {
+  List<URI> inOrder(Traffic traffic) {
     int distance = turn.getAndDecrement();
     Map<Boolean, List<URI>> byShunned =
-        Stream.concat(ranked(nearest, distance), ranked(fallbacks, distance))
+        Stream.concat(ranked(nearest, traffic, distance), ranked(fallbacks, traffic, distance))
             .collect(Collectors.partitioningBy(this::isShunned));
     return Stream.of(false, true)
         .flatMap(shunned -> byShunned.getOrDefault(shunned, List.of()).stream())
@@ -42,7 +54,26 @@ final class Gateways {
   }
 
   boolean isNearest(URI gateway) {
-    return nearest.contains(gateway);
+    return nearest.urls.contains(gateway);
+  }
+
+  /** The nearest gateways that the caller is to call now, for the sake of {@link #heard}. */
+  List<URI> dueACheck() {
+    return IntStream.range(0, nearest.urls.size())
+        .filter(nearest.balancer::isDueACheck)
+        .mapToObj(nearest.urls::get)
+        .toList();
+  }
+
+  void heard(URI gateway, HttpHeaders headers) {
+    tell(
+        gateway,
+        (balancer, number) ->
+            balancer.heard(number, name -> headers.firstValue(name).orElse(null)));
+  }
+
+  void readTook(URI gateway, long nanos) {
+    tell(gateway, (balancer, number) -> balancer.timed(number, nanos));
   }
 
   void requestBegan(URI gateway) {
@@ -55,10 +86,18 @@ final class Gateways {
 
   void failed(URI gateway) {
     failedAtNanos.put(gateway, System.nanoTime());
+    tell(gateway, (balancer, number) -> balancer.setDown(number, true));
   }
 
   void answered(URI gateway) {
-    failedAtNanos.remove(gateway);
+    if (failedAtNanos.remove(gateway) != null) {
+      tell(gateway, (balancer, number) -> balancer.setDown(number, false));
+    }
+  }
+
+  private void tell(URI gateway, ObjIntConsumer<Balancer> news) {
+    Side side = isNearest(gateway) ? nearest : fallbacks;
+    news.accept(side.balancer, side.urls.indexOf(gateway));
   }
 
   private boolean isShunned(URI gateway) {
@@ -66,11 +105,19 @@ final class Gateways {
     return failedAt != null && System.nanoTime() - failedAt < SHUNNED_FOR.toNanos();
   }
 
-  private Stream<URI> ranked(List<URI> gateways, int distance) {
-    List<URI> copy = new ArrayList<>(gateways);
-    Collections.rotate(copy, distance);
+  private Stream<URI> ranked(Side side, Traffic traffic, int distance) {
+    List<Integer> numbers = new ArrayList<>(IntStream.range(0, side.urls.size()).boxed().toList());
+    List<Balancer.Rank> ranks = side.balancer.ranks(traffic);
+    // Each rank turns by itself, or the gateway after one that is left out would get its turns too.
+    numbers.sort(Comparator.comparing(ranks::get));
+    Collections.rotate(
+        numbers.subList(0, Collections.frequency(ranks, Balancer.Rank.PREFERRED)), distance);
     // A sort needs counts that stand still.
     Map<URI, Integer> open = Map.copyOf(openRequests);
-    return copy.stream().sorted(Comparator.comparingInt(gateway -> open.getOrDefault(gateway, 0)));
+    return numbers.stream()
+        .sorted(
+            Comparator.<Integer, Balancer.Rank>comparing(ranks::get)
+                .thenComparingInt(number -> open.getOrDefault(side.urls.get(number), 0)))
+        .map(side.urls::get);
   }
 }

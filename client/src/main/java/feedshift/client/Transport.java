@@ -1,5 +1,6 @@
 package feedshift.client;
 
+import feedshift.client.balance.Balancer.Traffic;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,6 +27,7 @@ final class Transport {
   private static final String EVENTS_PATH = "/v1/events";
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2000;
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   /** A final answer, and how many events its request held. */
   record Outcome(Answer answer, int events) {}
@@ -102,7 +104,8 @@ final class Transport {
       List<String> troubles = new ArrayList<>();
       long waitMillis = pause;
       int untrusted = 0;
-      List<URI> round = gateways.inOrder();
+      gateways.dueACheck().forEach(this::check);
+      List<URI> round = gateways.inOrder(isRead ? Traffic.READS : Traffic.WRITES);
       boolean staysNear = false;
       for (URI gateway : round) {
         if (staysNear && !gateways.isNearest(gateway)) {
@@ -111,7 +114,7 @@ final class Transport {
         try {
           List<Event> sent = events.subList(0, size.fitting(events));
           request.uri(locate(gateway, path));
-          Answer answer = isRead ? attempt(gateway, request.build()) : post(gateway, request, sent);
+          Answer answer = isRead ? get(gateway, request.build()) : post(gateway, request, sent);
           if (answer.status() != 429 && answer.status() < 500) {
             gateways.answered(gateway);
             return new Outcome(answer, sent.size());
@@ -166,6 +169,26 @@ final class Transport {
         .anyMatch(CertificateException.class::isInstance);
   }
 
+  /** Learns in the background whether a gateway that gets no requests wants them again. */
+  @SuppressWarnings("FutureReturnValueIgnored") // without an answer, its last word stands
+  private void check(URI gateway) {
+    HttpRequest request =
+        HttpRequest.newBuilder(locate(gateway, "/healthz"))
+            .version(HttpClient.Version.HTTP_1_1)
+            .timeout(CHECK_TIMEOUT)
+            .build();
+    http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .thenAccept(response -> gateways.heard(gateway, response.headers()));
+  }
+
+  private Answer get(URI gateway, HttpRequest request)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    long start = System.nanoTime();
+    Answer answer = attempt(gateway, request);
+    gateways.readTook(gateway, System.nanoTime() - start);
+    return answer;
+  }
+
   private Answer post(URI gateway, HttpRequest.Builder request, List<Event> events)
       throws ExecutionException, InterruptedException, TimeoutException {
     byte[] lines = lines(events);
@@ -201,6 +224,7 @@ final class Transport {
     try {
       HttpResponse<byte[]> response =
           pending.get(TimeUnit.NANOSECONDS.convert(attemptTimeout), TimeUnit.NANOSECONDS);
+      gateways.heard(gateway, response.headers());
       return new Answer(response.statusCode(), response.headers(), response.body());
     } finally {
       gateways.requestEnded(gateway);

@@ -5,51 +5,95 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 
 /**
- * Gives each of one event loop's requests to the gateway with the fewest open, as the Java client
- * does.
+ * Gives each of one event loop's requests to the gateway with the fewest open, among those that its
+ * {@link Choice} ranks best, as the Java client does.
  */
 final class Client {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int MAX_CONNECTIONS = 256;
   private static final long LONGEST_RETRY_WAIT_MS = 200;
+  private static final long GREETING_MS = 500;
+  private static final Request GREETING = Request.get("/healthz", "none", Duration.ofSeconds(10));
 
   private final EventLoop loop;
   private final List<GatewayPool> pools;
+  private final Choice choice;
   private int turn;
 
   Client(EventLoop loop, ClusterFile cluster, int dc) {
+    this(loop, cluster, dc, Choice.ANY);
+  }
+
+  Client(EventLoop loop, ClusterFile cluster, int dc, Choice choice) {
     this.loop = loop;
-    int each = Math.ceilDiv(MAX_CONNECTIONS, cluster.gateways(dc).size());
+    this.choice = choice;
+    int count = cluster.gateways(dc).size();
+    IntSupplier each = () -> Math.ceilDiv(MAX_CONNECTIONS, choice.sharers(count));
     pools = cluster.gateways(dc).stream().map(url -> new GatewayPool(loop, url, each)).toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
-    for (int tries = 0; tries <= pools.size(); tries++) {
-      turn = (turn + 1) % pools.size();
-      if (pools.get(turn).seemsUp()) {
-        break;
-      }
-    }
-    GatewayPool best = pools.get(turn);
-    for (int step = 1; step < pools.size(); step++) {
-      GatewayPool other = pools.get((turn + step) % pools.size());
-      if (other.openRequests() < best.openRequests() && other.seemsUp()) {
-        best = other;
-      }
-    }
-    best.send(request, callback);
+    int gateway = choose();
+    long sentAt = System.nanoTime();
+    pools
+        .get(gateway)
+        .send(
+            request,
+            answer -> {
+              choice.heard(gateway, answer);
+              choice.timed(gateway, System.nanoTime() - sentAt);
+              callback.accept(answer);
+            });
   }
 
-  /** Opens about so many connections, and at least two to each gateway. Only on the loop. */
+  /**
+   * Opens two connections to each gateway, and about so many more once those have said which
+   * requests they want. Only on the loop.
+   */
   void warm(int connections) {
-    for (int i = 0; i < Math.max(connections, 2 * pools.size()); i++) {
-      send(Request.get("/healthz", "none", Duration.ofSeconds(10)), _ -> {});
+    IntStream.range(0, 2 * pools.size()).forEach(i -> greet(i % pools.size()));
+    var _ =
+        loop.schedule(
+            () -> IntStream.range(0, connections).forEach(_ -> greet(choose())),
+            GREETING_MS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
+  private int choose() {
+    int best = -1;
+    long bestCost = Long.MAX_VALUE;
+    for (int step = 1; step <= pools.size(); step++) {
+      int gateway = (turn + step) % pools.size();
+      GatewayPool pool = pools.get(gateway);
+      int rank = choice.rank(gateway);
+      if (rank > 0 && choice.isDueACheck(gateway)) {
+        greet(gateway);
+      }
+      if (!pool.seemsUp()) {
+        choice.foundDown(gateway);
+        continue;
+      }
+      long cost = (long) rank << Integer.SIZE | pool.openRequests();
+      if (cost < bestCost) {
+        best = gateway;
+        bestCost = cost;
+      }
     }
+    turn = best < 0 ? (turn + 1) % pools.size() : best;
+    return turn;
+  }
+
+  private void greet(int gateway) {
+    pools.get(gateway).send(GREETING, answer -> choice.heard(gateway, answer));
   }
 
   /** Sends once from another thread, and waits. */

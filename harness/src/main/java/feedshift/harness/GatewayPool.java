@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ final class GatewayPool {
   private record Waiting(Request request, Consumer<Answer> callback, long deadline) {}
 
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
-  private final int maxConnections;
+  private final IntSupplier maxConnections;
   private final EventLoop loop;
   private final String host;
   private final InetSocketAddress address;
@@ -53,7 +54,7 @@ final class GatewayPool {
   private boolean checking;
   private long shunnedUntil = System.nanoTime();
 
-  GatewayPool(EventLoop loop, URI url, int maxConnections) {
+  GatewayPool(EventLoop loop, URI url, IntSupplier maxConnections) {
     this.maxConnections = maxConnections;
     this.loop = loop;
     host = url.getAuthority();
@@ -100,7 +101,7 @@ final class GatewayPool {
     Connection connection = idle.pollLast();
     if (connection != null) {
       connection.send(request, callback);
-    } else if (connections < maxConnections) {
+    } else if (connections < maxConnections.getAsInt()) {
       connect(request, callback);
     } else {
       queue.add(new Waiting(request, callback, System.nanoTime() + request.timeout().toNanos()));
@@ -109,7 +110,7 @@ final class GatewayPool {
 
   /** Call when a connection has become idle or has gone. */
   private void sendWaiting() {
-    while (!queue.isEmpty() && (!idle.isEmpty() || connections < maxConnections)) {
+    while (!queue.isEmpty() && (!idle.isEmpty() || connections < maxConnections.getAsInt())) {
       Waiting next = queue.remove();
       if (System.nanoTime() - next.deadline() > 0) {
         next.callback()

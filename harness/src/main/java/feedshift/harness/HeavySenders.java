@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Balancer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +123,9 @@ final class HeavySenders implements AutoCloseable {
     }
 
     void run(int dc) {
-      Client client = rig.newClient(dc);
+      Client client =
+          new Client(
+              rig.nextLoop(), rig.cluster(), dc, new LiveChoice(rig, dc, Balancer.Traffic.WRITES));
       EventWriter writer = new EventWriter(workload);
       while (!stopped) {
         Batch batch = claim(dc);

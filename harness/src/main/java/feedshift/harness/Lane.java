@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Balancer;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -25,13 +26,13 @@ record Lane(
   }
 
   /** Writes, reads and probes each have connections of their own, so none waits behind another. */
-  Client newClient(int dc) {
-    return new Client(loop, rig.cluster(), dc);
+  Client newClient(int dc, Balancer.Traffic traffic) {
+    return new Client(loop, rig.cluster(), dc, new LiveChoice(rig, dc, traffic));
   }
 
   /** A client of this lane's data center, which opens some connections at once. */
-  Client newWarmClient() {
-    Client client = newClient(dc());
+  Client newWarmClient(Balancer.Traffic traffic) {
+    Client client = newClient(dc(), traffic);
     loop.execute(() -> client.warm(WARM_CONNECTIONS));
     return client;
   }

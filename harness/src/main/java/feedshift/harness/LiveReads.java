@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Balancer;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -53,7 +54,7 @@ final class LiveReads {
   LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
     Plan plan = lane.plan();
     this.ownWrites = ownWrites;
-    client = lane.newWarmClient();
+    client = lane.newWarmClient(Balancer.Traffic.READS);
     isApp = plan.shape() == Shape.APP;
     refreshPercent = isApp ? (int) new Dice(plan.seed()).between(0, 8, 12) : 0;
     this.lane = lane;

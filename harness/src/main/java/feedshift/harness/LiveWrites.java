@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Balancer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -48,8 +49,8 @@ final class LiveWrites {
     this.onSaved = onSaved;
     isApp = lane.plan().shape() == Shape.APP;
     batchesPerSecond = lane.rates().batchesPerSecond(lane.plan().shape());
-    home = lane.newWarmClient();
-    away = lane.newClient(1 - lane.dc());
+    home = lane.newWarmClient(Balancer.Traffic.WRITES);
+    away = lane.newClient(1 - lane.dc(), Balancer.Traffic.WRITES);
     batch = new EventWriter(lane.workload());
     resentAway = new EventWriter(lane.workload());
     next = lane.share().rank();

@@ -41,7 +41,11 @@ final class Measurements {
     VISIBLE_AWAY,
     AROUND_CUTOVER,
     /** Indexed by shard instead of by second. */
-    SHARD_PAGE
+    SHARD_PAGE,
+    /** Live reads, from their sending, indexed by the gateway's place in its data center. */
+    GATEWAY_READ,
+    /** The same for live writes. */
+    GATEWAY_WRITE
   }
 
   record Key(Metric metric, int dc, int index) {}

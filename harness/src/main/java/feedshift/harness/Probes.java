@@ -1,5 +1,6 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Balancer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -85,7 +86,10 @@ final class Probes {
   Probes(Lane lane, @Nullable Consumer<Outcome> judgeLater) {
     this.lane = lane;
     this.judgeLater = judgeLater;
-    clients = new Client[] {lane.newClient(0), lane.newClient(1)};
+    clients =
+        new Client[] {
+          lane.newClient(0, Balancer.Traffic.READS), lane.newClient(1, Balancer.Traffic.READS)
+        };
     double perSecond = Math.clamp(lane.rates().pagesPerSecond() / 100, 2, 50);
     gapNanos = (long) (1e9 * lane.share().count() / perSecond);
   }

@@ -40,6 +40,8 @@ final class Report {
     phases = outcome == null ? List.of() : outcome.phases();
     if (outcome != null && phases.size() > 1) {
       addFigures(outcome);
+      addGateways(rig.cluster(), 0);
+      addGateways(rig.cluster(), 1);
     }
     json.put("wrong", rig.findings().wrong());
     for (Findings.Count count : Findings.Count.values()) {
@@ -60,6 +62,25 @@ final class Report {
     }
     phases.forEach(this::addPhase);
     json.at("/growth/points").forEach(this::addLatencies);
+  }
+
+  /** Adds one load machine's own figures, which tell a starved one from a slow cluster. */
+  void addLoadMachine(Team.Member member, List<Measurements.Packed> histograms) {
+    if (phases.size() > 1) {
+      Measurements own = new Measurements();
+      own.merge(histograms);
+      int from = phases.get(1).from();
+      int to = phases.getLast().to();
+      json.withArrayProperty("per_load_machine")
+          .addObject()
+          .put("part", member.part())
+          .putPOJO("dcs", member.dcs().stream().map(Share.DC_NAMES::get).toList())
+          .put("page_p99_ms", own.spread(Metric.PAGE, Measurements.BOTH, from, to).ms(99))
+          .put("page_p99_worst_ms", worstWindow(own, from, to).p99Ms())
+          .put(
+              "schedule_lag_p99_ms",
+              own.spread(Metric.SCHEDULE_LAG, Measurements.BOTH, from, to).ms(99));
+    }
   }
 
   /** Notes why the run could not end. Its figures then cover only what went before. */
@@ -127,6 +148,22 @@ final class Report {
                 .put("dc", Share.DC_NAMES.get(worst.dc()))
                 .put("shard", worst.index())
                 .put("page_p99_ms", shardP99(worst)));
+  }
+
+  private void addGateways(ClusterFile cluster, int dc) {
+    List<ClusterFile.Node> gateways =
+        cluster.nodesIn(dc).stream().filter(node -> node.url() != null).toList();
+    for (Metric metric : List.of(Metric.GATEWAY_READ, Metric.GATEWAY_WRITE)) {
+      String kind = metric == Metric.GATEWAY_READ ? "read" : "write";
+      double all = Math.max(1, measurements.spread(metric, dc, 0, gateways.size()).count());
+      for (int number = 0; number < gateways.size(); number++) {
+        Spread own = measurements.spread(metric, dc, number, number + 1);
+        json.withObjectProperty("per_gateway")
+            .withObjectProperty(gateways.get(number).name())
+            .put(kind + "_share", round(own.count() / all))
+            .put(kind + "_p99_ms", own.ms(99));
+      }
+    }
   }
 
   private static @Nullable Double secondsOrNull(double seconds) {

@@ -3,7 +3,9 @@ package feedshift.harness;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -19,6 +21,7 @@ final class Run {
   private static final long CHECKPOINT_AHEAD_S = 10;
 
   private record Results(
+      Team.Member member,
       Findings.Summary findings,
       List<Measurements.Packed> histograms,
       List<Reasons.Sums> reasons,
@@ -38,7 +41,7 @@ final class Run {
   private long startMs;
   private @Nullable Script script;
   private @Nullable Traffic traffic;
-  private int loadMachinesMerged = 1;
+  private final Map<Team.Member, List<Measurements.Packed>> loadMachines = new LinkedHashMap<>();
 
   /** Only the leader's plan and state file count. */
   Run(Rig rig, Team team, Plan wish, Path stateFile) {
@@ -102,7 +105,13 @@ final class Run {
     }
     Report report =
         new Report(
-            rig, plan, state, team.leads() ? loadMachinesMerged : team.size(), startMs, outcome);
+            rig,
+            plan,
+            state,
+            team.leads() ? Math.max(1, loadMachines.size()) : team.size(),
+            startMs,
+            outcome);
+    loadMachines.forEach(report::addLoadMachine);
     report.worstWindow().ifPresent(rig.progress()::say);
     if (failure != null) {
       rig.progress().say("The run failed: " + failure);
@@ -138,16 +147,18 @@ final class Run {
   private void mergeResults(List<Probes.Outcome> unjudged) {
     Results mine =
         new Results(
+            team.self(),
             rig.findings().summary(),
-            team.leads() ? List.of() : rig.measurements().pack(),
+            rig.measurements().pack(),
             team.leads() ? List.of() : rig.reasons().all(),
             traffic == null ? List.of() : traffic.unjudged());
-    for (Results other : team.collect(Results.class, mine).stream().skip(1).toList()) {
+    List<Results> all = team.collect(Results.class, mine);
+    all.forEach(one -> loadMachines.put(one.member(), one.histograms()));
+    for (Results other : all.stream().skip(1).toList()) {
       rig.findings().merge(other.findings());
       rig.measurements().merge(other.histograms());
       other.reasons().forEach(rig.reasons()::add);
       unjudged.addAll(other.unjudged());
-      loadMachinesMerged++;
     }
   }
 

@@ -60,6 +60,10 @@ final class Team implements AutoCloseable {
     return team;
   }
 
+  Member self() {
+    return self;
+  }
+
   boolean leads() {
     return self.part() == 0;
   }

@@ -1,0 +1,123 @@
+package feedshift.client.balance;
+
+import static feedshift.client.balance.Balancer.Traffic.READS;
+import static feedshift.client.balance.Balancer.Traffic.WRITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.client.balance.Balancer.Rank;
+import feedshift.client.balance.Balancer.Traffic;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BalancerTest {
+  private static final int GATEWAYS = 6;
+  private static final long MILLI = 1_000_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long now;
+  private final Balancer balancer = new Balancer(GATEWAYS, () -> now);
+
+  @Test
+  void soundGatewaysAllKeepTheirShareThoughSomeReadsAreCostly() {
+    int[] reads = read(60_000, any -> random.nextInt(100) == 0 ? 40 : usual());
+    assertThat(IntStream.of(reads)).allMatch(count -> count > 0.15 * 120_000);
+  }
+
+  @Test
+  void aGatewayWithALongTailAndAUsualMeanIsLeftOutWithinASecondAndComesBack() {
+    read(2000, any -> usual());
+    IntToDoubleFunction stalls =
+        gateway -> gateway != 2 ? usual() : random.nextInt(8) == 0 ? 35 : 6;
+    read(900, stalls);
+    assertThat(preferred(READS)).containsExactly(0, 1, 3, 4, 5);
+    assertThat(preferred(WRITES)).hasSize(GATEWAYS);
+
+    read(8000, stalls);
+    assertThat(read(30_000, stalls)[2]).as("its trials").isLessThan(60_000 / 100);
+    read(8100, any -> usual());
+    assertThat(read(1000, any -> usual())[2]).isGreaterThan(300);
+  }
+
+  @Test
+  void atMostAThirdIsLeftOutAndThoseAreTheWorst() {
+    read(900, gateway -> gateway < 3 ? usual() : 20 * gateway);
+    assertThat(preferred(READS)).containsExactly(0, 1, 2, 3);
+    balancer.setDown(0, true);
+    now += 100 * MILLI;
+    assertThat(preferred(READS)).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void nobodyIsLeftOutWhenAllAreSlow() {
+    read(2000, any -> usual());
+    read(2000, any -> 10 * usual());
+    read(2000, any -> 10 * usual());
+    assertThat(preferred(READS)).hasSize(GATEWAYS);
+  }
+
+  @Test
+  void aGatewayThatAsksForItIsLeftOutUntilItStopsAsking() {
+    hear(1, Map.of("Feedshift-Avoid", "true"));
+    assertThat(preferred(READS)).doesNotContain(1);
+    assertThat(preferred(WRITES)).doesNotContain(1);
+    assertThat(balancer.isDueACheck(1)).isFalse();
+    now += 500 * MILLI;
+    assertThat(IntStream.of(0, 1, 1).filter(balancer::isDueACheck)).containsExactly(1);
+    hear(1, Map.of());
+    assertThat(preferred(READS)).hasSize(GATEWAYS);
+
+    IntStream.range(0, GATEWAYS).forEach(all -> hear(all, Map.of("Feedshift-Avoid", "true")));
+    assertThat(preferred(READS)).hasSize(4);
+  }
+
+  @Test
+  void readsAndWritesKeepToTheirOwnGatewaysWhileEnoughOfThoseAreUp() {
+    IntStream.range(0, GATEWAYS)
+        .forEach(
+            gateway -> hear(gateway, Map.of("Feedshift-Serves", gateway < 4 ? "reads" : "writes")));
+    assertThat(preferred(READS)).containsExactly(0, 1, 2, 3);
+    assertThat(preferred(WRITES)).containsExactly(4, 5);
+    IntStream.of(0, 4).forEach(gateway -> balancer.setDown(gateway, true));
+    now += 100 * MILLI;
+    assertThat(preferred(READS)).containsExactly(0, 1, 2, 3);
+    assertThat(preferred(WRITES)).containsExactly(4, 5);
+    IntStream.of(1, 5).forEach(gateway -> balancer.setDown(gateway, true));
+    now += 100 * MILLI;
+    assertThat(preferred(READS)).hasSize(GATEWAYS);
+    assertThat(preferred(WRITES)).hasSize(GATEWAYS);
+  }
+
+  private double usual() {
+    return 8 + random.nextExponential() * 2;
+  }
+
+  private void hear(int gateway, Map<String, String> headers) {
+    balancer.heard(gateway, headers::get);
+    now += 100 * MILLI;
+  }
+
+  /** Reads 2,000 times a second, and counts each gateway's reads. */
+  private int[] read(int millis, IntToDoubleFunction millisAt) {
+    int[] counts = new int[GATEWAYS];
+    for (int i = 0; i < 2 * millis; i++) {
+      now += MILLI / 2;
+      List<Integer> choices = preferred(READS);
+      int gateway = choices.get(i % choices.size());
+      counts[gateway]++;
+      balancer.timed(gateway, (long) (millisAt.applyAsDouble(gateway) * MILLI));
+    }
+    return counts;
+  }
+
+  private List<Integer> preferred(Traffic traffic) {
+    List<Rank> ranks = balancer.ranks(traffic);
+    return IntStream.range(0, GATEWAYS)
+        .filter(i -> ranks.get(i) == Rank.PREFERRED)
+        .boxed()
+        .toList();
+  }
+}

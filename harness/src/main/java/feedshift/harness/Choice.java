@@ -1,0 +1,29 @@
+package feedshift.harness;
+
+/** Which of a data center's gateways a {@link Client} prefers. They are known by their places. */
+interface Choice {
+  /** Prefers none. */
+  Choice ANY = new Choice() {};
+
+  /** The lowest is the best. */
+  default int rank(int gateway) {
+    return 0;
+  }
+
+  /** How many of so many gateways are meant for these requests. */
+  default int sharers(int gateways) {
+    return gateways;
+  }
+
+  /** Whether to call the gateway now, and pass the answer to {@link #heard}. */
+  default boolean isDueACheck(int gateway) {
+    return false;
+  }
+
+  default void foundDown(int gateway) {}
+
+  default void heard(int gateway, Answer answer) {}
+
+  /** Takes note of how long a request took. */
+  default void timed(int gateway, long nanos) {}
+}

@@ -4,6 +4,7 @@ A starved gateway used to keep much of its share, and so set the page p99. Here 
 Last, both gateways for writes are stopped, and the others must take the writes. It needs `haproxy`. TLS is on at both of its sides.
 """
 
+import collections
 import contextlib
 import itertools
 import os
@@ -86,11 +87,11 @@ def run(bin, _):
             time.sleep(0.015)
 
         with haproxy(c) as url:
-            ids, statuses = itertools.count(), []
+            ids, answers = itertools.count(), []
 
             def caller(method, path, body=lambda: None):
                 conn = c.connect(url)
-                return lambda: (statuses.append(c.call(url, method, path, body(), conn=conn)[0]), time.sleep(0.02))
+                return lambda: (answers.append(c.call(url, method, path, body(), conn=conn)[:2]), time.sleep(0.02))
 
             callers = [caller("GET", "/v1/users/1/feed") for _ in range(3)] + [caller("POST", "/v1/events", lambda: checkin(1, next(ids)))]
             with repeating(*callers):
@@ -106,13 +107,14 @@ def run(bin, _):
                 began = time.time()
                 after = until(lambda: gets([STARVED], "page", 0.3), 40)
                 say("it had reads again after %.1f s" % (time.time() - began))
-            failed = sum(status != 200 for status in statuses)
+            failed = [answer for answer in answers if answer[0] != 200]
+            say("failures:", collections.Counter(str(answer)[:200] for answer in failed))
             c.stop(*WRITERS)
             goes_on = until(lambda: c.call(url, "POST", "/v1/events", checkin(2, 1))[0] == 200, 10)
     return (
         before and not during and after and not astray and not failed and goes_on,
         "%s served %d pages in a second before, and %d in 10 s while starved; %d requests went astray, and %d of %d failed; writes %s without their gateways"
-        % (STARVED, before, during, astray, failed, len(statuses), "go on" if goes_on else "fail"),
+        % (STARVED, before, during, astray, len(failed), len(answers), "go on" if goes_on else "fail"),
     )
 
 

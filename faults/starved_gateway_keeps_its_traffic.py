@@ -104,6 +104,7 @@ def run(bin, _):
                     say("it stood aside after %.1f s" % (time.time() - began))
                     time.sleep(2)
                     during = gets([STARVED], "page", 10)
+                    say("late:", {name: c.metric(name, "feedshift_gateway_late_ratio") for name in READERS})
                 began = time.time()
                 after = until(lambda: gets([STARVED], "page", 0.3), 40)
                 say("it had reads again after %.1f s" % (time.time() - began))

@@ -173,7 +173,11 @@ public final class Standing {
       }
     }
 
-    /** All gateways sort themselves alike, so only the worst third finds enough peers ahead. */
+    /**
+     * All gateways sort themselves alike, so only the worst third finds enough peers ahead. It
+     * takes a wide margin to leave, and none to stay away, or peers that are busy themselves would
+     * call it back again and again.
+     */
     private boolean canBeSpared(int poolSize, List<Health> peers) {
       int[] ahead =
           peers.stream()
@@ -184,7 +188,7 @@ public final class Standing {
               .sorted()
               .toArray();
       return ahead.length >= poolSize - Math.max(1, poolSize / 3)
-          && 2 * ahead[ahead.length / 2] < worst;
+          && (isAside || 2 * ahead[(ahead.length - 1) / 2] < worst);
     }
 
     /** One that is starved again soon after its return rests twice as long. */

@@ -73,6 +73,13 @@ class StandingTest {
   }
 
   @Test
+  void theWorstStaysAsideWhenTheOthersGetBusy() {
+    starve(1000, Map.of(2, 35));
+    starve(3000, Map.of(0, 22, 1, 22, 2, 35, 3, 22, 4, 22, 5, 22));
+    assertThat(aside()).containsExactly(2);
+  }
+
+  @Test
   void noneStandsAsideWhenAllAreStarved() {
     Map<Integer, Integer> all = new HashMap<>();
     IntStream.range(0, GATEWAYS).forEach(node -> all.put(node, 20 + node));

@@ -46,7 +46,15 @@ One of two write gateways may stand aside, and the other then takes all of its s
 
 ## Store copies
 
-FIGURES
+`StoreCopiesTest` makes a call each millisecond to three replicas, in virtual time, with a round trip of 3 ms. Each row shows one change by itself, and five of its seven cases fail on 0.6.1's routing.
+
+| fault | 0.6.1: calls that lost time, and the slowest | now |
+| --- | --- | --- |
+| two copies trail for 200 ms of every 250; 5,000 calls | 136, and 10.8 ms | 95, and 6.9 ms |
+| one copy is frozen for 20 ms of every 47; 10,000 untied calls | 362, and 7.4 ms. It got 1,002 calls | none. It got 93 probes |
+| one replica after another stalls for 20 ms; 6,000 calls for own writes | 59, and 6.9 ms | none, for 39% more calls |
+
+The first gain is small there, because that copy answers nothing while it trails, and so was soon taken for silent. A real node goes on answering for its other shards.
 
 - **A copy that trails.** Control shows a cut once one copy has it, if the others are over 100 ms late. A read then waited at such a copy for a hedge, and hedges are rationed to one call in ten.
   The stores now have a second form of each read, which refuses at once. The gateway asks the next copy, and leaves the ordinary call at the first, whose answer says when it has caught up. Until then it is passed over.

@@ -35,7 +35,10 @@ final class Client {
     this.choice = choice;
     int count = cluster.gateways(dc).size();
     IntSupplier each = () -> Math.ceilDiv(MAX_CONNECTIONS, choice.sharers(count));
-    pools = cluster.gateways(dc).stream().map(url -> new GatewayPool(loop, url, each)).toList();
+    pools =
+        cluster.gateways(dc).stream()
+            .map(url -> new GatewayPool(loop, url, Share.DC_NAMES.get(dc), each))
+            .toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 

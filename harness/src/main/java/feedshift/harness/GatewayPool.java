@@ -44,6 +44,8 @@ final class GatewayPool {
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
   private final IntSupplier maxConnections;
   private final EventLoop loop;
+  private final URI url;
+  private final String dc;
   private final String host;
   private final InetSocketAddress address;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
@@ -54,9 +56,11 @@ final class GatewayPool {
   private boolean checking;
   private long shunnedUntil = System.nanoTime();
 
-  GatewayPool(EventLoop loop, URI url, IntSupplier maxConnections) {
+  GatewayPool(EventLoop loop, URI url, String dc, IntSupplier maxConnections) {
     this.maxConnections = maxConnections;
     this.loop = loop;
+    this.url = url;
+    this.dc = dc;
     host = url.getAuthority();
     address = new InetSocketAddress(url.getHost(), url.getPort());
   }
@@ -170,7 +174,7 @@ final class GatewayPool {
               () -> fail(Answer.TIMED_OUT, host + " was silent for " + request.timeout()),
               request.timeout().toNanos(),
               TimeUnit.NANOSECONDS);
-      String head = request.head(host);
+      String head = request.head(url, dc);
       ByteBuf bytes = to.alloc().ioBuffer(head.length() + request.body().length);
       bytes.writeCharSequence(head, StandardCharsets.US_ASCII);
       var _ = to.writeAndFlush(bytes.writeBytes(request.body()), to.voidPromise());

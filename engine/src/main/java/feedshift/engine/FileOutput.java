@@ -58,7 +58,7 @@ final class FileOutput implements BlockRunBuilder.Output {
   public CellIndex.@Nullable Sizes startTable(Table table) {
     isHot = folder.hot.stream().anyMatch(hot -> hot.table().id() == table.id());
     for (HotTable hot : folder.hot) {
-      if (hot.table().id() == table.id() && !table.readByRow()) {
+      if (hot.table().id() == table.id() && hot.isIndexed()) {
         sizes.add(new CellIndex.Sizes(hot, folder.host.wallMillis()));
         return sizes.getLast();
       }

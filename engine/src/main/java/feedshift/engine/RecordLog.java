@@ -108,6 +108,6 @@ final class RecordLog {
   long touch(int address) {
     byte[] in = pageOf(address);
     int at = address & OFFSET_MASK;
-    return in[at] + in[Math.min(at + Touches.LINE_BYTES - 1, in.length - 1)];
+    return (long) in[at] + in[Math.min(at + Touches.LINE_BYTES - 1, in.length - 1)];
   }
 }

@@ -1,6 +1,6 @@
 # A move that does less
 
-Current. It replaces the feedback from latency and the probe of the disk in [pace](pace.md), whose last code is in 8ff1d4cd (`LatencyPace`, `DiskPace`, `SyncProbe`).
+Current, and unfinished. The move passes fewer bytes through the disk and ends its stages sooner, but [its pace](pace.md) still sets its time at `box`. **It misses the floor of 60 s by over twice.**
 
 ## The problem
 
@@ -39,21 +39,48 @@ A C program ran 24 logs at 150 synced appends a second each, as `box` has, besid
 | six readers of 256 KiB | 2,070, 931 | 3.0, 7.6 | 11.7, 22.9 |
 
 **A deep queue buys almost no throughput, and costs the log seven times its sync.** Resting threads at random makes a deep queue rarer, but never rules it out.
-Six copies are 20 GB. Writing them once and reading them once, one transfer at a time, takes 47 s. That is this disk's limit for a move that leaves the log alone.
+Six copies are 20 GB. Writing them once and reading them once, one transfer at a time, would take 47 s here. [Beside a real cluster it took four times that](#runs-at-box).
 
 ## The changes
 
 | change | its gain by itself |
 | --- | --- |
-| **Time slots at the disk.** The row nodes of a machine take 2 ms each in turn, by the machine's clock | Six Java processes of four threads each ran beside the C program's logs, in alternating turns of 2 s. A sync's p50 fell from between 2.6 and 3.7 ms to between 0.8 and 1.0, against 0.5 with no transfers. They moved 500 to 700 MB/s, and 1,200 to 1,800 with no slots |
-| A slot overlaps the next by a quarter | 560 to 800 MB/s, against 360 to 650, at the same p50, in one noisy pair. Slots of 4 ms gained nothing. An overlap of a half raised the p50 to 1.9 ms |
 | **A fetch that fits in memory is not saved** for its first minute, and the spool may take more of a large heap | by arithmetic, 3.2 GB less through each node's disk at `box`, and no spool to delete. A restart loses at most that minute |
 | **The cache is filled from the blocks just written.** A writer keeps its hot tables on the heap, up to a limit | by arithmetic, 1.2 GB less read by each node at `box`, besides the 0.6 GB that sizing the indexes while writing saves. A digest still reads the disk |
 | A list node digests one shard for every two cores after the first | three at once at `box`. A node of four cores stays at one, since two [once failed reads](early-digests.md) |
 | The trial's share rises beside the last third of a node's digests | 6 s of 7.75, in control's test. The copies are still judged only after their digests |
 | Builds and digests report their progress | a build's progress used to stand still until a whole shard was done |
 
-RESULTS
+## Runs at `box`
+
+Two commits took turns on a fresh 32-core machine, with a warm-up of 15 s, a baseline of 20 s, 5 s after the move, and a final check of 1,000 random feeds. No run had a wrong answer or a failed call.
+Both had the shorter fetch, the cache's fill from written blocks and three list digests. Neither had the overlapped trial. Release 0.6.1 did not run beside them, and took 155 to 193 s in an earlier series.
+
+| pace | move, s | ack ratio | page p99, worst 10 s | fetch, build, digests, s |
+| --- | --- | --- | --- | --- |
+| 0.6.1's feedback | 143, 142, 163 | 1.33, 1.19, 1.28 | 17.2, 13.6, 15.7 | 23 to 39, 37 to 80, 35 to 46 |
+| no feedback; one transfer of 512 KiB on the whole machine, by a file lock; builders at `SCHED_IDLE` | 228, 247, 246 | 1.09, 1.32, 1.19 | 13.3, 15.0, 14.8 | 19, 87 to 97, 97 to 111 |
+
+- **Fewer bytes alone gain little while the feedback sets the pace.** In each of its runs one data center ended 27 to 40 s after the median node's digests.
+- **One transfer at a time is nearly harmless, and far too slow.** In the build and the digests, the usual second's ack p99 was within 0 to 13% of the baseline's, but the disk moved only about 220 MB a second.
+  Either each transfer waits behind more of the logs' requests than in the C program, or the idle threads woke late. I did not tell those apart.
+- **The fetch is the most harmful stage,** though it hardly uses the disk: 1.22 to 1.33 times the baseline, at 19 s.
+
+| stage, at `box` | its limit, s | with the feedback, s | what sets the limit |
+| --- | --- | --- | --- |
+| fetch | 12 | 23 to 39 | 4.7 GB from three log nodes, at the 132 MB/s of their slices |
+| build | 23 | 37 to 80 | 20 GB at 850 MB/s. Its 160 CPU-s, by the roofline, are 10 s of the idle cores |
+| catch-up | 2 | 7 in the one run whose sides went together | 5% more data |
+| digests | 24 | 35 to 46 | the same bytes, read |
+| trial | 1.75 | 8 before the overlap | its window |
+
+## Time slots at the disk, which do not ship yet
+
+Commit 4292f739 takes them out again, so reverting it brings them back. Each row node on a log's machine gets half of every 12 ms, spread evenly by the machine's clock, so three of six nodes use the disk at a time.
+They replace `DiskPace`, `SyncProbe` and all of `LatencyPace` but its gentle start.
+
+A first form gave each node 2 ms alone. With six Java processes beside the C program's logs, a sync's p50 fell from between 2.6 and 3.7 ms to between 0.8 and 1.0, at 500 to 700 MB/s.
+Slots that overlapped by a quarter moved 560 to 800 MB/s, and slots of 4 ms gained nothing. The runs above then showed that one transfer at a time is too few.
 
 ## Options that lost
 
@@ -65,8 +92,18 @@ RESULTS
 
 ## Wrong guesses
 
+- I took the C program's 850 MB/s for one transfer at a time as what a real `box` would give.
 - With the trial's ramp overlapped, the time left was off by over a factor of two in one of `ForecastTest`'s moves. The fixed 7.75 s had hidden that a running digest was taken as half done. Taking it as two fifths done, and then timing it, each failed too. Real progress from the digest passed.
 
 ## What is left
 
-PLAN
+In the order of their likely gain:
+
+1. Settle the pace at a shared disk, with the slots above. Then find what the fetch costs acknowledgements: the log's scans, its network threads, or the row nodes' first touch of their caches.
+2. Overlap the fetch and the build. The disk idles for the first 12 to 19 s at `box`, and the builders for 70 s at full scale. Follows and headers would have to be fetched first, in a call of their own.
+3. At full scale, a row node's sorts still spill about as much as it stores, while most of its cache is empty. Scratch could borrow that memory. Its fetch is mostly on the disk, and is saved as before.
+4. On separate machines, try two digests on a list node of four cores again, and a higher floor for the log's pace. By arithmetic they would take off 15 s and up to 35 s.
+5. Store fewer bytes. Four changes of format would make a copy a fifth smaller.
+6. Let another replica take a slow log node's ranges, and a slow row node take a sibling's files. Neither is begun.
+
+Nothing here has run on separate machines, or with the `stars` and `app` shapes.

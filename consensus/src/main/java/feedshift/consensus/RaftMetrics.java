@@ -2,7 +2,9 @@ package feedshift.consensus;
 
 import feedshift.runtime.Host;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 
 /** The state of a node's replicas, read when it is scraped. Group -1 is control. */
@@ -40,6 +42,19 @@ final class RaftMetrics {
         "first_local_index",
         "Entries before this one are archived or deleted",
         Replica::firstLocalIndex);
+  }
+
+  /** Takes the nanoseconds of each sync. */
+  static LongConsumer syncTimes(Host host) {
+    Histogram seconds =
+        Histogram.builder()
+            .name("feedshift_raft_sync_seconds")
+            .help("Time to make new entries durable on this node's disk")
+            .classicOnly()
+            .withoutExemplars()
+            .classicUpperBounds(.00025, .0005, .001, .002, .004, .008, .015, .03, .1, .5)
+            .register(host.metrics());
+    return nanos -> seconds.observe(nanos / 1e9);
   }
 
   private static void gauge(

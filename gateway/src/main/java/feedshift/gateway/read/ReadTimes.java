@@ -1,7 +1,6 @@
 package feedshift.gateway.read;
 
-import java.util.Locale;
-import java.util.StringJoiner;
+import feedshift.gateway.http.ServerTiming;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  * gets the time that it alone added, and the stages add up to the whole.
  */
 public final class ReadTimes {
-  public static final String HEADER = "Server-Timing";
+  public static final String HEADER = ServerTiming.HEADER;
 
-  private static final long SLOW_NANOS = 10_000_000;
-  private static final long LEAST_SHOWN_NANOS = 50_000;
   private static final Stage[] STAGES = Stage.values();
 
   /** What a read waits for. */
@@ -36,15 +33,12 @@ public final class ReadTimes {
     /** Writing the answer. In a read that failed, the wait for what never came. */
     ANSWER,
     /** The gateway's own pauses for garbage collection. */
-    COLLECTION;
-
-    private final String label = name().toLowerCase(Locale.ROOT);
+    COLLECTION
   }
 
   private final LongSupplier clock;
   private final LongSupplier pausedMillis;
   private final long[] nanos = new long[STAGES.length];
-  private final long start;
   private final long pausedAtStart;
   private long last;
 
@@ -56,8 +50,7 @@ public final class ReadTimes {
   public ReadTimes(LongSupplier clock, LongSupplier pausedMillis) {
     this.clock = clock;
     this.pausedMillis = pausedMillis;
-    start = clock.getAsLong();
-    last = start;
+    last = clock.getAsLong();
     pausedAtStart = pausedMillis.getAsLong();
   }
 
@@ -70,28 +63,6 @@ public final class ReadTimes {
   /** Ends the read, and gives the header's value in milliseconds, or null if it was not slow. */
   public @Nullable String finish() {
     waitedFor(Stage.ANSWER);
-    if (last - start < SLOW_NANOS) {
-      return null;
-    }
-    chargeCollection();
-    StringJoiner header = new StringJoiner(", ");
-    for (Stage stage : STAGES) {
-      if (nanos[stage.ordinal()] >= LEAST_SHOWN_NANOS) {
-        long tenths = Math.round(nanos[stage.ordinal()] / 1e5);
-        header.add(stage.label + ";dur=" + tenths / 10 + "." + tenths % 10);
-      }
-    }
-    return header.toString();
-  }
-
-  /** A pause lengthens whichever stage it falls in, which is most likely the longest. */
-  private void chargeCollection() {
-    int longest = 0;
-    for (int stage = 1; stage < nanos.length; stage++) {
-      longest = nanos[stage] > nanos[longest] ? stage : longest;
-    }
-    long paused = Math.min(nanos[longest], (pausedMillis.getAsLong() - pausedAtStart) * 1_000_000);
-    nanos[longest] -= paused;
-    nanos[Stage.COLLECTION.ordinal()] += paused;
+    return ServerTiming.of(STAGES, nanos, pausedMillis.getAsLong() - pausedAtStart);
   }
 }

@@ -6,8 +6,9 @@ import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /**
- * The percentage of its cores' time that a virtual machine's host has withheld in about the last two
- * seconds. It is read at most twice a second, however often it is asked for. Safe on any thread.
+ * The percentage of its cores' time that a virtual machine's host has withheld in about the last
+ * two seconds. It is read at most twice a second, however often it is asked for. Safe on any
+ * thread.
  */
 public final class StolenTime implements IntSupplier {
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();

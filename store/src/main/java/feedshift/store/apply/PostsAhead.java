@@ -1,12 +1,12 @@
 package feedshift.store.apply;
 
 import feedshift.core.api.Cut;
+import feedshift.core.api.LogApi;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
 import feedshift.store.copies.StoreNode;
 import feedshift.views.feeds.StepPosts;
 import feedshift.views.sort.Workspace;
-import feedshift.core.api.LogApi;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,8 +38,16 @@ final class PostsAhead {
   private boolean hasFailed;
   private volatile boolean isClosed;
 
-  /** Starts as soon as the changes between the two cuts, which are being fetched early, are here. */
-  PostsAhead(StoreNode node, Step.Manner manner, int[] shards, Cut from, Cut to, List<LogApi.ChangesQuery> queries) {
+  /**
+   * Starts as soon as the changes between the two cuts, which are being fetched early, are here.
+   */
+  PostsAhead(
+      StoreNode node,
+      Step.Manner manner,
+      int[] shards,
+      Cut from,
+      Cut to,
+      List<LogApi.ChangesQuery> queries) {
     this.node = node;
     this.manner = manner;
     this.shards = shards;

@@ -1,0 +1,84 @@
+package feedshift.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.consensus.TestGroup;
+import feedshift.runtime.CpuTimes;
+import feedshift.runtime.Host;
+import feedshift.simhost.SimWorld;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class StarvedLeaderTest {
+  private final TestGroup group = new TestGroup(1);
+  private final SimWorld world = group.world;
+  private final long[] stolen = new long[3];
+  private long total;
+
+  StarvedLeaderTest() {
+    group.adapter = this::withStolenTime;
+    group.form();
+  }
+
+  @Test
+  void theLeadGoesToTheBestMachineAndReturnsOnceTheHostHasRoom() {
+    leaveStarvedMachines();
+    run(3, 0, 0, 0);
+    run(2, 30, 8, 1);
+    assertThat(group.leader().node).isEqualTo(2);
+    run(60, 30, 8, 1);
+    assertThat(group.leaderships).isEqualTo(2);
+    run(10, 1, 8, 1);
+    assertThat(group.leader().node).isZero();
+    group.assertAllAgree();
+  }
+
+  @Test
+  void aLeaderStaysIfNoMachineIsFarBetter() {
+    leaveStarvedMachines();
+    run(60, 30, 15, 20);
+    assertThat(group.leaderships).isOne();
+  }
+
+  @Test
+  void aHostThatIsBusyEveryFewSecondsDoesNotKeepTheLeadMoving() {
+    leaveStarvedMachines();
+    for (int time = 0; time < 10; time++) {
+      run(2, 40, 0, 0);
+      run(8, 0, 0, 0);
+    }
+    assertThat(group.leaderships).isBetween(2, 7);
+  }
+
+  @Test
+  void otherGroupsKeepTheirLeader() {
+    run(20, 50, 0, 0);
+    assertThat(group.leaderships).isOne();
+  }
+
+  private void leaveStarvedMachines() {
+    Arrays.stream(group.members).forEach(member -> member.log.leaveStarvedMachines());
+  }
+
+  private void run(int seconds, int... percents) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      total += 100;
+      Arrays.setAll(stolen, node -> stolen[node] + percents[node]);
+      group.awaitLeader().offer(100);
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private Host withStolenTime(Host host) {
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (_, method, arguments) ->
+                method.getName().equals("cpuTimes")
+                    ? new CpuTimes(total, 0, 0, stolen[host.node()])
+                    : method.invoke(host, arguments));
+  }
+}

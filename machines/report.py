@@ -37,6 +37,8 @@ def show(kit: Kit, outs: Path, name: str) -> None:
             f" ack p99 {figures['ack_p99_ms']}; {figures['failed_calls']} failed calls"
         )
         print(f"  {figures.get('worst_window')}")
+        for writes in figures.get("slowest_writes", []):
+            print(f"  {writes}")
         usage(kit, outs, start, start + figures["seconds"])
 
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -21,7 +22,7 @@ final class LiveWrites {
   /** Without a bound, the retries of a long outage would swamp the generator and the cluster. */
   private static final int MAX_RETRYING = 128;
 
-  private record Write(Client client, Request request, int events, Runnable onSaved) {}
+  private record Write(Client client, Request request, int events, Consumer<Answer> onSaved) {}
 
   private final Lane lane;
   private final ObjLongConsumer<Kind> onSaved;
@@ -93,16 +94,23 @@ final class LiveWrites {
       }
     }
 
-    lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
-    send(home, batch, () -> acknowledged(due, from, to));
+    long sent = lane.now();
+    lane.record(Measurements.Metric.SCHEDULE_LAG, due, sent - due);
+    send(
+        home,
+        batch,
+        answer -> {
+          lane.rig().reasons().recordWrite(lane.dc(), due, sent, lane.now(), answer);
+          acknowledged(due, from, to);
+        });
     // Unless they are sent now, the repeats ride in this lane's next batch.
     again.forEach((long position) -> batch.write(lane.dc(), position));
     if (isApp && batch.events() > 0) {
-      send(home, batch, () -> {});
+      send(home, batch, _ -> {});
     }
     if (resentAway.events() > 0 && (isApp || due - resentAwayAt > RESEND_AWAY_NANOS)) {
       resentAwayAt = due;
-      send(away, resentAway, () -> {});
+      send(away, resentAway, _ -> {});
     }
   }
 
@@ -130,7 +138,7 @@ final class LiveWrites {
     }
   }
 
-  private void send(Client client, EventWriter writer, Runnable whenSaved) {
+  private void send(Client client, EventWriter writer, Consumer<Answer> whenSaved) {
     int events = writer.events();
     String token = lane.rig().cluster().appToken();
     Request request =
@@ -163,7 +171,7 @@ final class LiveWrites {
       return;
     }
     if (findings.check(lane.dc(), write.request(), () -> answer.checkSaved(write.events()))) {
-      write.onSaved().run();
+      write.onSaved().accept(answer);
     }
     unanswered.decrementAndGet();
     if (attempt > 0) {

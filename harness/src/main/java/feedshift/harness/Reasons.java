@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Where pages' time went, as the gateways' Server-Timing headers tell. Pages are added up by data
- * center, second and band of latency, so that the slowest of any window can be picked out later.
- * Any thread may record.
+ * Where the time of pages and writes went, as the gateways' Server-Timing headers tell. They are
+ * added up by data center, second and band of latency, so that the slowest of any window can be
+ * picked out later. Any thread may record.
  */
 final class Reasons {
   /** The generator sent the request late. */
@@ -24,24 +24,25 @@ final class Reasons {
   private static final String OUTSIDE = "outside";
 
   private static final Pattern STAGE = Pattern.compile("(\\w{1,32});dur=(\\d{1,9}(?:\\.\\d+)?)");
+  private static final long SLOW_WRITE_NANOS = 10_000_000;
   private static final int BANDS_PER_DOUBLING = 8;
   private static final int FAILED_BAND = Integer.MAX_VALUE;
 
-  record Key(int dc, int second, int band) {}
+  record Key(boolean isWrite, int dc, int second, int band) {}
 
   /**
-   * Some pages, added up.
+   * Some pages or writes, added up.
    *
    * @param ms the time of each stage
-   * @param longest in how many of the pages each stage was the longest
+   * @param longest in how many of them each stage was the longest
    */
   record Sums(Key key, Map<String, Double> ms, Map<String, Long> longest) {
     Sums(Key key) {
       this(key, new TreeMap<>(), new TreeMap<>());
     }
 
-    long pages() {
-      return longest.values().stream().mapToLong(pages -> pages).sum();
+    long count() {
+      return longest.values().stream().mapToLong(count -> count).sum();
     }
 
     void add(Sums other) {
@@ -54,6 +55,17 @@ final class Reasons {
 
   /** Takes a page's times in nanoseconds since the round began. */
   void record(int dc, long due, long sent, long finished, Answer answer) {
+    record(false, dc, due, sent, finished, answer);
+  }
+
+  /** The same for a saved write. A quick one has no header to tell of. */
+  void recordWrite(int dc, long due, long sent, long finished, Answer answer) {
+    if (finished - due >= SLOW_WRITE_NANOS) {
+      record(true, dc, due, sent, finished, answer);
+    }
+  }
+
+  private void record(boolean isWrite, int dc, long due, long sent, long finished, Answer answer) {
     Map<String, Double> ms = stages(answer.headers().get("Server-Timing"));
     double explained = ms.values().stream().mapToDouble(time -> time).sum();
     ms.put(GENERATOR, (sent - due) / 1e6);
@@ -61,7 +73,7 @@ final class Reasons {
     String longest =
         ms.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow().getKey();
     int band = answer.isOk() ? band((finished - due) / 1e6) : FAILED_BAND;
-    add(new Sums(new Key(dc, Measurements.second(due), band), ms, Map.of(longest, 1L)));
+    add(new Sums(new Key(isWrite, dc, Measurements.second(due), band), ms, Map.of(longest, 1L)));
   }
 
   synchronized void add(Sums more) {
@@ -74,24 +86,34 @@ final class Reasons {
   }
 
   /** Describes the pages of a window that took about its p99 or longer. */
-  synchronized ObjectNode describe(Report.Window window) {
+  ObjectNode describe(Report.Window window) {
+    return describe(false, window, "page_p99_ms", "slow_pages");
+  }
+
+  /** The same for its writes. */
+  ObjectNode describeWrites(Report.Window window) {
+    return describe(true, window, "ack_p99_ms", "slow_writes");
+  }
+
+  private synchronized ObjectNode describe(
+      boolean isWrite, Report.Window window, String p99Key, String countKey) {
     int least =
         window.p99Ms() >= Measurements.FAILED_MS ? FAILED_BAND : band(window.p99Ms() / 1.01);
-    Sums slow = new Sums(new Key(window.dc(), window.from(), least));
+    Sums slow = new Sums(new Key(isWrite, window.dc(), window.from(), least));
     sums.forEach((key, some) -> {
       boolean inWindow = key.second() >= window.from() && key.second() < window.to();
-      if (key.dc() == window.dc() && inWindow && key.band() >= least) {
+      if (key.isWrite() == isWrite && key.dc() == window.dc() && inWindow && key.band() >= least) {
         slow.add(some);
       }
     });
     ObjectNode json = Json.MAPPER.createObjectNode();
     json.put("dc", Share.DC_NAMES.get(window.dc()));
     json.put("from_s", window.from()).put("to_s", window.to());
-    json.put("page_p99_ms", window.p99Ms()).put("slow_pages", slow.pages());
+    json.put(p99Key, window.p99Ms()).put(countKey, slow.count());
     ObjectNode mean = json.putObject("mean_ms");
     slow.ms().entrySet().stream()
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .forEach(stage -> mean.put(stage.getKey(), Report.round(stage.getValue() / slow.pages())));
+        .forEach(stage -> mean.put(stage.getKey(), Report.round(stage.getValue() / slow.count())));
     slow.longest().forEach(json.putObject("longest_stage")::put);
     return json;
   }

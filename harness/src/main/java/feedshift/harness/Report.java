@@ -147,6 +147,12 @@ final class Report {
     figures.put("from_s", phase.from()).put("seconds", phase.to() - phase.from());
     addTraffic(figures, phase.from(), phase.to());
     figures.put("ack_p99_ms", ackP99(phase.name()));
+    for (int dc = 0; dc < 2; dc++) {
+      double p99 = measurements.spread(Metric.ACK, dc, phase.from(), phase.to()).ms(99);
+      figures
+          .withArrayProperty("slowest_writes")
+          .add(reasons.describeWrites(new Window(dc, phase.from(), phase.to(), p99)));
+    }
     figures.put(
         "failed_calls",
         during(phase, Metric.PAGE).failed()

@@ -28,6 +28,18 @@ class LiveChecksTest {
   }
 
   @Test
+  void writesAreDescribedApartFromPages() {
+    Reasons reasons = new Reasons();
+    reasons.record(0, 0, 0, 70 * MS, timed("row;dur=66.0"));
+    reasons.recordWrite(0, 0, 0, 12 * MS, timed("turn;dur=11.0"));
+    reasons.recordWrite(0, 0, MS, 40 * MS, timed("network;dur=7.0, commit;dur=30.0"));
+    Report.Window window = new Report.Window(0, 0, 10, 30);
+    assertThat(reasons.describeWrites(window).path("mean_ms").toString())
+        .isEqualTo("{\"commit\":30.0,\"network\":7.0,\"outside\":2.0,\"generator\":1.0}");
+    assertThat(reasons.describe(window).path("slow_pages").asInt()).isOne();
+  }
+
+  @Test
   void aCounterMayNotFallBelowAnEarlierFinishedRead() {
     Floors floors = new Floors();
     floors.check(42, all(5), true, 10, 20);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendRounds implements Executor {
   static final Duration GAP_PER_APPEND = Duration.ofNanos(350_000);
-  static final Duration LEAST_GAP = Duration.ofMillis(1);
+  static final Duration LEAST_GAP = Duration.ofMillis(2);
   static final Duration LONGEST_GAP = Duration.ofMillis(4);
 
   private final Loop loop;

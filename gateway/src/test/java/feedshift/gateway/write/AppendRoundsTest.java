@@ -27,7 +27,7 @@ class AppendRoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1000", "10, 3500", "200, 4000"})
+  @CsvSource({"1, 2000", "10, 3500", "200, 4000"})
   void roundsWithMoreAppendsAreFurtherApart(int appends, long gapMicros) {
     appendsInARound = appends;
     write(1400, Duration.ofNanos(100_000));

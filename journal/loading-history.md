@@ -87,3 +87,36 @@ Nothing needed fixing. The worst delay to the other data center, with no other t
 | others' posts, while that author posts every second | 472 ms | 337 ms |
 
 The followers' feeds were otherwise empty. In long feeds a delete costs more, since it copies each.
+
+## Loading into several list nodes
+
+At full scale release 0.6.1 loaded its history in 763 s, with no machine near full. I timed each stage of the live steps on [separate machines](acks.md#the-question-for-separate-machines), and logged what flow control saw.
+
+With one list node of 4 cores a side, the node used **1.0 core,** although its steps followed each other without a pause. **50 to 60% of the slower side's step was the call for earlier posts.** Over half of a history's events are follows, and
+each needs its author's posts from the log's directory. A step asked for those only once it had fetched its changes, 2,048 authors at a time for each partition, while its builders were idle.
+Such a look-up took a log node 3 µs early in the load and 10 µs after 100M events, waits for a core included. So the load slows as it goes on.
+
+Now three such calls are under way for each partition, and `PostsAhead` makes the next cut's calls, and sorts its posts, while the present step builds. A step uses that only if it has fetched the very same changes, and otherwise does as before.
+
+The figures are thousands of events a second on both sides together, in slots of 8 to 12 s that took turns within two loads, of 112M and 135M events. Each side had four log nodes of 3 cores and three list nodes of 4. Slots in which a load ended are left out.
+
+| | in a load's first minute | later |
+| --- | --- | --- |
+| one call at a time, and none ahead | 692, 744 | 328, 395, 451, 569, 408: **430** on average |
+| three at a time, and none ahead | 601 | |
+| **three at a time, and ahead** | 663, 652 | 602, 545, 705, 605, 699, 601, 616: **625** on average |
+| that, and content shards built while the posts are awaited | 840 | 626, 608 |
+| that, and every core builds | 678 | 528, 571 |
+| three and ahead, and every core builds | 489 | 680, 521, both with the next line too |
+| three and ahead, and the mirror's wait ignored by flow control | | 624, 557, 650, 571, 743, 651 |
+
+**That is 1.45 times as fast, and not the twice that was wanted.** The last four lines gained nothing that could be told from the noise, and are not in the product. It has not run at full scale, where a partition's directory is twice as large and look-ups should weigh more.
+
+What bounds it now:
+
+- **The slowest list node's build,** which takes 600 to 830 ms of each second late in the load. A step waits for its slowest shard, and uses about two cores meanwhile.
+- **Flow control's swing.** A price falls until the stores lag, which shows a second late, and then doubles. So the rate swings between half and 1.3 times its mean about every 8 s. I estimate the loss at a fifth.
+  A window on the unapplied work, in place of a rate, would resume at once after each stall. It would also replace most of what protects other users, so it needs all of their fault scripts, and was not tried.
+- Early in a load, one side's wait for the mirror held the rate down while the stores were idle. Its links lost 0.3 to 2% of their bytes, and a partition had one pull under way at a time.
+
+The generator used 0.4 cores and parsing 0.3, and the identity index never slowed a leader.

@@ -29,6 +29,7 @@ class StarvedLeaderTest {
     run(2, 30, 8, 1);
     assertThat(group.leader().node).isEqualTo(2);
     run(60, 30, 8, 1);
+    run(115, 1, 8, 1);
     assertThat(group.leaderships).isEqualTo(2);
     run(10, 1, 8, 1);
     assertThat(group.leader().node).isZero();
@@ -49,7 +50,7 @@ class StarvedLeaderTest {
       run(2, 40, 0, 0);
       run(8, 0, 0, 0);
     }
-    assertThat(group.leaderships).isBetween(2, 7);
+    assertThat(group.leaderships).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,62 @@
+package feedshift.core.api;
+
+import feedshift.runtime.Method;
+import java.util.List;
+
+/** Calls that keep the gateways' hot sets current. Releases before 0.7.0 refuse them. */
+public final class HotSetApi {
+  /** The most cuts in one answer. A caller that lacks more gets only the newest. */
+  public static final int MOST_CUTS = 64;
+
+  private HotSetApi() {}
+
+  /**
+   * Asks control's leader for the cuts that it has committed, whether or not they are visible yet.
+   * It waits briefly if there is no new one.
+   */
+  public static final Method<CutsQuery, Cuts> CUTS =
+      Method.of(140, "cuts", CutsQuery.class, Cuts.class);
+
+  /**
+   * Asks for the cuts after one.
+   *
+   * @param known the number of the caller's newest cut, or -1
+   * @param lineage see {@link DcState#requireLineage}
+   */
+  public record CutsQuery(long known, long lineage) {}
+
+  /** Consecutive cuts, oldest first, and the data center's newest era. */
+  public record Cuts(List<Cut> cuts, long era) {}
+
+  /** Asks another gateway for the next part of its hot set. */
+  public static final Method<CopyQuery, CopyPart> COPY =
+      Method.of(141, "copy_hot_set", CopyQuery.class, CopyPart.class);
+
+  /**
+   * Names a part.
+   *
+   * @param cut the cut whose values the part is to have
+   * @param firstCut the number of the cut from which the caller has followed the log
+   * @param needsFilter whether only a set whose filter is complete may answer
+   */
+  public record CopyQuery(
+      long lineage, long era, Cut cut, long firstCut, boolean needsFilter, CopyPlace from) {}
+
+  /**
+   * How far a copy has got.
+   *
+   * @param source a random number that the answering set draws whenever it is emptied, or 0 at the
+   *     start
+   */
+  public record CopyPlace(long source, long filterWord, long position) {
+    public static final CopyPlace START = new CopyPlace(0, 0, 0);
+  }
+
+  /**
+   * A part of the filter or, once that has been sent, some items.
+   *
+   * @param filterWords the size of the whole filter, or 0 if it is incomplete and is not sent
+   */
+  public record CopyPart(
+      long filterWords, long[] filter, byte[] items, CopyPlace next, boolean isLast) {}
+}

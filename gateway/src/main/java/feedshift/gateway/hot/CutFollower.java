@@ -1,0 +1,314 @@
+package feedshift.gateway.hot;
+
+import feedshift.core.api.Cut;
+import feedshift.core.api.DcState;
+import feedshift.core.api.HotSetApi;
+import feedshift.core.api.LogApi;
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import feedshift.gateway.node.GatewayNode;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import feedshift.views.changes.Slice;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a hot set through each cut that control commits. That is ahead of the visible cut, which
+ * waits for the stores. Nothing waits for a hot set: one that trails just misses.
+ */
+final class CutFollower {
+  /** What else works on the set. */
+  interface Listener {
+    /** The set has started afresh at a cut, or else is still empty if that is null. */
+    void restarted(@Nullable Cut first);
+
+    void applied(CutChanges changes);
+
+    /** Called after each round of work, and several times a second while control answers. */
+    void progressed();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(CutFollower.class);
+
+  private static final Duration TIMEOUT = Duration.ofMillis(600);
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final int MOST_FETCHES = 3;
+
+  /** A cut stays readable for so long after a later one is visible, for the reads under way. */
+  private static final long READ_GRACE_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final int MOST_CUTS_HELD = 32;
+  private static final int HEAP_PARTS = 8;
+  private static final long LEAST_CHANGES_BYTES = 32 * 1024;
+
+  /** To replay an event costs about as much as to copy so many bytes from another gateway. */
+  private static final long COPIED_BYTES_PER_EVENT = 128;
+
+  /** The moment at which a cut was first seen to be visible. */
+  private record Sighting(long cut, long nanos) {}
+
+  private final GatewayNode node;
+  private final Loop loop;
+  private final Layout layout;
+  private final Contents contents;
+  private final HotSetMetrics metrics;
+  private final Listener listener;
+  private final LeaderFinder control;
+  private final ChangesFetch.Source log;
+  private final long mostChangesBytes;
+  private final long mostEventsBehind;
+
+  /** The cuts that no fetch has begun on. */
+  private final ArrayDeque<Cut> waiting = new ArrayDeque<>();
+
+  private final ArrayDeque<ChangesFetch> fetches = new ArrayDeque<>();
+  private final ArrayDeque<Sighting> sightings = new ArrayDeque<>();
+
+  /** The log's checksum of each stream, as far as changes were taken, or 0 if it is not known. */
+  private final long[] checksums;
+
+  private long era;
+
+  /** The newest cut of which the set has all changes. Null until the set has started. */
+  private @Nullable Cut applied;
+
+  /** What has been taken of the first fetch. */
+  private @Nullable CutChanges building;
+
+  private boolean isInParts;
+  private int usualSize;
+
+  /** Reads are unlikely to need a cut before this one. */
+  private long oldestNeeded;
+
+  CutFollower(
+      GatewayNode node,
+      Loop loop,
+      Contents contents,
+      long budget,
+      HotSetMetrics metrics,
+      Listener listener) {
+    this.node = node;
+    this.loop = loop;
+    this.contents = contents;
+    this.metrics = metrics;
+    this.listener = listener;
+    layout = node.layout();
+    control = new LeaderFinder(layout.nodes(node.dc(), Role.CONTROL));
+    log = new ChangesFetch.Source(loop, layout, node.dc());
+    mostChangesBytes = Math.max(LEAST_CHANGES_BYTES, node.host().heapBytes() / HEAP_PARTS);
+    mostEventsBehind = budget / COPIED_BYTES_PER_EVENT;
+    checksums = new long[layout.streams()];
+  }
+
+  void poll() {
+    long lineage = node.lineage();
+    if (lineage == DcState.UNKNOWN_LINEAGE) {
+      loop.schedule(RETRY, this::poll);
+      return;
+    }
+    int leader = control.leader();
+    Cut newest = newest();
+    loop.call(
+        leader,
+        HotSetApi.CUTS,
+        new HotSetApi.CutsQuery(newest == null ? -1 : newest.number(), lineage),
+        TIMEOUT.plusMillis(layout.slackMillis()),
+        answer -> {
+          heard(answer);
+          poll();
+          beginFetches();
+          // The calls leave at the end of this task, so they do not wait for the work below.
+          loop.schedule(Duration.ZERO, this::takeChunks);
+        },
+        refusal -> {
+          control.refusedBy(leader, refusal);
+          loop.schedule(RETRY, this::poll);
+        });
+  }
+
+  /** Empties the set, which starts again at the next cut that control names. */
+  void restart(String reason, String why) {
+    LOG.warn("Emptying the hot set, because {}", why);
+    metrics.emptied(reason);
+    fetches.forEach(ChangesFetch::cancel);
+    fetches.clear();
+    waiting.clear();
+    sightings.clear();
+    Arrays.fill(checksums, 0);
+    applied = null;
+    building = null;
+    isInParts = false;
+    oldestNeeded = 0;
+    contents.empty();
+    listener.restarted(null);
+  }
+
+  /** Whether it is taking a long step, during which reads miss. */
+  boolean isCatchingUp() {
+    return !fetches.isEmpty()
+        && fetches.getFirst().to.number() > fetches.getFirst().from.number() + 1;
+  }
+
+  private @Nullable Cut newest() {
+    return !waiting.isEmpty()
+        ? waiting.getLast()
+        : fetches.isEmpty() ? applied : fetches.getLast().to;
+  }
+
+  private void heard(HotSetApi.Cuts answer) {
+    List<Cut> cuts = answer.cuts();
+    Cut known = newest();
+    if (known != null && answer.era() != era) {
+      restart("history", "the data center has begun another era");
+    } else if (known != null && !cuts.isEmpty() && !follows(cuts.getFirst(), known)) {
+      restart("history", "control has gone back");
+    } else if (known != null && !cuts.isEmpty() && isTooFarBehind(cuts.getLast())) {
+      restart("behind", "it has fallen far behind the log");
+    }
+    if (cuts.isEmpty()) {
+      return;
+    }
+    if (applied == null) {
+      start(cuts.getLast(), answer.era());
+    } else if (waiting.size() + cuts.size() > HotSetApi.MOST_CUTS) {
+      waiting.clear();
+      waiting.add(cuts.getLast());
+    } else {
+      waiting.addAll(cuts);
+    }
+  }
+
+  private boolean follows(Cut later, Cut earlier) {
+    return later.number() > earlier.number()
+        && IntStream.range(0, layout.streams())
+            .allMatch(stream -> later.positions()[stream] >= earlier.positions()[stream]);
+  }
+
+  private boolean isTooFarBehind(Cut newest) {
+    return applied != null
+        && newest.number() - applied.number() > HotSetApi.MOST_CUTS
+        && newest.events() - applied.events() > mostEventsBehind;
+  }
+
+  /** A short history is replayed whole, which needs no other gateway and completes the filter. */
+  private void start(Cut newest, long newestEra) {
+    boolean replays = newest.events() > 0 && newest.events() <= mostEventsBehind / 2;
+    Cut first = replays ? Cut.first(layout) : newest;
+    era = newestEra;
+    applied = first;
+    if (replays) {
+      waiting.add(newest);
+    }
+    contents.startAt(first, era);
+    listener.restarted(first);
+  }
+
+  private void beginFetches() {
+    while (applied != null && !waiting.isEmpty() && fetches.size() < MOST_FETCHES) {
+      Cut from = fetches.isEmpty() ? applied : fetches.getLast().to;
+      Cut to = waiting.getFirst();
+      boolean skipsCuts = to.number() > from.number() + 1;
+      if (skipsCuts && !fetches.isEmpty()) {
+        return;
+      }
+      waiting.remove();
+      fetches.add(new ChangesFetch(log, from, to, skipsCuts, this::takeChunks));
+    }
+  }
+
+  private void takeChunks() {
+    for (beginFetches(); !fetches.isEmpty(); beginFetches()) {
+      ChangesFetch first = fetches.getFirst();
+      CutChanges changes =
+          building != null ? building : new CutChanges(first.from, first.to, usualSize);
+      building = changes;
+      ChangesFetch.Chunk chunk = first.take();
+      if (chunk != null) {
+        add(chunk, changes);
+      } else if (first.isDone()) {
+        finish(changes);
+      } else {
+        break;
+      }
+    }
+    foldOldCuts();
+    metrics.show(contents, newest(), applied);
+    listener.progressed();
+  }
+
+  private void add(ChangesFetch.Chunk chunk, CutChanges changes) {
+    if (!continuesLog(chunk)) {
+      restart("history", "it holds other events than the log, which has been put back");
+      return;
+    }
+    for (byte[] slice : chunk.changes().shards()) {
+      changes.add(new Slice(slice));
+    }
+    if (changes.bytes() > mostChangesBytes) {
+      contents.foldPart(changes);
+      isInParts = true;
+      building = new CutChanges(changes.from, changes.to, 0);
+    }
+  }
+
+  /** Whether the chunk goes on from the very events that the set has, and not from others. */
+  private boolean continuesLog(ChangesFetch.Chunk chunk) {
+    LogApi.Ends ends = chunk.changes().ends();
+    Place reached = chunk.changes().reached();
+    for (Dc home : Dc.values()) {
+      int stream = layout.stream(home, chunk.partition());
+      if (reached.position(home) != chunk.from().position(home)) {
+        long before = ends == null ? 0 : ends.from().of(home);
+        if (before != 0 && checksums[stream] != 0 && before != checksums[stream]) {
+          return false;
+        }
+        checksums[stream] = ends == null ? 0 : ends.reached().of(home);
+      }
+    }
+    return true;
+  }
+
+  private void finish(CutChanges changes) {
+    fetches.remove();
+    building = null;
+    applied = changes.to;
+    usualSize = isInParts ? 0 : changes.size();
+    if (isInParts) {
+      isInParts = false;
+      contents.foldLastPart(changes);
+    } else {
+      contents.append(changes);
+      listener.applied(changes);
+      while (contents.changesBytes() > mostChangesBytes
+          || contents.changes().size() > MOST_CUTS_HELD) {
+        contents.foldOldest();
+      }
+    }
+  }
+
+  private void foldOldCuts() {
+    long now = node.host().nanoTime();
+    long visible = node.safeCut().number();
+    if (visible > (sightings.isEmpty() ? oldestNeeded : sightings.getLast().cut())) {
+      sightings.add(new Sighting(visible, now));
+    }
+    while (!sightings.isEmpty() && now - sightings.getFirst().nanos() > READ_GRACE_NANOS) {
+      oldestNeeded = sightings.remove().cut();
+    }
+    for (CutChanges changes : contents.changes()) {
+      if (changes.to.number() <= oldestNeeded) {
+        contents.foldOldest();
+      }
+    }
+  }
+}

@@ -147,6 +147,9 @@ final class LiveReads {
           lane.rig()
               .measurements()
               .record(Measurements.Metric.SHARD_PAGE, lane.dc(), source.shard(), finished - due);
+          if (!"hot-set".equals(answer.headers().get("Feedshift-Content"))) {
+            lane.record(Measurements.Metric.GATHERED_PAGE, due, finished - due);
+          }
           long aroundCutover = epochs.observe(source, due, finished);
           if (aroundCutover > 0) {
             lane.record(Measurements.Metric.AROUND_CUTOVER, finished, aroundCutover);

@@ -30,6 +30,8 @@ final class Measurements {
     LONG_PAGE,
     /** The pages that followed their reader's own write. */
     REFRESH,
+    /** The pages that were served, but not wholly from a hot set. */
+    GATHERED_PAGE,
     COUNTER_READ,
     ACK,
     /** One sample for each try of a write that was refused or not answered. */

@@ -176,6 +176,10 @@ final class Report {
     if (longPages.count() > 0) {
       to.put("page_of_200_p99_ms", longPages.ms(99));
     }
+    Spread gathered = all.apply(Metric.GATHERED_PAGE);
+    long served = pages.count() - pages.failed();
+    to.put("hot_page_share", served == 0 ? 0 : round(1 - (double) gathered.count() / served));
+    to.put("gathered_page_p50_ms", gathered.ms(50)).put("gathered_page_p99_ms", gathered.ms(99));
     Spread refreshes = all.apply(Metric.REFRESH);
     to.put("refresh_p50_ms", refreshes.ms(50)).put("refresh_p99_ms", refreshes.ms(99));
     to.put("counter_p99_ms", counters.ms(99));

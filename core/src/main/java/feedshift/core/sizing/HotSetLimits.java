@@ -1,20 +1,22 @@
 package feedshift.core.sizing;
 
-import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 
-/** Where gateways have a hot set without being told to. */
+/** Which gateways can have a hot set, and how large it can be. */
 public final class HotSetLimits {
+  /** Its index cannot address more. */
+  public static final int MOST_MB = 128 * 1024;
+
   /**
    * Every set takes in all of the log's content, however few pages its gateway serves. With more
    * gateways than this, that costs the log more than the gathers cost the stores.
    */
-  public static final int MOST_GATEWAYS = 24;
+  private static final int MOST_GATEWAYS = 24;
 
   private HotSetLimits() {}
 
-  public static boolean isOnByDefault(Layout layout, Dc dc) {
-    return layout.nodes(dc, Role.GATEWAY).length <= MOST_GATEWAYS;
+  public static boolean allow(Layout layout, int gateway) {
+    return layout.nodes(layout.node(gateway).dc(), Role.GATEWAY).length <= MOST_GATEWAYS;
   }
 }

@@ -63,8 +63,8 @@ public final class HotSet {
   }
 
   /**
-   * Gives the values all that it has for them at a cut, and says whether that was anything. It stops
-   * giving posts once their states take {@code mostStateBytes}.
+   * Gives the values all that it has for them at a cut, and says whether that was anything. It
+   * stops giving posts once their states take {@code mostStateBytes}.
    */
   public boolean fill(Values values, Cut cut, long mostStateBytes) {
     Keeper kept = keeper;

@@ -1,0 +1,192 @@
+package feedshift.simulation;
+
+import static feedshift.core.config.Dc.EAST;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.CROWD;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static feedshift.simulation.Scenario.READER;
+import static feedshift.simulation.Scenario.READERS_FEED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.Role;
+import feedshift.runtime.MetricsText;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What a hot set spares a page. That it never changes one is checked by every other run. */
+class HotSetTest {
+  /** So many events are too many for a set of 1 MiB to replay. */
+  private static final int LONG_HISTORY = 5000;
+
+  private static final Duration STORE_TRIP = Duration.ofMillis(20);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Cluster cluster = withHotSets(world, 1);
+  private final App app = new App(cluster);
+  private final int[] gateways = cluster.nodes(EAST, Role.GATEWAY);
+
+  private static Cluster withHotSets(SimWorld world, int megabytes) {
+    Shape shape = Shape.plain(64 << 20);
+    ClusterConfig config = shape.config();
+    return new Cluster(
+        world,
+        shape,
+        config.withNodes(config.nodes().stream().map(n -> n.withHotSetMb(megabytes)).toList()),
+        new Diary(world));
+  }
+
+  private void saveAFeed() {
+    app.save(EAST, app.follow(READER, 1, AUTHOR));
+    app.save(EAST, App.each(1, 30, id -> app.review(AUTHOR, id, "review " + id)));
+    app.save(EAST, App.each(1, LONG_HISTORY, id -> app.like(CROWD, id, AUTHOR, id % 30)));
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  private Http.Reply page(int gateway, String path) {
+    Http.Reply reply = cluster.call(gateway, App.read(path));
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    return reply;
+  }
+
+  private static String content(Http.Reply page) {
+    return Objects.requireNonNull(page.headerMap().get("Feedshift-Content"));
+  }
+
+  private static String entries(Http.Reply page) {
+    return page.json().required("entries").toString();
+  }
+
+  private double metric(int gateway, String name) {
+    return MetricsText.of(world.host(gateway).metrics())
+        .lines()
+        .filter(line -> line.startsWith("feedshift_gateway_hot_set_" + name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  private void restart(int... nodes) {
+    cluster.kill(nodes);
+    cluster.start(nodes);
+    cluster.awaitReady(Duration.ofSeconds(10));
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void slowDownTheStores() {
+    for (int gateway : gateways) {
+      world.setDelay(cluster.nodes(EAST, Role.LIST)[0], gateway, STORE_TRIP, Duration.ZERO);
+    }
+  }
+
+  /** Reads a feed right after writes that no cut holds yet, and counts the trips to the store. */
+  private long tripsAfter(String feed, String expected, String... writes) {
+    // Control's leader then learns of the writes too late for this read's cut.
+    for (int log : cluster.nodes(EAST, Role.LOG)) {
+      for (int control : cluster.nodes(EAST, Role.CONTROL)) {
+        world.setDelay(log, control, Duration.ofMillis(150), Duration.ZERO);
+      }
+    }
+    assertThat(cluster.call(gateways[1], App.write(List.of(writes))).status()).isEqualTo(200);
+    long start = world.nanoTime();
+    Http.Reply page = page(gateways[0], feed);
+    assertThat(entries(page)).containsPattern(expected);
+    return (world.nanoTime() - start) / STORE_TRIP.toNanos();
+  }
+
+  @Test
+  void aPageNeedsNoGatherBeforeOrAfterACutoverAndARollback() {
+    saveAFeed();
+    Http.Reply first = page(gateways[0], READERS_FEED);
+    assertThat(content(first)).isEqualTo("hot-set");
+    Operator operator = new Operator(cluster);
+    for (String[] step : new String[][] {{"start", "moved"}, {"rollback", "idle"}}) {
+      operator.reach(step[0], step[1]);
+      world.runFor(Duration.ofSeconds(1));
+      Http.Reply again = page(gateways[1], READERS_FEED);
+      assertThat(content(again)).isEqualTo("hot-set");
+      assertThat(entries(again)).isEqualTo(entries(first));
+    }
+  }
+
+  @Test
+  void aPageAfterItsReadersOwnPostTakesOneTripToTheStore() {
+    saveAFeed();
+    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, READER, 77));
+    world.runFor(Duration.ofSeconds(1));
+    slowDownTheStores();
+    assertThat(tripsAfter(READERS_FEED, "mine\\D*likes\":1,", app.review(READER, 77, "mine")))
+        .isEqualTo(1);
+    assertThat(tripsAfter(READERS_FEED, "\"78\"", app.checkin(READER, 78, 5))).isEqualTo(1);
+  }
+
+  @Test
+  void aRestartedGatewayCopiesItsSiblingsSet() {
+    saveAFeed();
+    String before = entries(page(gateways[0], READERS_FEED));
+    restart(gateways[0]);
+    Http.Reply after = page(gateways[0], READERS_FEED);
+    assertThat(content(after)).isEqualTo("hot-set");
+    assertThat(entries(after)).isEqualTo(before);
+    assertThat(metric(gateways[0], "has_all_keys")).isOne();
+    assertThat(cluster.diary.text()).contains("Copied the hot set of east-gateway-1");
+  }
+
+  @Test
+  void withNoSiblingLeftMissesAndNewPostsEnterFromTheStores() {
+    saveAFeed();
+    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, AUTHOR, 77));
+    restart(gateways);
+    Http.Reply cold = page(gateways[0], READERS_FEED);
+    assertThat(content(cold)).isEqualTo("gathered");
+    assertThat(entries(page(gateways[0], READERS_FEED))).isEqualTo(entries(cold));
+
+    app.save(EAST, app.checkin(AUTHOR, 77, 5));
+    world.runFor(Duration.ofMillis(500));
+    Http.Reply warm = page(gateways[0], READERS_FEED);
+    assertThat(content(warm)).isEqualTo("hot-set");
+    assertThat(warm.json().at("/entries/0/counters/post/likes").asInt()).isOne();
+  }
+
+  @Test
+  void aSetThatIsCutOffFromTheLogMissesAndThenCatchesUp() {
+    saveAFeed();
+    world.partition(new int[] {gateways[0]}, new int[] {cluster.nodes(EAST, Role.LOG)[1]});
+    world.pause(gateways[0]);
+    for (int id = 31; id <= 130; id++) {
+      cluster.call(gateways[1], App.write(List.of(app.review(AUTHOR, id, "later"))));
+      world.runFor(Duration.ofMillis(30));
+    }
+    world.resume(gateways[0]);
+    world.runFor(Duration.ofSeconds(1));
+    world.heal();
+    world.runFor(Duration.ofSeconds(8));
+    Http.Reply page = page(gateways[0], OF_AUTHOR + "/posts");
+    assertThat(content(page)).isEqualTo("hot-set");
+    assertThat(entries(page)).isEqualTo(entries(page(gateways[1], OF_AUTHOR + "/posts")));
+    assertThat(page.json().at("/entries/0/id").asString()).isEqualTo("130");
+  }
+
+  @Test
+  void aSampleOfPagesIsComparedWithTheStores() {
+    saveAFeed();
+    for (int i = 0; i < 1000; i++) {
+      page(gateways[0], READERS_FEED);
+    }
+    assertThat(metric(gateways[0], "checks_total{outcome=\"match\"")).isBetween(32.0, 20 * 32.0);
+    assertThat(metric(gateways[0], "checks_total{outcome=\"mismatch\"")).isZero();
+  }
+
+  @Test
+  void aBudgetOfZeroTurnsItOff() {
+    Cluster without = withHotSets(new SimWorld(1), 0);
+    App other = new App(without);
+    other.save(EAST, other.review(AUTHOR, 1, "text"));
+    without.world.runFor(Duration.ofSeconds(1));
+    for (int i = 0; i < 4; i++) {
+      assertThat(content(other.get(EAST, OF_AUTHOR + "/posts"))).isEqualTo("gathered");
+    }
+  }
+}

@@ -123,6 +123,36 @@ class HotSetTest {
   }
 
   @Test
+  void soDoesOneWhoseGatewayCannotTellThatThePostIsNew() {
+    saveAFeed();
+    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, READER, 77));
+    restart(gateways);
+    page(gateways[0], READERS_FEED);
+    slowDownTheStores();
+    assertThat(metric(gateways[0], "has_all_keys")).isZero();
+    assertThat(tripsAfter(READERS_FEED, "mine\\D*likes\":1,", app.review(READER, 77, "mine")))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void soDoesOneAfterAFollowAnUnfollowAnEditOrADelete() {
+    saveAFeed();
+    app.save(EAST, app.review(CROWD + 1, 90, "theirs"), app.review(READER, 91, "mine"));
+    world.runFor(Duration.ofSeconds(1));
+    slowDownTheStores();
+    String[][] steps = {
+      {app.follow(READER, 92, CROWD + 1), "theirs"},
+      {app.unfollow(READER, 93, AUTHOR), "^(?!.*review 1)"},
+      {app.edit(READER, 94, 91, "edited"), "edited"},
+      {app.delete(READER, 95, 91), "^(?!.*edited)"}
+    };
+    for (String[] step : steps) {
+      assertThat(tripsAfter(READERS_FEED, step[1], step[0])).as(step[0]).isEqualTo(1);
+      world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void aRestartedGatewayCopiesItsSiblingsSet() {
     saveAFeed();
     String before = entries(page(gateways[0], READERS_FEED));
@@ -173,6 +203,7 @@ class HotSetTest {
   void aSampleOfPagesIsComparedWithTheStores() {
     saveAFeed();
     for (int i = 0; i < 1000; i++) {
+      app.save(EAST, app.like(CROWD + 1, i, AUTHOR, 1));
       page(gateways[0], READERS_FEED);
     }
     assertThat(metric(gateways[0], "checks_total{outcome=\"match\"")).isBetween(32.0, 20 * 32.0);

@@ -31,6 +31,13 @@ class PlantedBugsTest {
     }
   }
 
+  static final class PagesBesideLikes implements Runnable {
+    @Override
+    public void run() {
+      new HotSetTest().aSampleOfPagesIsComparedWithTheStores();
+    }
+  }
+
   static final class PowerLoss implements Runnable {
     @Override
     public void run() {
@@ -61,6 +68,18 @@ class PlantedBugsTest {
   void aPositionSavedApartFromItsData() {
     assertThatThrownBy(() -> Plant.POSITION_APART_FROM_DATA.run(RandomRuns.class))
         .hasMessageFindingMatch("BROKEN|verification failed|shard disagrees");
+  }
+
+  @Test
+  void aHotSetThatSkipsTheNewestCuts() {
+    assertThatThrownBy(() -> Plant.UNCHECKED_HOT_SET_SKIPS_NEWEST_CUTS.run(RandomRuns.class))
+        .hasMessageFindingMatch("BROKEN|shard disagrees");
+  }
+
+  @Test
+  void aHotSetsOwnCheckFindsThatToo() {
+    assertThatThrownBy(() -> Plant.HOT_SET_SKIPS_NEWEST_CUTS.run(PagesBesideLikes.class))
+        .hasMessageContaining("but a store has");
   }
 
   @Test

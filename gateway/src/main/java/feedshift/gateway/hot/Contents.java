@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class Contents {
   private boolean hasAllKeys;
   private long changesBytes;
 
-  private volatile long generation;
+  private final AtomicLong generation = new AtomicLong();
   private volatile @Nullable Window window;
 
   @SuppressWarnings("unused") // it only keeps the compiler from dropping loads
@@ -85,7 +86,7 @@ final class Contents {
       item.clear();
     }
     VarHandle.acquireFence();
-    if (generation != from.generation() || item.since > from.cutAfter(steps).number()) {
+    if (generation.get() != from.generation() || item.since > from.cutAfter(steps).number()) {
       return false;
     }
     for (int i = 0; i < steps; i++) {
@@ -264,13 +265,13 @@ final class Contents {
   }
 
   private void show(Cut base) {
-    window = new Window(generation, era, base, List.copyOf(changes), hasAllKeys);
+    window = new Window(generation.get(), era, base, List.copyOf(changes), hasAllKeys);
   }
 
   /** Readers that still have a window learn of it after their next read of the table. */
   private void hide() {
     window = null;
-    generation = generation + 1;
+    generation.incrementAndGet();
     VarHandle.fullFence();
   }
 }

@@ -252,7 +252,8 @@ final class ItemTable {
     if (tail >= nextSample) {
       sampleRanks();
     }
-    long at = tail % ringBytes;
+    long position = tail;
+    long at = position % ringBytes;
     int size = sizeAt(at);
     long slot = slotOfRecord(at);
     if (slot >= 0 && keepsNewer && rank(at) > droppedRank && freeBytes() >= size) {
@@ -263,7 +264,7 @@ final class ItemTable {
       index.remove(slot);
       items--;
     }
-    tail = tail + size;
+    tail = position + size;
   }
 
   /** The slot that leads to a record, or -1 if the record has been replaced or removed. */

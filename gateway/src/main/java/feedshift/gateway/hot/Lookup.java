@@ -59,6 +59,9 @@ final class Lookup {
   }
 
   private boolean read(Values.Column column, int index, long post) {
+    if (column.isKnown(index)) {
+      return false;
+    }
     if (!contents.read(window, steps, item.name(column.keys.getLong(index), post))) {
       misses++;
       return false;

@@ -138,8 +138,10 @@ final class CutFollower {
 
   /** Empties the set, which starts again at the next cut that control names. */
   void restart(String reason, String why) {
-    LOG.warn("Emptying the hot set, because {}", why);
-    metrics.emptied(reason);
+    if (contents.table.items() > 0) {
+      LOG.warn("Emptying the hot set, because {}", why);
+      metrics.emptied(reason);
+    }
     fetches.forEach(ChangesFetch::cancel);
     fetches.clear();
     waiting.clear();

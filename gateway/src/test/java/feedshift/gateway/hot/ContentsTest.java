@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import feedshift.core.api.Cut;
 import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
-import feedshift.gateway.hot.History.Key;
+import feedshift.gateway.hot.History.ItemKey;
 import feedshift.runtime.ByteWriter;
 import feedshift.simhost.SimWorld;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ class ContentsTest {
     Window window = Objects.requireNonNull(set.window());
     for (int i = 0; i < 10; i++) {
       Cut at = window.cutAfter(random.nextInt(window.changes().size() + 1));
-      Key key = history.keys.get(random.nextInt(history.keys.size()));
+      ItemKey key = history.keys.get(random.nextInt(history.keys.size()));
       set.admit(history.itemAt(key, at.number()), at);
     }
     for (int kept = random.nextInt(6); set.changes().size() > kept; ) {
@@ -56,7 +56,7 @@ class ContentsTest {
   private static boolean check(
       Contents set, Window window, History history, SplittableRandom random) {
     int steps = random.nextInt(window.changes().size() + 1);
-    Key key = history.keys.get(random.nextInt(history.keys.size()));
+    ItemKey key = history.keys.get(random.nextInt(history.keys.size()));
     Item item = new Item().name(key.key(), key.post());
     if (!set.read(window, steps, item)) {
       return false;

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 
 /** Random events in cuts, as the log's changes and as every key's value at every cut. */
 final class History {
-  record Key(long key, long post) {}
+  record ItemKey(long key, long post) {}
 
   private record Value(long[] counts, byte[] state) {}
 
@@ -32,10 +32,10 @@ final class History {
   private static final int USERS = 20;
   private static final Value NOTHING = new Value(new long[Item.COUNTS], Item.NO_STATE);
 
-  final List<Key> keys = new ArrayList<>();
+  final List<ItemKey> keys = new ArrayList<>();
 
   private final List<List<Slice>> slices = new ArrayList<>();
-  private final Map<Key, TreeMap<Integer, Value>> values = new HashMap<>();
+  private final Map<ItemKey, TreeMap<Integer, Value>> values = new HashMap<>();
   private final SplittableRandom random;
   private long posts;
   private long events;
@@ -69,7 +69,7 @@ final class History {
     return changes;
   }
 
-  Item itemAt(Key key, long cut) {
+  Item itemAt(ItemKey key, long cut) {
     Value value = valueAt(key, (int) cut);
     Item item = new Item().name(key.key(), key.post());
     System.arraycopy(value.counts(), 0, item.counts, 0, Item.COUNTS);
@@ -77,7 +77,7 @@ final class History {
     return item;
   }
 
-  private Value valueAt(Key key, int cut) {
+  private Value valueAt(ItemKey key, int cut) {
     var version = values.getOrDefault(key, new TreeMap<>()).floorEntry(cut);
     return version == null ? NOTHING : version.getValue();
   }
@@ -99,17 +99,17 @@ final class History {
           event,
           (subject, key, post, slot) -> {
             if (slot < Item.COUNTS) {
-              change(new Key(key, Item.postOf(subject, post)), cut, slot, Item.NO_STATE);
+              change(new ItemKey(key, Item.postOf(subject, post)), cut, slot, Item.NO_STATE);
             }
           });
       if (event.type() != EventType.LIKE && event.type() != EventType.UNLIKE) {
-        change(new Key(event.actor(), PostState.postId(event)), cut, -1, sized.toArray());
+        change(new ItemKey(event.actor(), PostState.postId(event)), cut, -1, sized.toArray());
       }
     }
     return new Slice(writer.finish().shards()[0]);
   }
 
-  private void change(Key key, int cut, int slot, byte[] state) {
+  private void change(ItemKey key, int cut, int slot, byte[] state) {
     Value before = valueAt(key, cut);
     long[] counts = before.counts().clone();
     if (slot >= 0) {

@@ -1,9 +1,11 @@
 package feedshift.gateway.hot;
 
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import feedshift.runtime.ByteWriter;
 import feedshift.core.api.Cut;
 import feedshift.core.event.EventView;
 import feedshift.runtime.ByteReader;
-import feedshift.runtime.Host;
 import feedshift.runtime.Reservation;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -34,7 +36,7 @@ final class Contents {
   final ItemTable table;
   final KeyFilter filter;
 
-  private final Host host;
+  private final LongSupplier wallMillis;
   private final long fixedBytes;
   private final ArrayDeque<CutChanges> changes = new ArrayDeque<>();
   private final Item change = new Item();
@@ -51,19 +53,19 @@ final class Contents {
   @SuppressWarnings("unused") // it only keeps the compiler from dropping loads
   private long touched;
 
-  Contents(Host host, long bytes) {
-    this.host = host;
+  Contents(LongFunction<Reservation> reserve, LongSupplier wallMillis, long bytes) {
+    this.wallMillis = wallMillis;
     long filterBytes = Long.highestOneBit(bytes / FILTER_PARTS);
     long indexBytes = (bytes / INDEX_PARTS) & -Long.BYTES;
     fixedBytes = filterBytes + indexBytes;
-    Reservation fixed = host.reserve(fixedBytes);
+    Reservation fixed = reserve.apply(fixedBytes);
     fixed.resize(fixedBytes);
     MemorySegment memory = fixed.bytes();
     filter = new KeyFilter(memory.asSlice(0, filterBytes));
     table =
         new ItemTable(
             new ItemIndex(memory.asSlice(filterBytes, indexBytes)),
-            host.reserve(bytes - fixedBytes),
+            reserve.apply(bytes - fixedBytes),
             bytes - fixedBytes);
   }
 
@@ -185,6 +187,22 @@ final class Contents {
     }
   }
 
+  /**
+   * Writes the items from a position in the table on, as {@link #read} gives them, until there are
+   * enough bytes. Returns the position to go on from.
+   */
+  long writeItems(Window from, int steps, long position, ByteWriter out, int enoughBytes) {
+    return table.visit(
+        position,
+        held,
+        item -> {
+          if (read(from, steps, item)) {
+            item.write(out);
+          }
+          return out.size() < enoughBytes;
+        });
+  }
+
   void addToFilter(long[] part, long from, long othersWords) {
     isDirty = true;
     filter.addPart(part, from, othersWords);
@@ -261,7 +279,7 @@ final class Contents {
   }
 
   private long nowSeconds() {
-    return host.wallMillis() / 1000;
+    return wallMillis.getAsLong() / 1000;
   }
 
   private void show(Cut base) {

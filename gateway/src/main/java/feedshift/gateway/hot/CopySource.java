@@ -54,16 +54,7 @@ final class CopySource {
       return new CopyPart(filterWords, words, new byte[0], next, false);
     }
     ByteWriter items = new ByteWriter(partBytes + partBytes / 8);
-    long position =
-        contents.table.visit(
-            from.position(),
-            new Item(),
-            item -> {
-              if (contents.read(window, steps, item)) {
-                item.write(items);
-              }
-              return items.size() < partBytes;
-            });
+    long position = contents.writeItems(window, steps, from.position(), items, partBytes);
     return new CopyPart(
         filterWords,
         new long[0],

@@ -33,7 +33,7 @@ final class Keeper implements CutFollower.Listener {
     this.node = node;
     this.loop = loop;
     this.metrics = metrics;
-    contents = new Contents(node.host(), budget);
+    contents = new Contents(node.host()::reserve, node.host()::wallMillis, budget);
     follower = new CutFollower(node, loop, contents, budget, metrics, this);
     prefetch = new Prefetch(node, contents, stores);
     follower.poll();

@@ -1,5 +1,6 @@
 package feedshift.gateway.hot;
 
+import feedshift.runtime.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.Cut;
@@ -23,7 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ContentsTest {
   private static Contents contents(long bytes) {
-    return new Contents(new SimWorld(1).host(0), bytes);
+    Host host = new SimWorld(1).host(0);
+    return new Contents(host::reserve, host::wallMillis, bytes);
   }
 
   static LongStream seeds() {

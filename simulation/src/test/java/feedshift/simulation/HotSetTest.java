@@ -1,5 +1,7 @@
 package feedshift.simulation;
 
+import feedshift.core.config.ArchiveConfig;
+import org.jspecify.annotations.Nullable;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
@@ -19,19 +21,26 @@ import org.junit.jupiter.api.Test;
 
 /** What a hot set spares a page. That it never changes one is checked by every other run. */
 class HotSetTest {
-  /** So many events are too many for a set of 1 MiB to replay. */
-  private static final int LONG_HISTORY = 5000;
+  private static final int LIKES = 5000;
 
   private static final Duration STORE_TRIP = Duration.ofMillis(20);
 
-  private final SimWorld world = new SimWorld(1);
-  private final Cluster cluster = withHotSets(world, 1);
-  private final App app = new App(cluster);
+  private SimWorld world = new SimWorld(1);
+  private Cluster cluster = withHotSets(world, 1, null);
+  private App app = new App(cluster);
   private final int[] gateways = cluster.nodes(EAST, Role.GATEWAY);
 
-  private static Cluster withHotSets(SimWorld world, int megabytes) {
+  /** No gateway replays a log that has an archive, so a restart of all leaves their sets empty. */
+  private void useAnArchive() {
+    ArchiveConfig archive = ArchiveConfig.inFolder(100, "/archive");
+    world = new SimWorld(1);
+    cluster = withHotSets(world, 1, new ArchiveConfig.PerDc(archive, archive));
+    app = new App(cluster);
+  }
+
+  private static Cluster withHotSets(SimWorld world, int megabytes, ArchiveConfig.@Nullable PerDc archive) {
     Shape shape = Shape.plain(64 << 20);
-    ClusterConfig config = shape.config();
+    ClusterConfig config = shape.config().withLog(null, archive);
     return new Cluster(
         world,
         shape,
@@ -42,7 +51,7 @@ class HotSetTest {
   private void saveAFeed() {
     app.save(EAST, app.follow(READER, 1, AUTHOR));
     app.save(EAST, App.each(1, 30, id -> app.review(AUTHOR, id, "review " + id)));
-    app.save(EAST, App.each(1, LONG_HISTORY, id -> app.like(CROWD, id, AUTHOR, id % 30)));
+    app.save(EAST, App.each(1, LIKES, id -> app.like(CROWD, id, AUTHOR, id % 30)));
     world.runFor(Duration.ofSeconds(2));
   }
 
@@ -114,7 +123,7 @@ class HotSetTest {
   @Test
   void aPageAfterItsReadersOwnPostTakesOneTripToTheStore() {
     saveAFeed();
-    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, READER, 77));
+    app.save(EAST, app.like(CROWD, LIKES + 1, READER, 77));
     world.runFor(Duration.ofSeconds(1));
     slowDownTheStores();
     assertThat(tripsAfter(READERS_FEED, "mine\\D*likes\":1,", app.review(READER, 77, "mine")))
@@ -124,8 +133,9 @@ class HotSetTest {
 
   @Test
   void soDoesOneWhoseGatewayCannotTellThatThePostIsNew() {
+    useAnArchive();
     saveAFeed();
-    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, READER, 77));
+    app.save(EAST, app.like(CROWD, LIKES + 1, READER, 77));
     restart(gateways);
     page(gateways[0], READERS_FEED);
     slowDownTheStores();
@@ -165,9 +175,27 @@ class HotSetTest {
   }
 
   @Test
-  void withNoSiblingLeftMissesAndNewPostsEnterFromTheStores() {
+  void afterARestartOfAllOneReplaysTheLogAndTheOtherCopiesIt() {
     saveAFeed();
-    app.save(EAST, app.like(CROWD, LONG_HISTORY + 1, AUTHOR, 77));
+    String before = entries(page(gateways[0], READERS_FEED));
+    restart(gateways);
+    world.runFor(Duration.ofSeconds(2));
+    for (int gateway : gateways) {
+      Http.Reply after = page(gateway, READERS_FEED);
+      assertThat(content(after)).isEqualTo("hot-set");
+      assertThat(entries(after)).isEqualTo(before);
+      assertThat(metric(gateway, "has_all_keys")).isOne();
+    }
+    assertThat(cluster.diary.text())
+        .containsOnlyOnce("Replaying the log into the hot set")
+        .containsOnlyOnce("Copied the hot set");
+  }
+
+  @Test
+  void withNothingToFillFromMissesAndNewPostsEnterFromTheStores() {
+    useAnArchive();
+    saveAFeed();
+    app.save(EAST, app.like(CROWD, LIKES + 1, AUTHOR, 77));
     restart(gateways);
     Http.Reply cold = page(gateways[0], READERS_FEED);
     assertThat(content(cold)).isEqualTo("gathered");
@@ -212,7 +240,7 @@ class HotSetTest {
 
   @Test
   void aBudgetOfZeroTurnsItOff() {
-    Cluster without = withHotSets(new SimWorld(1), 0);
+    Cluster without = withHotSets(new SimWorld(1), 0, null);
     App other = new App(without);
     other.save(EAST, other.review(AUTHOR, 1, "text"));
     without.world.runFor(Duration.ofSeconds(1));

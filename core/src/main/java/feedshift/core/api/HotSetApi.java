@@ -28,6 +28,19 @@ public final class HotSetApi {
   /** Consecutive cuts, oldest first, and the data center's newest era. */
   public record Cuts(List<Cut> cuts, long era) {}
 
+  /** Asks another gateway what its hot set could give. One that has none refuses. */
+  public static final Method<Method.None, SetState> STATE =
+      Method.of(142, "hot_set_state", Method.None.class, SetState.class);
+
+  /**
+   * What a set has.
+   *
+   * @param hasAllKeys whether its filter is complete, or will be once it has caught up
+   * @param mayReplay whether it would replay the whole log, if no set had all keys
+   */
+  public record SetState(
+      long era, boolean hasAllKeys, boolean isWarming, boolean mayReplay, long items) {}
+
   /** Asks another gateway for the next part of its hot set. */
   public static final Method<CopyQuery, CopyPart> COPY =
       Method.of(141, "copy_hot_set", CopyQuery.class, CopyPart.class);

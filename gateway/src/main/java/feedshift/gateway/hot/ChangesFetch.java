@@ -1,5 +1,7 @@
 package feedshift.gateway.hot;
 
+import feedshift.core.api.FlowApi;
+import feedshift.runtime.Refused;
 import feedshift.core.api.Cut;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Changes;
@@ -27,6 +29,10 @@ final class ChangesFetch {
     private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY = Duration.ofMillis(20);
     private static final int MOST_DOUBLINGS = 4;
+
+    /** The log's machines choose the pace, by the room that their requests leave. */
+    private static final FlowApi.PaceBounds REPLAY_PACE = new FlowApi.PaceBounds(0, 1);
+
     private static final Duration RETURN_EVERY = Duration.ofSeconds(20);
 
     /** Store nodes ask this follower too, so it derives each cut's changes once for all. */
@@ -63,7 +69,7 @@ final class ChangesFetch {
   private int openPartitions;
   private boolean isCancelled;
 
-  /** A replay runs on the log's background threads, so it yields to live work. */
+  /** A replay is paced, and runs on the log's background threads, so it yields to live work. */
   ChangesFetch(Source source, Cut from, Cut to, boolean isReplay, Runnable onChunk) {
     this.source = source;
     this.from = from;
@@ -99,7 +105,8 @@ final class ChangesFetch {
     if (reached.equals(end)) {
       openPartitions--;
     } else {
-      ask(new ChangesQuery(partition, reached, end, source.shards, isReplay), 0);
+      FlowApi.PaceBounds pace = isReplay ? Source.REPLAY_PACE : null;
+      ask(new ChangesQuery(partition, reached, end, source.shards, isReplay, 0, pace), 0);
     }
   }
 
@@ -130,6 +137,13 @@ final class ChangesFetch {
             onChunk.run();
           }
         },
-        _ -> askAnother.run());
+        refusal -> {
+          if (refusal.reason() == Refused.Reason.OVERLOADED) {
+            // The replica is keeping its pace, which the leader should not make up for.
+            source.loop.schedule(Source.RETRY, () -> ask(query, failures));
+          } else {
+            askAnother.run();
+          }
+        });
   }
 }

@@ -44,6 +44,7 @@ final class Contents {
   private final long[] hashes = new long[KEYS_TOUCHED_AT_ONCE];
   private boolean isDirty;
   private long era;
+  private long firstCut;
   private boolean hasAllKeys;
   private long changesBytes;
 
@@ -122,6 +123,7 @@ final class Contents {
   /** Starts an empty set at a cut. */
   void startAt(Cut cut, long era) {
     this.era = era;
+    firstCut = cut.number();
     hasAllKeys = cut.events() == 0;
     show(cut);
   }
@@ -133,6 +135,11 @@ final class Contents {
     if (shown != null) {
       show(shown.base());
     }
+  }
+
+  /** The number of the cut from which it has had all changes. */
+  long firstCut() {
+    return firstCut;
   }
 
   boolean hasAllKeys() {

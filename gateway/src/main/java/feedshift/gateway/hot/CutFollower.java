@@ -53,6 +53,9 @@ final class CutFollower {
   /** To replay an event costs about as much as to copy so many bytes from another gateway. */
   private static final long COPIED_BYTES_PER_EVENT = 128;
 
+  /** A history is replayed whole only if the budget has so many bytes for each of its events. */
+  private static final long BYTES_PER_REPLAYED_EVENT = 8;
+
   /** The moment at which a cut was first seen to be visible. */
   private record Sighting(long cut, long nanos) {}
 
@@ -66,6 +69,7 @@ final class CutFollower {
   private final ChangesFetch.Source log;
   private final long mostChangesBytes;
   private final long mostEventsBehind;
+  private final long mostReplayedEvents;
 
   /** The cuts that no fetch has begun on. */
   private final ArrayDeque<Cut> waiting = new ArrayDeque<>();
@@ -77,6 +81,10 @@ final class CutFollower {
   private final long[] checksums;
 
   private long era;
+  private boolean isAboutToReplay;
+
+  /** How many events the era's one replay of the whole log covers, or 0 if there has been none. */
+  private long replayedEvents;
 
   /** The newest cut of which the set has all changes. Null until the set has started. */
   private @Nullable Cut applied;
@@ -107,6 +115,9 @@ final class CutFollower {
     log = new ChangesFetch.Source(loop, layout, node.dc());
     mostChangesBytes = Math.max(LEAST_CHANGES_BYTES, node.host().heapBytes() / HEAP_PARTS);
     mostEventsBehind = budget / COPIED_BYTES_PER_EVENT;
+    // A replay of an archived log could fetch years of events from a bucket.
+    boolean hasArchive = layout.config().archiveOf(node.dc()) != null;
+    mostReplayedEvents = hasArchive ? 0 : budget / BYTES_PER_REPLAYED_EVENT;
     checksums = new long[layout.streams()];
   }
 
@@ -142,6 +153,30 @@ final class CutFollower {
       LOG.warn("Emptying the hot set, because {}", why);
       metrics.emptied(reason);
     }
+    forget();
+  }
+
+  /** A set replays once in an era, so one that keeps falling behind does not load the log for ever. */
+  boolean mayReplay() {
+    return replayedEvents == 0 && applied != null && applied.events() <= mostReplayedEvents;
+  }
+
+  /** Starts again before the first event. That fills the set, and gives its filter all keys. */
+  void replayAll() {
+    LOG.info("Replaying the log into the hot set, since no other gateway has all of its keys");
+    isAboutToReplay = true;
+    forget();
+  }
+
+  boolean isAboutToReplay() {
+    return isAboutToReplay;
+  }
+
+  long era() {
+    return era;
+  }
+
+  private void forget() {
     fetches.forEach(ChangesFetch::cancel);
     fetches.clear();
     waiting.clear();
@@ -199,12 +234,13 @@ final class CutFollower {
   private boolean isTooFarBehind(Cut newest) {
     return applied != null
         && newest.number() - applied.number() > HotSetApi.MOST_CUTS
-        && newest.events() - applied.events() > mostEventsBehind;
+        && newest.events() - Math.max(applied.events(), replayedEvents) > mostEventsBehind;
   }
 
-  /** A short history is replayed whole, which needs no other gateway and completes the filter. */
   private void start(Cut newest, long newestEra) {
-    boolean replays = newest.events() > 0 && newest.events() <= mostEventsBehind / 2;
+    boolean replays = isAboutToReplay && newest.events() > 0;
+    isAboutToReplay = false;
+    replayedEvents = replays ? newest.events() : newestEra == era ? replayedEvents : 0;
     Cut first = replays ? Cut.first(layout) : newest;
     era = newestEra;
     applied = first;

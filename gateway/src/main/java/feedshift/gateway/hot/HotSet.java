@@ -53,7 +53,8 @@ public final class HotSet {
       node.keepWarm(loop, Role.CONTROL, Role.LOG);
       keeper = new Keeper(node, loop, budget, stores.apply(loop), metrics);
     });
-    node.host().serve(HotSetApi.COPY, (_, query) -> copy(query));
+    node.host().serve(HotSetApi.STATE, (_, _) -> onLoop(Keeper::state));
+    node.host().serve(HotSetApi.COPY, (_, query) -> onLoop(kept -> kept.copy(query)));
   }
 
   /** Whether it is being filled or is catching up, so that most pages still gather. */
@@ -99,11 +100,11 @@ public final class HotSet {
     });
   }
 
-  private CompletableFuture<HotSetApi.CopyPart> copy(HotSetApi.CopyQuery query) {
+  private <R> CompletableFuture<R> onLoop(Function<Keeper, R> answer) {
     Keeper kept = keeper;
     if (kept == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this hot set has not started");
     }
-    return CompletableFuture.supplyAsync(() -> kept.copy(query), loop);
+    return CompletableFuture.supplyAsync(() -> answer.apply(kept), loop);
   }
 }

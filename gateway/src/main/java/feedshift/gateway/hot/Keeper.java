@@ -25,7 +25,7 @@ final class Keeper implements CutFollower.Listener {
   private final Prefetch prefetch;
   private final Item stored = new Item();
   private final Item held = new Item();
-  private @Nullable SiblingCopy copy;
+  private @Nullable WarmUp warmUp;
   private @Nullable CopySource source;
   private volatile boolean isWarming;
 
@@ -46,14 +46,13 @@ final class Keeper implements CutFollower.Listener {
 
   @Override
   public void restarted(@Nullable Cut first) {
-    if (copy != null) {
-      copy.cancel();
-      copy = null;
+    if (warmUp != null) {
+      warmUp.cancel();
+      warmUp = null;
     }
     source = first == null ? null : new CopySource(node, contents, loop.random().nextLong() | 1);
     if (first != null && !contents.hasAllKeys()) {
-      copy = new SiblingCopy(node, loop, contents, first);
-      copy.ask();
+      warmUp = new WarmUp(node, loop, contents, this::state, follower::replayAll);
     }
   }
 
@@ -64,12 +63,21 @@ final class Keeper implements CutFollower.Listener {
 
   @Override
   public void progressed() {
-    isWarming = follower.isCatchingUp() || (copy != null && copy.isFilling());
+    isWarming = source != null && state().isWarming();
+  }
+
+  HotSetApi.SetState state() {
+    return new HotSetApi.SetState(
+        follower.era(),
+        contents.hasAllKeys() || follower.isAboutToReplay(),
+        source == null || follower.isCatchingUp() || (warmUp != null && warmUp.isCopying()),
+        !contents.hasAllKeys() && follower.mayReplay(),
+        contents.table.items());
   }
 
   HotSetApi.CopyPart copy(HotSetApi.CopyQuery query) {
-    if (source == null || (copy != null && copy.isFilling())) {
-      throw new Refused(Refused.Reason.NOT_READY, "this hot set is being filled itself");
+    if (source == null) {
+      throw new Refused(Refused.Reason.NOT_READY, "this hot set is empty");
     }
     return source.answer(query);
   }

@@ -1,7 +1,5 @@
 package feedshift.simulation;
 
-import feedshift.core.config.ArchiveConfig;
-import org.jspecify.annotations.Nullable;
 import static feedshift.core.config.Dc.EAST;
 import static feedshift.simulation.Scenario.AUTHOR;
 import static feedshift.simulation.Scenario.CROWD;
@@ -10,6 +8,7 @@ import static feedshift.simulation.Scenario.READER;
 import static feedshift.simulation.Scenario.READERS_FEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Role;
 import feedshift.runtime.MetricsText;
@@ -17,6 +16,7 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a hot set spares a page. That it never changes one is checked by every other run. */
@@ -38,7 +38,8 @@ class HotSetTest {
     app = new App(cluster);
   }
 
-  private static Cluster withHotSets(SimWorld world, int megabytes, ArchiveConfig.@Nullable PerDc archive) {
+  private static Cluster withHotSets(
+      SimWorld world, int megabytes, ArchiveConfig.@Nullable PerDc archive) {
     Shape shape = Shape.plain(64 << 20);
     ClusterConfig config = shape.config().withLog(null, archive);
     return new Cluster(

@@ -1,8 +1,7 @@
 package feedshift.gateway.hot;
 
-import feedshift.core.api.FlowApi;
-import feedshift.runtime.Refused;
 import feedshift.core.api.Cut;
+import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Changes;
 import feedshift.core.api.LogApi.ChangesQuery;
@@ -10,6 +9,7 @@ import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.stream.IntStream;

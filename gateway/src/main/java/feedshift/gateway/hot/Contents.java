@@ -1,17 +1,17 @@
 package feedshift.gateway.hot;
 
-import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
-import feedshift.runtime.ByteWriter;
 import feedshift.core.api.Cut;
 import feedshift.core.event.EventView;
 import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Reservation;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

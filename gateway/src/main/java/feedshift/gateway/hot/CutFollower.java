@@ -156,7 +156,9 @@ final class CutFollower {
     forget();
   }
 
-  /** A set replays once in an era, so one that keeps falling behind does not load the log for ever. */
+  /**
+   * A set replays once in an era, so one that keeps falling behind does not load the log for ever.
+   */
   boolean mayReplay() {
     return replayedEvents == 0 && applied != null && applied.events() <= mostReplayedEvents;
   }

@@ -113,7 +113,10 @@ final class WarmUp {
   }
 
   private static List<Integer> those(Map<Integer, SetState> states, Predicate<SetState> test) {
-    return states.entrySet().stream().filter(each -> test.test(each.getValue())).map(Map.Entry::getKey).toList();
+    return states.entrySet().stream()
+        .filter(each -> test.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void copyFrom(List<Integer> siblings, boolean takesFilter) {

@@ -8,8 +8,8 @@
  *       {@link CutChanges} of the cuts after it. Readers see it through a {@link Window}. A {@link
  *       KeyFilter} tells which keys no event has named.
  *   <li>Keeping it current: {@link CutFollower} runs a {@link ChangesFetch} for each cut.
- *   <li>Filling it: {@link WarmUp} after a start, mostly by a {@link SiblingCopy}, and {@link Prefetch} for new posts whose
- *       past is unknown.
+ *   <li>Filling it: {@link WarmUp} after a start, mostly by a {@link SiblingCopy}, and {@link
+ *       Prefetch} for new posts whose past is unknown.
  * </ul>
  */
 package feedshift.gateway.hot;

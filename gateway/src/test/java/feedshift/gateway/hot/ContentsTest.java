@@ -1,6 +1,5 @@
 package feedshift.gateway.hot;
 
-import feedshift.runtime.Host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.Cut;
@@ -8,6 +7,7 @@ import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
 import feedshift.gateway.hot.History.ItemKey;
 import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Host;
 import feedshift.simhost.SimWorld;
 import java.util.ArrayList;
 import java.util.Collections;

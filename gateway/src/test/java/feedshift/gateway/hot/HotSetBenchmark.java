@@ -108,7 +108,8 @@ public final class HotSetBenchmark {
     for (long position = 0; position < set.table.end(); bytes += part.size()) {
       position = set.writeItems(window, CUTS_HELD, position, part.clear(), 512 * 1024);
     }
-    System.out.printf("a copy is %,d MB, read in %.1f CPU s%n", bytes >> 20, (cpuNanos() - start) / 1e9);
+    System.out.printf(
+        "a copy is %,d MB, read in %.1f CPU s%n", bytes >> 20, (cpuNanos() - start) / 1e9);
   }
 
   /** One page in ten is a next page. */
@@ -131,7 +132,10 @@ public final class HotSetBenchmark {
     Place start = new Place(0, 0);
     ChangeWriter writer =
         new ChangeWriter(
-            SHARDING, List.of(Long2ObjectMaps.emptyMap(), Long2ObjectMaps.emptyMap()), start, start);
+            SHARDING,
+            List.of(Long2ObjectMaps.emptyMap(), Long2ObjectMaps.emptyMap()),
+            start,
+            start);
     ByteWriter sized = new ByteWriter();
     for (int i = 0; i < EVENTS_PER_CUT; i++) {
       draw(postPercent).writeSized(sized.clear());
@@ -161,13 +165,22 @@ public final class HotSetBenchmark {
       long post = posts++;
       byte[] text = new byte[post % 10 < 2 ? 600 : post % 10 < 5 ? 120 : 40];
       return new Event(
-          authorOf(post), id(post), time, EventType.CHECKIN, id(zipf(restaurants)), 0, 0, text, null);
+          authorOf(post),
+          id(post),
+          time,
+          EventType.CHECKIN,
+          id(zipf(restaurants)),
+          0,
+          0,
+          text,
+          null);
     }
     long post = posts - 1 - zipf(posts);
     long author = authorOf(post);
     return random.nextInt(100) == 0
         ? new Event(author, events, time, EventType.EDIT, author, id(post), 0, new byte[200], null)
-        : new Event(authorOf(events), events, time, EventType.LIKE, author, id(post), 0, null, null);
+        : new Event(
+            authorOf(events), events, time, EventType.LIKE, author, id(post), 0, null, null);
   }
 
   /** A rank below a count, with the skew 0.9. */

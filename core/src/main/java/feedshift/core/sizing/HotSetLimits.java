@@ -1,5 +1,6 @@
 package feedshift.core.sizing;
 
+import java.util.Arrays;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 
@@ -16,7 +17,10 @@ public final class HotSetLimits {
 
   private HotSetLimits() {}
 
+  /** A gateway for writes gets no pages. */
   public static boolean allow(Layout layout, int gateway) {
-    return layout.nodes(layout.node(gateway).dc(), Role.GATEWAY).length <= MOST_GATEWAYS;
+    int[] all = layout.nodes(layout.node(gateway).dc(), Role.GATEWAY);
+    return !layout.isWriteGateway(gateway)
+        && Arrays.stream(all).filter(node -> !layout.isWriteGateway(node)).count() <= MOST_GATEWAYS;
   }
 }

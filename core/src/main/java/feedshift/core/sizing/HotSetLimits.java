@@ -1,8 +1,8 @@
 package feedshift.core.sizing;
 
-import java.util.Arrays;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
+import java.util.Arrays;
 
 /** Which gateways can have a hot set, and how large it can be. */
 public final class HotSetLimits {

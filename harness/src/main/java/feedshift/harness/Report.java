@@ -184,6 +184,12 @@ final class Report {
     figures.put("from_s", phase.from()).put("seconds", phase.to() - phase.from());
     addTraffic(figures, phase.from(), phase.to());
     figures.put("ack_p99_ms", ackP99(phase.name()));
+    for (int dc = 0; dc < 2; dc++) {
+      double p99 = measurements.spread(Metric.ACK, dc, phase.from(), phase.to()).ms(99);
+      figures
+          .withArrayProperty("slowest_writes")
+          .add(reasons.describeWrites(new Window(dc, phase.from(), phase.to(), p99)));
+    }
     figures.put(
         "failed_calls",
         during(phase, Metric.PAGE).failed()
@@ -213,6 +219,10 @@ final class Report {
     if (longPages.count() > 0) {
       to.put("page_of_200_p99_ms", longPages.ms(99));
     }
+    Spread gathered = all.apply(Metric.GATHERED_PAGE);
+    long served = pages.count() - pages.failed();
+    to.put("hot_page_share", served == 0 ? 0 : round(1 - (double) gathered.count() / served));
+    to.put("gathered_page_p50_ms", gathered.ms(50)).put("gathered_page_p99_ms", gathered.ms(99));
     Spread refreshes = all.apply(Metric.REFRESH);
     to.put("refresh_p50_ms", refreshes.ms(50)).put("refresh_p99_ms", refreshes.ms(99));
     to.put("counter_p99_ms", counters.ms(99));

@@ -32,6 +32,9 @@ Both are used. The gateway's word reaches every client with its next answer, and
 A well gateway sends nothing. My first rule wanted two thirds of the peers to be half as late. With three of six starved, none had enough such peers, so all three stayed. Now all sort themselves by the same figures.
 My second rule also wanted twice the peers' median for staying away. On four crowded cores, a gateway that was frozen for 70% of the time then served 27 and 31 pages in 10 s, of about 1,100. It now needs that margin only to leave.
 
+`faults/starved_gateway_keeps_its_traffic.py` has real processes behind the shipped HAProxy file. The frozen gateway stood aside after 0.3 s, served no page in 10 s, and had reads again 1.0 s after its last freeze. None of 3,091 calls failed.
+That run had the four cores to itself. The two before it shared them with the simulation's tests, and in the first, 68 calls failed. I had not kept their answers. I then made HAProxy's last resort bear a slow check, and none failed again.
+
 **The generator uses the client's `Balancer`.** Until now the harness shared no code with any module. A second copy could have drifted from what apps get, and the choice of a gateway cannot hide a wrong answer. `ArchitectureTest` allows that one package.
 
 ## Gateways for writes
@@ -58,6 +61,7 @@ The first gain is small there, because that copy answers nothing while it trails
 
 - **A copy that trails.** Control shows a cut once one copy has it, if the others are over 100 ms late. A read then waited at such a copy for a hedge, and hedges are rationed to one call in ten.
   The stores now have a second form of each read, which refuses at once. The gateway asks the next copy, and leaves the ordinary call at the first, whose answer says when it has caught up. Until then it is passed over.
+  My first version did that without a bound, so when all three copies trailed, as in an overload, each of them did every read. Past 256 open calls, a read now just waits at a copy that is known to trail. A bound of 32 left reads at the wrong copy after a pause of 50 ms.
   I kept the old ids waiting, so that older gateways and direct callers see no change. An older store refuses the new ids in the same way as a copy that trails.
 - **A starved copy.** The old rule went by the mean of the last ten answers, and one quick probe cleared it. `Punctuality` keeps the share of the last second in which answers were late, and at most one copy of a route is passed over for that.
   A copy that is in a stall right now is passed over too. Both concern a node, so only its shards' reads move.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How a gateway's calls get around replicas that stall, starve or trail. */
@@ -77,6 +78,17 @@ class StoreCopiesTest {
     trail(2, 400);
     run(300, this::read, _ -> {});
     assertThat(slowest()).isBetween(45.0, 55.0);
+  }
+
+  @Test
+  void copiesThatAllTrailDoNotEachGetEveryRead() {
+    start(true);
+    run(1000, this::read, _ -> {});
+    IntStream.range(0, COPIES.length).forEach(copy -> trail(copy, 95));
+    run(100, turn -> IntStream.range(0, 10).forEach(_ -> read(turn)), _ -> {});
+    assertThat(calls[0] + calls[1] + calls[2])
+        .as("without a bound, five for each")
+        .isBetween(1000, 2200);
   }
 
   @Test

@@ -35,6 +35,8 @@ My second rule also wanted twice the peers' median for staying away. On four cro
 `faults/starved_gateway_keeps_its_traffic.py` has real processes behind the shipped HAProxy file. The frozen gateway stood aside after 0.3 s, served no page in 10 s, and had reads again 1.0 s after its last freeze. None of 3,091 calls failed.
 That run had the four cores to itself. The two before it shared them with the simulation's tests, and in the first, 68 calls failed. I had not kept their answers. I then made HAProxy's last resort bear a slow check, and none failed again.
 
+A gateway that is filling its hot set counts as 25% late, so the same rule takes it out after a restart, and leaves all in after a restart of all.
+
 **The generator uses the client's `Balancer`.** Until now the harness shared no code with any module. A second copy could have drifted from what apps get, and the choice of a gateway cannot hide a wrong answer. `ArchitectureTest` allows that one package.
 
 ## Gateways for writes

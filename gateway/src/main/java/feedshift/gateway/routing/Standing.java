@@ -37,6 +37,10 @@ public final class Standing {
       Method.of(119, "gateway_health", Method.None.class, Health.class);
 
   private static final int STARVED_PERCENT = 10;
+
+  /** A gateway that must gather all its pages counts as this late, so it gives way to worse ones. */
+  private static final int WARMING_PERCENT = 25;
+
   private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
@@ -63,13 +67,14 @@ public final class Standing {
     serves = servesByFile();
   }
 
-  /** Begins to watch the loops that requests pass. Call once. */
-  public void watch(Loop loop, List<? extends Loop> watched, BooleanSupplier isReady) {
+  /**
+   * Begins to watch the loops that requests pass. Call once.
+   *
+   * @param isWarming whether the hot set is still being filled
+   */
+  public void watch(Loop loop, List<? extends Loop> watched, BooleanSupplier isReady, BooleanSupplier isWarming) {
     List<Lateness> loops = watched.stream().map(it -> new Lateness(host, it)).toList();
-    watch(loop, () -> loops.stream().mapToInt(Lateness::percent).max().orElseThrow(), isReady);
-  }
-
-  void watch(Loop loop, IntSupplier percent, BooleanSupplier isReady) {
+    IntSupplier percent = () -> loops.stream().mapToInt(Lateness::percent).max().orElseThrow();
     host.serve(
         HEALTH,
         (_, _) ->
@@ -85,7 +90,7 @@ public final class Standing {
         .help("1 while the gateway asks clients and load balancers to use the others")
         .callback(to -> to.call(isAside ? 1 : 0))
         .register(host.metrics());
-    loop.execute(new Watch(loop, percent)::review);
+    loop.execute(new Watch(loop, percent, isWarming)::review);
   }
 
   /** Gives the headers that every answer has. */
@@ -105,7 +110,7 @@ public final class Standing {
     if (serves != null && !serves.equals(traffic)) {
       return "this gateway is meant for " + serves;
     }
-    return isAside ? "this gateway is short of CPU, and the others are better off" : null;
+    return isAside ? "this gateway is short of CPU or is filling its hot set, and the others are better off" : null;
   }
 
   private @Nullable String servesByFile() {
@@ -133,17 +138,19 @@ public final class Standing {
   private final class Watch {
     private final Loop loop;
     private final IntSupplier percent;
+    private final BooleanSupplier isWarming;
     private long restNanos;
     private long restEndsAt;
 
-    Watch(Loop loop, IntSupplier percent) {
+    Watch(Loop loop, IntSupplier percent, BooleanSupplier isWarming) {
+      this.isWarming = isWarming;
       this.loop = loop;
       this.percent = percent;
     }
 
     void review() {
       serves = servesByFile();
-      int now = percent.getAsInt();
+      int now = Math.max(percent.getAsInt(), isWarming.getAsBoolean() ? WARMING_PERCENT : 0);
       boolean rests = isAside && host.nanoTime() - restEndsAt < 0;
       worst = rests ? Math.max(worst, now) : now;
       int[] peers = worst < STARVED_PERCENT ? new int[0] : peers();
@@ -199,9 +206,7 @@ public final class Standing {
         restNanos = isRelapse ? Math.min(2 * restNanos, LONGEST_REST) : FIRST_REST;
         restEndsAt = now + restNanos;
         if (!isRelapse) {
-          LOG.info(
-              "Asking clients to use other gateways, since this one ran late for {}% of the last second",
-              worst);
+          LOG.info("Asking clients to use other gateways: {}", isWarming.getAsBoolean() ? "its hot set is being filled" : "it ran late for " + worst + "% of the last second");
         }
       } else if (standsAside && now - restEndsAt >= 0) {
         restEndsAt = now + FIRST_REST;

@@ -10,6 +10,7 @@ import feedshift.runtime.Loop;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ class StandingTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Standing> standings = new ArrayList<>();
   private final boolean[] isUnready = new boolean[GATEWAYS];
+  private final boolean[] isWarming = new boolean[GATEWAYS];
 
   StandingTest() {
     List<ClusterConfig.Node> nodes =
@@ -40,7 +42,7 @@ class StandingTest {
         .forEach(node -> {
           Loop loop = world.host(node).newLoop("gateway");
           standings.add(new Standing(world.host(node), layout));
-          standings.getLast().watch(loop, List.of(loop), () -> !isUnready[node]);
+          standings.getLast().watch(loop, List.of(loop), () -> !isUnready[node], () -> isWarming[node]);
         });
     starve(2000, Map.of());
   }
@@ -77,6 +79,19 @@ class StandingTest {
     starve(1000, Map.of(2, 35));
     starve(3000, Map.of(0, 22, 1, 22, 2, 35, 3, 22, 4, 22, 5, 22));
     assertThat(aside()).containsExactly(2);
+  }
+
+  @Test
+  void oneThatFillsItsHotSetStandsAsideUnlessAllDo() {
+    Arrays.fill(isWarming, true);
+    starve(2000, Map.of());
+    assertThat(aside()).isEmpty();
+    IntStream.range(0, GATEWAYS).forEach(node -> isWarming[node] = node == 3);
+    starve(500, Map.of());
+    assertThat(aside()).containsExactly(3);
+    isWarming[3] = false;
+    starve(1500, Map.of());
+    assertThat(aside()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,26 @@
+package feedshift.core.sizing;
+
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import java.util.Arrays;
+
+/** Which gateways can have a hot set, and how large it can be. */
+public final class HotSetLimits {
+  /** Its index cannot address more. */
+  public static final int MOST_MB = 128 * 1024;
+
+  /**
+   * Every set takes in all of the log's content, however few pages its gateway serves. With more
+   * gateways than this, that costs the log more than the gathers cost the stores.
+   */
+  private static final int MOST_GATEWAYS = 24;
+
+  private HotSetLimits() {}
+
+  /** A gateway for writes gets no pages. */
+  public static boolean allow(Layout layout, int gateway) {
+    int[] all = layout.nodes(layout.node(gateway).dc(), Role.GATEWAY);
+    return !layout.isWriteGateway(gateway)
+        && Arrays.stream(all).filter(node -> !layout.isWriteGateway(node)).count() <= MOST_GATEWAYS;
+  }
+}

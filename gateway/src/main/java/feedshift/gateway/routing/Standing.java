@@ -38,7 +38,9 @@ public final class Standing {
 
   private static final int STARVED_PERCENT = 10;
 
-  /** A gateway that must gather all its pages counts as this late, so it gives way to worse ones. */
+  /**
+   * A gateway that must gather all its pages counts as this late, so it gives way to worse ones.
+   */
   private static final int WARMING_PERCENT = 25;
 
   private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
@@ -72,7 +74,8 @@ public final class Standing {
    *
    * @param isWarming whether the hot set is still being filled
    */
-  public void watch(Loop loop, List<? extends Loop> watched, BooleanSupplier isReady, BooleanSupplier isWarming) {
+  public void watch(
+      Loop loop, List<? extends Loop> watched, BooleanSupplier isReady, BooleanSupplier isWarming) {
     List<Lateness> loops = watched.stream().map(it -> new Lateness(host, it)).toList();
     IntSupplier percent = () -> loops.stream().mapToInt(Lateness::percent).max().orElseThrow();
     host.serve(
@@ -110,7 +113,9 @@ public final class Standing {
     if (serves != null && !serves.equals(traffic)) {
       return "this gateway is meant for " + serves;
     }
-    return isAside ? "this gateway is short of CPU or is filling its hot set, and the others are better off" : null;
+    return isAside
+        ? "this gateway is short of CPU or is filling its hot set, and the others are better off"
+        : null;
   }
 
   private @Nullable String servesByFile() {
@@ -206,7 +211,11 @@ public final class Standing {
         restNanos = isRelapse ? Math.min(2 * restNanos, LONGEST_REST) : FIRST_REST;
         restEndsAt = now + restNanos;
         if (!isRelapse) {
-          LOG.info("Asking clients to use other gateways: {}", isWarming.getAsBoolean() ? "its hot set is being filled" : "it ran late for " + worst + "% of the last second");
+          LOG.info(
+              "Asking clients to use other gateways: {}",
+              isWarming.getAsBoolean()
+                  ? "its hot set is being filled"
+                  : "it ran late for " + worst + "% of the last second");
         }
       } else if (standsAside && now - restEndsAt >= 0) {
         restEndsAt = now + FIRST_REST;

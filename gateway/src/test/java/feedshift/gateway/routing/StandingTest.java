@@ -42,7 +42,9 @@ class StandingTest {
         .forEach(node -> {
           Loop loop = world.host(node).newLoop("gateway");
           standings.add(new Standing(world.host(node), layout));
-          standings.getLast().watch(loop, List.of(loop), () -> !isUnready[node], () -> isWarming[node]);
+          standings
+              .getLast()
+              .watch(loop, List.of(loop), () -> !isUnready[node], () -> isWarming[node]);
         });
     starve(2000, Map.of());
   }

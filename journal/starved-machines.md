@@ -67,8 +67,23 @@ The first gain is small there, because that copy answers nothing while it trails
   I kept the old ids waiting, so that older gateways and direct callers see no change. An older store refuses the new ids in the same way as a copy that trails.
 - **A starved copy.** The old rule went by the mean of the last ten answers, and one quick probe cleared it. `Punctuality` keeps the share of the last second in which answers were late, and at most one copy of a route is passed over for that.
   A copy that is in a stall right now is passed over too. Both concern a node, so only its shards' reads move.
-- **Ties.** The calls for the row, the cut and own writes go to one more replica at once, unless over 32 such calls are open, the cluster has hubs, or the further replica has a flaw.
+- **Ties.** The calls for the row, the cut and own writes go to one more replica at once, unless over 32 such calls are open, their median is over 15 ms, the cluster has hubs, or the further replica has a flaw.
   The trial's ties could take two followers' answers for own writes, which a fresh write leaves in doubt. So that call now waits for the leader's answer as long as it would for a hedge.
+
+## The whole, on four cores
+
+`bench` ran on a deployed cluster of 16 processes, on four cores of a machine whose load was about 100. One of the east's gateways was frozen for 20 ms of every 50 after the move. The new build had three for reads and one for writes, and other speed work too.
+The cores were full, so the figures show only that the parts work together. Each line is one run, and none had a wrong answer.
+
+| pages a second | build | the east's page p50 and p99 while it was frozen, medians of seconds | failed calls in the whole run |
+| --- | --- | --- | --- |
+| 400 | 0.6.1 | 56, 167 ms | 171 |
+| 400 | new | 45, 131 ms | 1,120 |
+| 160 | 0.6.1 | 57, 160 ms | 0 |
+| 160 | new, with the bound on going around | 30, 80 ms | 62 |
+
+**The new build failed more calls, and I did not find out whether the routing is why.** Those that I looked at came in the move, in seconds in which everything took over a second. In the last run even the generator was 0.5 s late.
+Ties add calls to cores that are full, and at such low rates few calls are open, so afterwards I added the limit on their median. I did not repeat the runs with it.
 
 ## Left out
 

@@ -158,6 +158,17 @@ class StoreCopiesTest {
     assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2100);
   }
 
+  @Test
+  void callsAreNotTiedWhileAllReplicasAreSlow() {
+    start(true);
+    IntStream.of(COPIES)
+        .forEach(
+            copy -> world.setDelay(copy, Fixtures.GATEWAY, Duration.ofMillis(14), Duration.ZERO));
+    run(1000, this::askForOwnWrites, _ -> {});
+    run(1000, this::askForOwnWrites, _ -> {});
+    assertThat(calls[0] + calls[1] + calls[2]).isBetween(2000, 2100);
+  }
+
   private void start(boolean knowsPromptReads) {
     for (int i = 0; i < COPIES.length; i++) {
       int copy = i;
@@ -244,7 +255,7 @@ class StoreCopiesTest {
       loop.execute(() -> call.accept(turn));
       world.runFor(Duration.ofMillis(1));
     }
-    world.runFor(Duration.ofMillis(15));
+    world.runFor(Duration.ofMillis(20));
     assertThat(millis).hasSizeGreaterThanOrEqualTo(forMillis);
   }
 

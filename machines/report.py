@@ -28,6 +28,11 @@ def show(kit: Kit, outs: Path, name: str) -> None:
         return
     result = json.loads(file.read_text())
     print({key: value for key, value in result.items() if isinstance(value, int | float | str)})
+    loads = kit.having("load")
+    for figures in result.get("per_load_machine", []):
+        print(f"  {loads[figures['part']].name}: {figures}")
+    for gateway, figures in result.get("per_gateway", {}).items():
+        print(f"  {gateway}: {figures}")
     began = result["start_unix_ms"] / 1000
     for phase, figures in result["phases"].items():
         start = began + figures["from_s"]
@@ -37,6 +42,8 @@ def show(kit: Kit, outs: Path, name: str) -> None:
             f" ack p99 {figures['ack_p99_ms']}; {figures['failed_calls']} failed calls"
         )
         print(f"  {figures.get('worst_window')}")
+        for writes in figures.get("slowest_writes", []):
+            print(f"  {writes}")
         usage(kit, outs, start, start + figures["seconds"])
 
 

@@ -1,5 +1,6 @@
 package feedshift.engine;
 
+import feedshift.runtime.ByteReader;
 import feedshift.runtime.Pacer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   interface Output {
     /** Whether the segment ends before another block. */
     boolean isFull(SegmentDraft segment);
+
+    /** What is to hear of each of the table's values, if anything. */
+    default CellIndex.@Nullable Sizes startTable(Table table) {
+      return null;
+    }
 
     void addBlock(byte[] block, int length);
 
@@ -30,7 +36,9 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
   private final WorkMeter meter;
   private final BlockWriter block = new BlockWriter();
   private final SegmentDraft segment = new SegmentDraft();
+  private final ByteReader counted = new ByteReader();
   private @Nullable Table table;
+  private CellIndex.@Nullable Sizes sizes;
   private int blockBytes;
   private int blockCells;
   private int cellsInBlock;
@@ -47,12 +55,11 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
 
   @Override
   public CellSink table(Table next) {
-    if (ended || next.id() <= lastTableId) {
-      throw new IllegalStateException("table " + next.name() + " is out of order");
-    }
+    checkOrder(next, ended ? Integer.MAX_VALUE : lastTableId);
     endTable();
     lastTableId = next.id();
     table = next;
+    sizes = output.startTable(next);
     // A point read copies and walks a whole block, while a row read uses most of what it copies.
     int rowBytes =
         next.merger() instanceof Table.RowMerger ? WHOLE_ROW_BLOCK_BYTES : ROW_BLOCK_BYTES;
@@ -64,12 +71,8 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
 
   @Override
   public void add(long row, long column, byte[] value, int offset, int length) {
-    Table current = Objects.requireNonNull(table, "the run has ended");
+    Table current = checkOrder(table, row, column, lastRow, lastColumn);
     boolean newRow = row != lastRow;
-    if ((row | column) < 0 || row < lastRow || (!newRow && column <= lastColumn)) {
-      throw new IllegalArgumentException(
-          "%s: key %d/%d is negative or out of order".formatted(current.name(), row, column));
-    }
     if (cellsInBlock > 0 && (cellsInBlock == blockCells || block.size() + length > blockBytes)) {
       endBlock();
       if (output.isFull(segment)) {
@@ -86,9 +89,29 @@ final class BlockRunBuilder implements RunBuilder, CellSink {
     if (newRow || !current.readByRow() || segment.hashes.isEmpty()) {
       segment.hashes.add(Filter.hash(current, row, column));
     }
+    if (sizes != null) {
+      sizes.add(row, counted.wrap(value, offset, length));
+    }
     lastRow = row;
     lastColumn = column;
     meter.count(length);
+  }
+
+  static void checkOrder(Table next, int lastTableId) {
+    if (next.id() <= lastTableId) {
+      throw new IllegalStateException("table " + next.name() + " is out of order");
+    }
+  }
+
+  /** Returns the table, which is null once the run has ended. */
+  static Table checkOrder(
+      @Nullable Table table, long row, long column, long lastRow, long lastColumn) {
+    Objects.requireNonNull(table, "the run has ended");
+    if ((row | column) < 0 || row < lastRow || (row == lastRow && column <= lastColumn)) {
+      throw new IllegalArgumentException(
+          "%s: key %d/%d is negative or out of order".formatted(table.name(), row, column));
+    }
+    return table;
   }
 
   private void endBlock() {

@@ -4,6 +4,8 @@ import feedshift.runtime.ByteWriter;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's blocks to a new row file, which is created at the first write. */
@@ -19,13 +21,21 @@ final class FileOutput implements BlockRunBuilder.Output {
 
   private static final int MOST_SEGMENT_BYTES = 16 << 20;
 
+  /**
+   * The part of the heap that a node's writers keep of their hot tables, with one for each core.
+   */
+  private static final int KEPT_HEAP_PART = 12;
+
   private final StoreFolder folder;
   private final Pacer pacer;
   private final String name;
   private final ByteWriter slice = new ByteWriter();
   private final IntArrayList segmentsOfTable = new IntArrayList();
   private final ByteWriter directory = new ByteWriter();
+  private final WrittenBlocks kept;
+  private final List<CellIndex.Sizes> sizes = new ArrayList<>();
   private @Nullable DiskFile file;
+  private boolean isHot;
   private long written;
   private long writtenBack;
 
@@ -34,6 +44,7 @@ final class FileOutput implements BlockRunBuilder.Output {
     this.pacer = pacer;
     this.folder = folder;
     name = folder.newFileName();
+    kept = new WrittenBlocks(folder.host.heapBytes() / KEPT_HEAP_PART / folder.host.cores());
     RowFile.writeHeader(slice);
   }
 
@@ -44,19 +55,40 @@ final class FileOutput implements BlockRunBuilder.Output {
   }
 
   @Override
+  public CellIndex.@Nullable Sizes startTable(Table table) {
+    isHot = folder.hot.stream().anyMatch(hot -> hot.table().id() == table.id());
+    for (HotTable hot : folder.hot) {
+      if (hot.table().id() == table.id() && hot.isIndexed()) {
+        sizes.add(new CellIndex.Sizes(hot, folder.host.wallMillis()));
+        return sizes.getLast();
+      }
+    }
+    return null;
+  }
+
+  @Override
   public void addBlock(byte[] block, int length) {
     if (slice.size() >= (written < CACHED_BYTES ? SLICE_BYTES : UNCACHED_SLICE_BYTES)) {
       writePages();
     }
     slice.put(block, 0, length);
+    keepFrom(slice.size() - length);
   }
 
   @Override
   public void endSegment(Table table, SegmentDraft segment) {
     Directory.writeEntry(segment, written + slice.size() - segment.blockBytes(), directory);
+    int summaryAt = slice.size();
     Summary.write(segment, slice);
+    keepFrom(summaryAt);
     segmentsOfTable.size(table.id() + 1);
     segmentsOfTable.set(table.id(), segmentsOfTable.getInt(table.id()) + 1);
+  }
+
+  private void keepFrom(int at) {
+    if (isHot) {
+      kept.add(written + at, slice.array(), at, slice.size() - at);
+    }
   }
 
   @Override
@@ -67,8 +99,14 @@ final class FileOutput implements BlockRunBuilder.Output {
     complete.sync();
     folder.sync();
     FileRun run = new FileRun(folder, name, complete);
+    for (CellIndex.Sizes ofTable : sizes) {
+      FileTable content = run.content(ofTable.hot.table());
+      if (content != null) {
+        content.writtenSizes = ofTable;
+      }
+    }
     try {
-      run.fillCache(pacer);
+      run.fillCacheFrom(kept, pacer);
       folder.holdUntilClaimed(run);
     } catch (RuntimeException e) {
       run.freeCache();
@@ -100,6 +138,7 @@ final class FileOutput implements BlockRunBuilder.Output {
       }
     }
     written += length;
+    folder.writtenBytes.add(length);
     slice.clear().put(slice.array(), length, rest);
   }
 

@@ -1,6 +1,5 @@
 package feedshift.liststore;
 
-import feedshift.engine.Lines;
 import feedshift.engine.Table;
 import feedshift.engine.Touches;
 import feedshift.runtime.ByteWriter;
@@ -28,6 +27,7 @@ final class Appender {
   private final ObjLongConsumer<Index> onMarkers;
   private final Parts parts;
   private final BlockWriter writer;
+  private final ShortSums shortSums;
   private final Content older;
   private final Content newer;
   private final Chunk chunk = new Chunk();
@@ -35,7 +35,7 @@ final class Appender {
   private final int[] added = new int[Touches.BATCH];
   private final Index[] indexes = new Index[Touches.BATCH];
   private final long[] hashes = new long[Touches.BATCH];
-  private final Lines lines = new Lines();
+  private final KeysAhead ahead;
   private long voids;
 
   /**
@@ -46,8 +46,10 @@ final class Appender {
     this.blocks = blocks;
     this.tables = tables;
     this.onMarkers = onMarkers;
+    ahead = new KeysAhead(blocks.pages);
     parts = new Parts(blocks);
     writer = new BlockWriter(blocks, tables[0].table);
+    shortSums = new ShortSums(blocks);
     older = new Content(blocks);
     newer = new Content(blocks);
   }
@@ -70,23 +72,13 @@ final class Appender {
         added[count] = block;
         indexes[count] = index;
         hashes[count] = index.hash(blocks.row(block), blocks.column(index.table, block));
+        ahead.add(index, hashes[count]);
       }
-      touch(count);
+      ahead.touch();
       for (int i = 0; i < count; i++) {
         add(indexes[i], hashes[i], added[i], version);
       }
     } while (count > 0);
-  }
-
-  private void touch(int count) {
-    for (int i = 0; i < count; i++) {
-      indexes[i].noteSlot(hashes[i], lines);
-    }
-    lines.touch();
-    for (int i = 0; i < count; i++) {
-      indexes[i].noteBlock(hashes[i], lines);
-    }
-    lines.touch();
   }
 
   private void add(Index index, long hash, int block, long version) {
@@ -111,6 +103,11 @@ final class Appender {
   }
 
   private int sum(Table table, int block, int top) {
+    int summed = shortSums.sumCells(table, block, top);
+    if (summed != 0) {
+      blocks.retire(top);
+      return summed;
+    }
     ((Table.CellMerger) table.merger())
         .merge(older.open(table, top).all(), newer.open(table, block).all(), sum.clear());
     writer.start(table, blocks.row(top), blocks.column(table, top));
@@ -122,9 +119,14 @@ final class Appender {
   private int addLink(Index index, int block, int top) {
     long row = blocks.row(block);
     int kept = firstKept(index.table, top, blocks.length(block));
-    parts.clear().addOlder(index.table, row, block, 0);
-    int newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
-    int joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
+    boolean isLoneEntry = index.isFeed && shortSums.takesLoneEntry(block);
+    int joined = isLoneEntry && kept == blocks.below(index.table, top) ? prepend(top) : 0;
+    int newVoids = 0;
+    if (joined == 0 && !(isLoneEntry && kept == top)) {
+      parts.clear().addOlder(index.table, row, block, 0);
+      newVoids = index.isFeed ? voidsOfNewLink(index, row, kept != 0) : 0;
+      joined = kept == top ? 0 : join(index.table, row, top, kept, Pages.Use.COMPACTION);
+    }
     int newest = joined == 0 ? block : joined;
     int below = joined == 0 ? top : kept;
     voids += blocks.stack(newest, below, below == 0 ? 0 : blocks.voids(top) + newVoids);
@@ -133,6 +135,23 @@ final class Appender {
       onMarkers.accept(index, row);
     }
     return newest;
+  }
+
+  /** As {@link #join}, for a lone entry and the newest link. 0 if it takes that to join them. */
+  private int prepend(int top) {
+    Pages.Use before = blocks.allocator.use;
+    blocks.allocator.use = Pages.Use.COMPACTION;
+    try {
+      int joined = shortSums.prepend(top);
+      if (joined != 0) {
+        blocks.retire(top);
+      }
+      return joined;
+    } catch (Pages.Full _) {
+      return 0;
+    } finally {
+      blocks.allocator.use = before;
+    }
   }
 
   /** Counts the removals and markers of the only link in {@code parts}. */

@@ -20,7 +20,7 @@ Both sides had saved a content for one identity. The east then went back to disk
 A first try lifted the bar for every write during a side's loss, and the same history then had no violation.
 An independent check, by a model, agreed on the cause, but found the try less strict: it would also excuse a refill that forgets identities. So it was undone.
 The history now records when the disks were copied and when they were vouched for (`Fault.OldDisks`). The bar is lifted only between the `vouch` and the end of the loss,
-only on that side, and only where the content that it had acknowledged is newer than the disks. A second independent check, by a model, found that as strict as before.
+only on that side, and only where the content that it had acknowledged is newer than the disks. The simulation's disasters record the same times, since seed 500023 had met this too. A second independent check, by a model, found that as strict as before.
 
 ## Test
 

@@ -537,7 +537,6 @@ class CheckerTest {
     expect(NEVER_LOST);
   }
 
-  /** An open bug: the checker does not know what a side on old disks has forgotten. */
   @Test
   void aRivalThatASideTookOnOldDisksStays() {
     long copiedAt = now;

@@ -6,8 +6,8 @@ At 300,000 events a second, a copy of the data cost the row nodes of 0.6.1 about
 That load makes reads wait for a core, and bounds a catch-up and an import. A profile showed three large parts on a row node:
 
 - A post's fan-out asked every run's filter for the author's followers, then a file's index, and then copied, checked and searched a block.
-- Each cell of a live step was merged four to six times in memory before its flush.
-- A shard of content kept three files, so it rewrote and indexed each cell about seven times in its first minutes, and more often later.
+- Each cell of a live step was merged several times in memory before its flush.
+- A shard of content kept three files, so it rewrote and indexed each cell many times, and more often the longer it ran.
 
 ## The result
 
@@ -34,7 +34,7 @@ The digests were equal in old and new code in every run that took one, and in bo
 | a read, in µs | 0.6.1 | now |
 | --- | --- | --- |
 | a feed's row | 45, 48, 51 | 46, 50, 53 |
-| a gather of 50 keys | 53, 57, 61 | 48, 56, 59 |
+| a shard's gather for two pages | 53, 57, 61 | 48, 56, 59 |
 | a feed's row, after the hour | 42 | 36 |
 | a gather, after the hour | 39 | **48** |
 
@@ -49,6 +49,7 @@ Equal runs differ by up to 30%, so trust only large differences. The tool is not
 ## Each change by itself
 
 These are medians of three runs, in CPU-ms a second. They come from the same series as the first table.
+From the third line on, a new file also fills the cache from the blocks that its writer has kept, which was built for the move. I did not measure that by itself.
 
 | change | row feeds | row content | a gather, µs |
 | --- | --- | --- | --- |
@@ -99,13 +100,13 @@ It takes two to three times the memory of merged runs, and got that much more, s
 | outlines, first version | No gain over the batched blocks. It checked the cache's stamp for each key, searched crowded slots in each small file, and still asked every filter for shared rows |
 | a bitmap of hashes before each small file's slots | 4.1 ms against 3.5. The time is the large file's misses, at over 100 ns each even in batches |
 | reading a step's posts from an array, and not touching them ahead | Within the noise |
-| the memtable within the old budget | Content cost 113 ms, as before. The flushes were small, and compactions made up for all that it saved |
+| the memtable with half its present memory, blocks for each step, and three files | Content cost 113 ms, against 117. The flushes were small, and compactions made up for what it saved |
 | its first flush timer | A flush for memory was followed by a tiny one for time, so compactions came twice as often. The first now counts as the second |
 | seven files of content | 16 ms less than five, and 11 µs more for each gather |
 | ten files of feeds | 6 ms less than seven, but a page would read three more blocks, which may be cold |
 
 **One bug got as far as a test cluster.** A memtable's cursor sums a row's parts as it reaches the row, which can be from within the merge of the row before. Both merges used the thread's one `RowSum`.
-The engine's own tests missed it, since their merger has no state. `DerivationTest` caught it, once it ran a store with a memtable, and on real nodes it ended all row nodes within a minute.
+The engine's own tests missed it, since their merger has no state. `DerivationTest` caught it, once it ran a store with a memtable, and on real nodes it ended a side's three row nodes within a minute.
 
 ## A read's wait for a core
 

@@ -229,6 +229,36 @@ class HotSetTest {
   }
 
   @Test
+  void aSetThatFallsFarBehindALongLogIsEmptiedAndCopiesItsSibling() {
+    useAnArchive();
+    saveAFeed();
+    world.pause(gateways[0]);
+    for (int batch = 0; batch < 100; batch++) {
+      List<String> likes = App.each(100L * batch, 100, id -> app.like(CROWD + 1, id, AUTHOR, 30));
+      assertThat(cluster.call(gateways[1], App.write(likes)).status()).isEqualTo(200);
+      world.runFor(Duration.ofMillis(30));
+    }
+    world.resume(gateways[0]);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(metric(gateways[0], "emptied_total{reason=\"behind\"")).isOne();
+    Http.Reply page = page(gateways[0], READERS_FEED);
+    assertThat(content(page)).isEqualTo("hot-set");
+    assertThat(page.json().at("/entries/0/counters/post/likes").asInt()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aRestartOfAllOfControlEmptiesTheSetsWhichFillAgain() {
+    saveAFeed();
+    String before = entries(page(gateways[0], READERS_FEED));
+    restart(cluster.nodes(EAST, Role.CONTROL));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(metric(gateways[0], "emptied_total{reason=\"history\"")).isOne();
+    Http.Reply after = page(gateways[0], READERS_FEED);
+    assertThat(content(after)).isEqualTo("hot-set");
+    assertThat(entries(after)).isEqualTo(before);
+  }
+
+  @Test
   void aSampleOfPagesIsComparedWithTheStores() {
     saveAFeed();
     for (int i = 0; i < 1000; i++) {

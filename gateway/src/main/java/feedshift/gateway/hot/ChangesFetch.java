@@ -124,12 +124,13 @@ final class ChangesFetch {
               Source.RETRY.multipliedBy(failures == 0 ? 0 : patience),
               () -> ask(query, failures + 1));
         };
-    source.loop.call(
+    source.loop.transfer(
+        isReplay ? Loop.Lane.BULK : Loop.Lane.CALLS,
         source.layout.logReplicas(source.dc, partition)[replica],
         LogApi.CHANGES,
         query,
         (isReplay ? Source.REPLAY_TIMEOUT : Source.LIVE_TIMEOUT).multipliedBy(patience),
-        changes -> {
+        Loop.Reply.of(changes -> {
           if (changes.isDamaged()) {
             askAnother.run();
           } else if (!isCancelled) {
@@ -144,6 +145,6 @@ final class ChangesFetch {
           } else {
             askAnother.run();
           }
-        });
+        }));
   }
 }

@@ -83,8 +83,7 @@ final class CutFollower {
   private long era;
   private boolean isAboutToReplay;
 
-  /** How many events the era's one replay of the whole log covers, or 0 if there has been none. */
-  private long replayedEvents;
+  private boolean hasReplayedInEra;
 
   /** The newest cut of which the set has all changes. Null until the set has started. */
   private @Nullable Cut applied;
@@ -156,11 +155,9 @@ final class CutFollower {
     forget();
   }
 
-  /**
-   * A set replays once in an era, so one that keeps falling behind does not load the log for ever.
-   */
+  /** It replays once in an era, so a set that keeps failing its checks does not load the log. */
   boolean mayReplay() {
-    return replayedEvents == 0 && applied != null && applied.events() <= mostReplayedEvents;
+    return !hasReplayedInEra && applied != null && applied.events() <= mostReplayedEvents;
   }
 
   /** Starts again before the first event. That fills the set, and gives its filter all keys. */
@@ -233,16 +230,18 @@ final class CutFollower {
             .allMatch(stream -> later.positions()[stream] >= earlier.positions()[stream]);
   }
 
+  /** While a whole replay is affordable, so is any catch-up, and that keeps the filter. */
   private boolean isTooFarBehind(Cut newest) {
     return applied != null
+        && newest.events() > mostReplayedEvents
         && newest.number() - applied.number() > HotSetApi.MOST_CUTS
-        && newest.events() - Math.max(applied.events(), replayedEvents) > mostEventsBehind;
+        && newest.events() - applied.events() > mostEventsBehind;
   }
 
   private void start(Cut newest, long newestEra) {
     boolean replays = isAboutToReplay && newest.events() > 0;
     isAboutToReplay = false;
-    replayedEvents = replays ? newest.events() : newestEra == era ? replayedEvents : 0;
+    hasReplayedInEra = replays || (hasReplayedInEra && newestEra == era);
     Cut first = replays ? Cut.first(layout) : newest;
     era = newestEra;
     applied = first;

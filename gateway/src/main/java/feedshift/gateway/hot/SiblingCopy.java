@@ -64,7 +64,7 @@ final class SiblingCopy {
     // The visible cut is the one that the sibling is likeliest to have.
     Cut visible = node.safeCut();
     Cut cut = window.stepsTo(visible) >= 0 ? visible : window.newest();
-    loop.call(
+    loop.transfer(
         sibling,
         HotSetApi.COPY,
         new CopyQuery(node.lineage(), window.era(), cut, contents.firstCut(), takesFilter, place),

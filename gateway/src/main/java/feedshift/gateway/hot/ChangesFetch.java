@@ -130,21 +130,22 @@ final class ChangesFetch {
         LogApi.CHANGES,
         query,
         (isReplay ? Source.REPLAY_TIMEOUT : Source.LIVE_TIMEOUT).multipliedBy(patience),
-        Loop.Reply.of(changes -> {
-          if (changes.isDamaged()) {
-            askAnother.run();
-          } else if (!isCancelled) {
-            arrived.add(new Chunk(partition, query.from(), changes));
-            onChunk.run();
-          }
-        },
-        refusal -> {
-          if (refusal.reason() == Refused.Reason.OVERLOADED) {
-            // The replica is keeping its pace, which the leader should not make up for.
-            source.loop.schedule(Source.RETRY, () -> ask(query, failures));
-          } else {
-            askAnother.run();
-          }
-        }));
+        Loop.Reply.of(
+            changes -> {
+              if (changes.isDamaged()) {
+                askAnother.run();
+              } else if (!isCancelled) {
+                arrived.add(new Chunk(partition, query.from(), changes));
+                onChunk.run();
+              }
+            },
+            refusal -> {
+              if (refusal.reason() == Refused.Reason.OVERLOADED) {
+                // The replica is keeping its pace, which the leader should not make up for.
+                source.loop.schedule(Source.RETRY, () -> ask(query, failures));
+              } else {
+                askAnother.run();
+              }
+            }));
   }
 }

@@ -32,6 +32,11 @@ Both are used. The gateway's word reaches every client with its next answer, and
 A well gateway sends nothing. My first rule wanted two thirds of the peers to be half as late. With three of six starved, none had enough such peers, so all three stayed. Now all sort themselves by the same figures.
 My second rule also wanted twice the peers' median for staying away. On four crowded cores, a gateway that was frozen for 70% of the time then served 27 and 31 pages in 10 s, of about 1,100. It now needs that margin only to leave.
 
+`faults/starved_gateway_keeps_its_traffic.py` has real processes behind the shipped HAProxy file. The frozen gateway stood aside after 0.3 s, served no page in 10 s, and had reads again 1.0 s after its last freeze. None of 3,091 calls failed.
+That run had the four cores to itself. The two before it shared them with the simulation's tests, and in the first, 68 calls failed. I had not kept their answers. I then made HAProxy's last resort bear a slow check, and none failed again.
+
+A gateway that is filling its hot set counts as 25% late, so the same rule takes it out after a restart, and leaves all in after a restart of all.
+
 **The generator uses the client's `Balancer`.** Until now the harness shared no code with any module. A second copy could have drifted from what apps get, and the choice of a gateway cannot hide a wrong answer. `ArchitectureTest` allows that one package.
 
 ## Gateways for writes
@@ -58,11 +63,27 @@ The first gain is small there, because that copy answers nothing while it trails
 
 - **A copy that trails.** Control shows a cut once one copy has it, if the others are over 100 ms late. A read then waited at such a copy for a hedge, and hedges are rationed to one call in ten.
   The stores now have a second form of each read, which refuses at once. The gateway asks the next copy, and leaves the ordinary call at the first, whose answer says when it has caught up. Until then it is passed over.
+  My first version did that without a bound, so when all three copies trailed, as in an overload, each of them did every read. Past 256 open calls, a read now just waits at a copy that is known to trail. A bound of 32 left reads at the wrong copy after a pause of 50 ms.
   I kept the old ids waiting, so that older gateways and direct callers see no change. An older store refuses the new ids in the same way as a copy that trails.
 - **A starved copy.** The old rule went by the mean of the last ten answers, and one quick probe cleared it. `Punctuality` keeps the share of the last second in which answers were late, and at most one copy of a route is passed over for that.
   A copy that is in a stall right now is passed over too. Both concern a node, so only its shards' reads move.
-- **Ties.** The calls for the row, the cut and own writes go to one more replica at once, unless over 32 such calls are open, the cluster has hubs, or the further replica has a flaw.
+- **Ties.** The calls for the row, the cut and own writes go to one more replica at once, unless over 32 such calls are open, their median is over 15 ms, the cluster has hubs, or the further replica has a flaw.
   The trial's ties could take two followers' answers for own writes, which a fresh write leaves in doubt. So that call now waits for the leader's answer as long as it would for a hedge.
+
+## The whole, on four cores
+
+`bench` ran on a deployed cluster of 16 processes, on four cores of a machine whose load was about 100. One of the east's gateways was frozen for 20 ms of every 50 after the move. The new build had three for reads and one for writes, and other speed work too.
+The cores were full, so the figures show only that the parts work together. Each line is one run, and none had a wrong answer.
+
+| pages a second | build | the east's page p50 and p99 while it was frozen, medians of seconds | failed calls in the whole run |
+| --- | --- | --- | --- |
+| 400 | 0.6.1 | 56, 167 ms | 171 |
+| 400 | new | 45, 131 ms | 1,120 |
+| 160 | 0.6.1 | 57, 160 ms | 0 |
+| 160 | new, with the bound on going around | 30, 80 ms | 62 |
+
+**The new build failed more calls, and I did not find out whether the routing is why.** Those that I looked at came in the move, in seconds in which everything took over a second. In the last run even the generator was 0.5 s late.
+Ties add calls to cores that are full, and at such low rates few calls are open, so afterwards I added the limit on their median. I did not repeat the runs with it.
 
 ## Left out
 

@@ -17,6 +17,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [whole-backups](whole-backups.md) | exports ask both logs, and carry their proof of being whole in white space |
 | [old-identities](old-identities.md) | filters only for recent identities, and the rest filed by event time |
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
+| [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
+| [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 
 ## Control
@@ -44,7 +46,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [list-store](list-store.md) | chains of unchanging blocks, with no folding |
 | [move-disk](move-disk.md) | direct I/O, scratch that is freed as it is read, and a measured peak |
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
-| [row-engine](row-engine.md) | immutable runs, with no memtable or write-ahead log |
+| [row-engine](row-engine.md) | immutable runs, with no write-ahead log. Until 0.7.0 there was no memtable |
+| [live-events](live-events.md) | followers are cached as outlines in a hash index, and live cuts go into a memtable |
+| [move-pipeline](move-pipeline.md) | fewer bytes through the disk, overlapped stages, what the disk allows, and what is left |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
 | [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
 | [packed-changes](packed-changes.md) | changes are summed and packed |
@@ -64,6 +68,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [overload](overload.md) | budgets in bytes and time, and refusals that are paced |
 | [flow-control](flow-control.md) | one price list for the stores' time |
 | [read-path](read-path.md) | two round trips, with the viewer's writes laid over the cut |
+| [hot-set](hot-set.md) | gateways hold the newest posts exactly, so most pages skip the gather |
+| [starved-machines](starved-machines.md) | traffic leaves starved gateways and store copies, and writes have gateways of their own |
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | why row nodes do not read from themselves, and why there is no AOT cache |
@@ -93,6 +99,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 
 | entry | decision |
 | --- | --- |
+| [roofline](roofline.md) | the limits of a page, a write and an event, beside what they cost |
+| [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a share of the fixed bugs' scripts, chosen by the day |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |
 | [history-checker](history-checker.md) | judging the promises from what clients saw |
 | [review](review.md) | the code, read against what it relies on |
@@ -110,6 +118,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [figures-of-0.1.0](figures-of-0.1.0.md) | its best run at full scale, and its run on a thousand machines |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
+| [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
 | [promises-of-0.6.1](promises-of-0.6.1.md) | each promise, how it was checked, and the result |
 | [runs-of-0.6.0](runs-of-0.6.0.md) | every run of 0.6.0 on one machine, beside earlier releases |

@@ -78,7 +78,11 @@ Its pages are a model: 40 followed authors who post at random, and one page in t
 
 The floor of a fold is two cache misses for each key, for the index and the record. At about 25,000 keys a cut and 100 ns a miss that is 0.05 cores without overlap, so the fold has room left. A page's floor is about 500 cache lines.
 
-`bench --scale small` had `hot_page_share` 1.0 in every phase, and no wrong answer in 219,991. Its whole history fits the set, so that shows the wiring and not the share at full scale.
+`bench --scale small` had `hot_page_share` 1.0 in every phase, and no wrong answer in 219,991. Its whole history fits the default set.
+
+A second run had `hot_set_mb` 6, which is to its data what 9 GiB is to the full data, so the sets overflowed during the load. The share was 0.996 in the baseline, 0.995 in the move and 0.997 after it, with no wrong
+answer in 197,342. One gateway was killed in the baseline, which failed five calls, and it copied its sibling's set in under a second. The four sets compared 846,000 values with the stores' and found no difference. One read in all met a set that lacked its cut.
+The machine was overloaded, so neither run says anything about latency. Nothing here has run at `box` or on separate machines.
 
 ## Checks
 

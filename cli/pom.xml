@@ -4,7 +4,7 @@
   <parent>
     <groupId>feedshift</groupId>
     <artifactId>feedshift</artifactId>
-    <version>0.6.1</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>feedshift-cli</artifactId>
   <description>The feedshift command</description>
@@ -39,12 +39,11 @@
       <artifactId>feedshift-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only for the archive's lib/client folder. It stays out of feedshift.jar. -->
+    <!-- For the archive's lib/client folder. -->
     <dependency>
       <groupId>feedshift</groupId>
       <artifactId>feedshift-client</artifactId>
       <version>${project.version}</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

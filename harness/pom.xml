@@ -4,11 +4,17 @@
   <parent>
     <groupId>feedshift</groupId>
     <artifactId>feedshift</artifactId>
-    <version>0.6.1</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>feedshift-harness</artifactId>
   <description>Load generator, reference model and history checker</description>
   <dependencies>
+    <!-- Only for its choice of gateways, which the load must make in the same way. -->
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>

@@ -30,6 +30,8 @@ final class Measurements {
     LONG_PAGE,
     /** The pages that followed their reader's own write. */
     REFRESH,
+    /** The pages that were served, but not wholly from a hot set. */
+    GATHERED_PAGE,
     COUNTER_READ,
     ACK,
     /** One sample for each try of a write that was refused or not answered. */
@@ -41,7 +43,11 @@ final class Measurements {
     VISIBLE_AWAY,
     AROUND_CUTOVER,
     /** Indexed by shard instead of by second. */
-    SHARD_PAGE
+    SHARD_PAGE,
+    /** Live reads, from their sending, indexed by the gateway's place in its data center. */
+    GATEWAY_READ,
+    /** The same for live writes. */
+    GATEWAY_WRITE
   }
 
   record Key(Metric metric, int dc, int index) {}

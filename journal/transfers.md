@@ -89,6 +89,8 @@ On real processes, on four cores of a busy machine, each once. These ran before 
 | an import of 56 MB over 20 Mbit/s, limited by `tc` | passed in the first study | 35 s, and no other call failed |
 | the first study's cut and burst, with `tc` at 20 Mbit/s | failed in that study | passed, but this proves little: slow syncs held its four writers to 3.5 of the 13 Mbit/s |
 
+With both fixes, the second collapse's case of 16 partitions at 1 Mbit/s arrived after 38 s. Its bytes alone need 16 s, and the cluster's small calls take much of that link.
+
 ## Wrong guesses
 
 - A refill over 0.32 Mbit/s seemed stuck. It was running: the cluster's small calls took 45% of that link. With two partitions they are about 0.15 Mbit/s each way, and a third of it is the log replicas' watch on their routes.

@@ -27,7 +27,7 @@ That load makes reads wait for a core, and bounds a catch-up and an import. A pr
 | **row copy, in cores** | **0.85** | **0.38** | **0.45** |
 
 **The aim of a third is missed, and that of a half is met only by the shards' own work.** These figures leave out a node's fetching, its bookkeeping and the collector.
-An earlier profile put those at 0.35 to 0.57 cores for a copy, and they have hardly changed. With them, a row copy costs about 0.57 of what it did.
+An earlier profile put those at 0.35 to 0.57 cores for a copy, and they have hardly changed. With them, I estimate that a row copy costs 0.55 to 0.6 of what it did.
 
 The digests were equal in old and new code in every run that took one, and in both stores. No checked feed differed from the reference model.
 
@@ -40,7 +40,25 @@ The digests were equal in old and new code in every run that took one, and in bo
 
 The last line may be a real loss, from five files that all have most users' counters. It is one run, and the old code had the cores to itself for part of it.
 
-### How it was measured
+### On a real node
+
+`bench node --only row --against` 0.6.1 ran twice, with `--fraction 0.125 --share 0.5`, on the same three cores. No answer of 13 million was wrong.
+
+| against 0.6.1 | 20,000 pages | 80,000 pages |
+| --- | --- | --- |
+| live events: workers, background threads and the collector | 0.56 | 0.60 |
+| live events: the node's loop, which fetches | 0.98 | 0.97 |
+| live events: the whole node | 0.69 | 0.73 |
+| the build | 0.99 | 1.05 |
+| first pages | 0.63 | 0.85 |
+| pages after the live traffic | **1.24** | **1.11** |
+| the same with an empty page cache | **1.23** | 1.03 |
+
+That node has a sixteenth of a real one's events and all of its calls, so the loop's 0.04 cores weigh far more than they would. A full-size node did not fit the disk that I had.
+Pages after live traffic cost more CPU in both runs. In the shorter one the compiler was still at work. If a full-scale run without the gateways' hot set confirms the loss,
+four files of content should end it, for about 0.05 cores of each copy. That is interpolated between three and five.
+
+### How one shard was measured
 
 One thread applied 240 s of the standard workload's cuts to one full-size shard, with its flushes and compactions and with no network. The first minute was not counted, and the list store got half as long.
 The tool read the thread's CPU time, and played the flush timer itself. Old and new code ran side by side on three cores of an AMD EPYC machine, whose other 29 were overloaded.

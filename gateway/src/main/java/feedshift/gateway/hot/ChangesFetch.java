@@ -124,26 +124,28 @@ final class ChangesFetch {
               Source.RETRY.multipliedBy(failures == 0 ? 0 : patience),
               () -> ask(query, failures + 1));
         };
-    source.loop.call(
+    source.loop.transfer(
+        isReplay ? Loop.Lane.BULK : Loop.Lane.CALLS,
         source.layout.logReplicas(source.dc, partition)[replica],
         LogApi.CHANGES,
         query,
         (isReplay ? Source.REPLAY_TIMEOUT : Source.LIVE_TIMEOUT).multipliedBy(patience),
-        changes -> {
-          if (changes.isDamaged()) {
-            askAnother.run();
-          } else if (!isCancelled) {
-            arrived.add(new Chunk(partition, query.from(), changes));
-            onChunk.run();
-          }
-        },
-        refusal -> {
-          if (refusal.reason() == Refused.Reason.OVERLOADED) {
-            // The replica is keeping its pace, which the leader should not make up for.
-            source.loop.schedule(Source.RETRY, () -> ask(query, failures));
-          } else {
-            askAnother.run();
-          }
-        });
+        Loop.Reply.of(
+            changes -> {
+              if (changes.isDamaged()) {
+                askAnother.run();
+              } else if (!isCancelled) {
+                arrived.add(new Chunk(partition, query.from(), changes));
+                onChunk.run();
+              }
+            },
+            refusal -> {
+              if (refusal.reason() == Refused.Reason.OVERLOADED) {
+                // The replica is keeping its pace, which the leader should not make up for.
+                source.loop.schedule(Source.RETRY, () -> ask(query, failures));
+              } else {
+                askAnother.run();
+              }
+            }));
   }
 }

@@ -120,3 +120,7 @@ What bounds it now:
 - Early in a load, one side's wait for the mirror held the rate down while the stores were idle. Its links lost 0.3 to 2% of their bytes, and a partition had one pull under way at a time.
 
 The generator used 0.4 cores and parsing 0.3, and the identity index never slowed a leader.
+
+Two fault scripts on imports ran once each afterwards, on three cores of a busy machine. `import_harms_readers.py` passed. **`import_that_turns_dear_delays_others.py` failed:** a post showed abroad after 3.8 s, where 3 are allowed, and no call failed.
+Its import took 294 s, against about 110 s on four cores when the script was written. It has [failed before](bugs/import-that-turns-dear-delays-others.md) on busy machines, and release 0.6.1 was not run beside it, so the cause is not known.
+Its import has no follows, so it makes no calls for earlier posts. An earlier attempt was interrupted before it had a result.

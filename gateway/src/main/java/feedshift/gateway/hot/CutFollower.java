@@ -3,9 +3,6 @@ package feedshift.gateway.hot;
 import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.HotSetApi;
-import feedshift.core.api.LogApi;
-import feedshift.core.api.LogApi.Place;
-import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
@@ -14,8 +11,8 @@ import feedshift.runtime.Loop;
 import feedshift.views.changes.Slice;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +39,8 @@ final class CutFollower {
   private static final Duration TIMEOUT = Duration.ofMillis(600);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final int MOST_FETCHES = 3;
+  private static final String OTHER_EVENTS =
+      "it holds other events than the log, which has been put back";
 
   /** A cut stays readable for so long after a later one is visible, for the reads under way. */
   private static final long READ_GRACE_NANOS = Duration.ofMillis(150).toNanos();
@@ -77,8 +76,8 @@ final class CutFollower {
   private final ArrayDeque<ChangesFetch> fetches = new ArrayDeque<>();
   private final ArrayDeque<Sighting> sightings = new ArrayDeque<>();
 
-  /** The log's checksum of each stream, as far as changes were taken, or 0 if it is not known. */
-  private final long[] checksums;
+  /** Null until the set has started. */
+  private @Nullable LogCheck check;
 
   private long era;
   private boolean isAboutToReplay;
@@ -117,7 +116,6 @@ final class CutFollower {
     // A replay of an archived log could fetch years of events from a bucket.
     boolean hasArchive = layout.config().archiveOf(node.dc()) != null;
     mostReplayedEvents = hasArchive ? 0 : budget / BYTES_PER_REPLAYED_EVENT;
-    checksums = new long[layout.streams()];
   }
 
   void poll() {
@@ -155,6 +153,23 @@ final class CutFollower {
     forget();
   }
 
+  /** Empties the set if a partition of the log holds other events, and then runs {@code onDone}. */
+  void compareWithLog(int partition, Runnable onDone) {
+    LogCheck compared = check;
+    if (compared == null) {
+      onDone.run();
+      return;
+    }
+    compared.compare(
+        partition,
+        differs -> {
+          if (differs && compared.equals(check)) {
+            restart("history", OTHER_EVENTS);
+          }
+          onDone.run();
+        });
+  }
+
   /** It replays once in an era, so a set that keeps failing its checks does not load the log. */
   boolean mayReplay() {
     return !hasReplayedInEra && applied != null && applied.events() <= mostReplayedEvents;
@@ -180,7 +195,7 @@ final class CutFollower {
     fetches.clear();
     waiting.clear();
     sightings.clear();
-    Arrays.fill(checksums, 0);
+    check = null;
     applied = null;
     building = null;
     isInParts = false;
@@ -245,6 +260,7 @@ final class CutFollower {
     Cut first = replays ? Cut.first(layout) : newest;
     era = newestEra;
     applied = first;
+    check = new LogCheck(loop, layout, node.dc(), first);
     if (replays) {
       waiting.add(newest);
     }
@@ -286,8 +302,8 @@ final class CutFollower {
   }
 
   private void add(ChangesFetch.Chunk chunk, CutChanges changes) {
-    if (!continuesLog(chunk)) {
-      restart("history", "it holds other events than the log, which has been put back");
+    if (!Objects.requireNonNull(check).take(chunk)) {
+      restart("history", OTHER_EVENTS);
       return;
     }
     for (byte[] slice : chunk.changes().shards()) {
@@ -298,23 +314,6 @@ final class CutFollower {
       isInParts = true;
       building = new CutChanges(changes.from, changes.to, 0);
     }
-  }
-
-  /** Whether the chunk goes on from the very events that the set has, and not from others. */
-  private boolean continuesLog(ChangesFetch.Chunk chunk) {
-    LogApi.Ends ends = chunk.changes().ends();
-    Place reached = chunk.changes().reached();
-    for (Dc home : Dc.values()) {
-      int stream = layout.stream(home, chunk.partition());
-      if (reached.position(home) != chunk.from().position(home)) {
-        long before = ends == null ? 0 : ends.from().of(home);
-        if (before != 0 && checksums[stream] != 0 && before != checksums[stream]) {
-          return false;
-        }
-        checksums[stream] = ends == null ? 0 : ends.reached().of(home);
-      }
-    }
-    return true;
   }
 
   private void finish(CutChanges changes) {

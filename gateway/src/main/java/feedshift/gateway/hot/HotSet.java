@@ -1,6 +1,7 @@
 package feedshift.gateway.hot;
 
 import feedshift.core.api.Cut;
+import feedshift.core.api.HistoryApi;
 import feedshift.core.api.HotSetApi;
 import feedshift.core.api.StoreApi.GatherQuery;
 import feedshift.core.api.StoreApi.Gathered;
@@ -8,6 +9,7 @@ import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.query.Values;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +57,7 @@ public final class HotSet {
     });
     node.host().serve(HotSetApi.STATE, (_, _) -> onLoop(Keeper::state));
     node.host().serve(HotSetApi.COPY, (_, query) -> onLoop(kept -> kept.copy(query)));
+    node.host().serve(HistoryApi.COMPARE_HOT_SET, (_, request) -> compare(request.partition()));
   }
 
   /** Whether it is being filled or is catching up, so that most pages still gather. */
@@ -100,11 +103,23 @@ public final class HotSet {
     });
   }
 
+  private CompletableFuture<Method.None> compare(int partition) {
+    Keeper kept = started();
+    CompletableFuture<Method.None> done = new CompletableFuture<>();
+    loop.execute(() -> kept.compareWithLog(partition, () -> done.complete(Method.NONE)));
+    return done;
+  }
+
   private <R> CompletableFuture<R> onLoop(Function<Keeper, R> answer) {
+    Keeper kept = started();
+    return CompletableFuture.supplyAsync(() -> answer.apply(kept), loop);
+  }
+
+  private Keeper started() {
     Keeper kept = keeper;
     if (kept == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this hot set has not started");
     }
-    return CompletableFuture.supplyAsync(() -> answer.apply(kept), loop);
+    return kept;
   }
 }

@@ -75,6 +75,10 @@ final class Keeper implements CutFollower.Listener {
         contents.table.items());
   }
 
+  void compareWithLog(int partition, Runnable onDone) {
+    follower.compareWithLog(partition, onDone);
+  }
+
   HotSetApi.CopyPart copy(HotSetApi.CopyQuery query) {
     if (source == null) {
       throw new Refused(Refused.Reason.NOT_READY, "this hot set is empty");

@@ -81,3 +81,30 @@ An independent check, by a model, read every change to an existing test through 
 
 `ArchiveScenariosTest.aMoveARollbackAnExportAndAnEmptyReplicaReadTheArchive` failed from c7ccbc3 to 7cfa091, with five local segments where it allows four.
 It passes again, unchanged, but only since later commits gave its seed another course. It counts at one moment while clients write, and the cause was not sought further.
+
+## Release 0.7.0
+
+An independent check, by a model, read every change to an existing test, checker or fault script.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the checker, on rivals | lifts its bar [while a side serves on old disks](bugs/chaos-forbids-a-rival-taken-on-old-disks.md) | as strict |
+| the checker, on refreshes | allows [a busy feed's 410](bugs/chaos-forbids-the-reload-of-a-busy-feed.md) | it allows one more answer, which the manual documents |
+| `bench`'s probes | count a late post without `Feedshift-Behind` apart | stricter |
+| `ArchiveScenariosTest` | replaces its count of local segments, as below | accepted |
+| `SlowClientsTest` | no longer passes over 503s for a timeout. [Its fake store was the cause](bugs/slow-clients-test-fails-on-a-starved-machine.md) | stricter |
+| `BatcherTokensTest` | loses the case in which a loss ends after a minute, which demanded the bug | stricter, by three new cases |
+| `ReadPathTest` | a frozen log replica may slow no page, where it could slow four | stricter |
+| `LargeClusterTest` | allows exactly 8 gathers and 1 or 2 calls for the row, where it allowed 9 calls | looser by the tied call, which is the design |
+| `DeployPlannerTest` | has 41 machines and 7 gateways, for the spare | as exact |
+| `ArchitectureTest` | lets `gateway` use `views`, and `harness` use the client's choice of gateways | looser by design |
+| `StoredClusterTest` | checks the row files and the log with hot sets off, and gains a case with them on | as strict. A set would answer in the files' place |
+| every simulated cluster | its gateways draw a hot set of up to 1 MiB, or none | the checks are the same, but every seed takes another course |
+| `DashboardIT`, `UpgradeIT`, `TransferTest`, `AdvancerTest` | use the `watch` token, name the data center, or advance as the role does | as strict |
+
+**The hot set can hide a store's fault from any check that reads pages,** since posts and counters now mostly come from the set. Only `StoredClusterTest` has been changed for that. The fault scripts were not gone through.
+
+`ArchiveScenariosTest` was wrong. A segment stays until the index has saved it and the other side has its events, which took up to 1.2 s.
+The random clients write spells of 32 KB texts, and each fills a segment of 4 KiB. Sampled 100 times in each of 16 seeds, 0 to 16% of the moments had more than four, and the excess was gone within 200 ms after the writes stopped.
+The test now requires that every segment beyond the newest three has left 2 s later, and that at most four lack a long text. Its seeds, timing and workload are unchanged. On three seeds the old rule failed at 33 of 300 moments, and the new one at none.
+A first new rule counted a segment's age from its creation, and made the post directory's saves look late. Making those earlier did not cure it, and was dropped.

@@ -43,7 +43,7 @@ The hosts were busy: the worst 10 s of bare pages had a p99 of 34 and 167 on the
 
 ### f2: all of the data, with two list copies of the content
 
-[The docs](../docs/performance.md#full-scale) have its figures: no wrong answer, no failed call, a move of 311 s, and a worst page p99 of 203. It had fresh machines, and a24af86 on every node.
+[Another entry](figures-of-0.4.0.md) has its figures: no wrong answer, no failed call, a move of 311 s, and a worst page p99 of 203. It had fresh machines, and a24af86 on every node.
 To save machine time, the generator was restarted once the history had loaded, with phases of 40 s for 120, and the list machines were removed after `finish` had stopped their nodes.
 So it saw a third as much of the row store as f1. The list nodes' last changes, dd2fe22 and 6880532, came after it.
 

@@ -1,6 +1,6 @@
 # A move that does less
 
-Current, and unfinished. The move passes fewer bytes through the disk and ends its stages sooner, but [its pace](pace.md) still sets its time at `box`. **It misses the floor of 60 s by over twice.**
+Current, and unfinished. The move passes fewer bytes through the disk and ends its stages sooner, but [its pace](pace.md) still sets its time at `box`. **It takes about twice the floor of 60 s, and misses the ack ratio of 1.25.**
 
 ## The problem
 
@@ -82,6 +82,22 @@ They replace `DiskPace`, `SyncProbe` and all of `LatencyPace` but its gentle sta
 A first form gave each node 2 ms alone. With six Java processes beside the C program's logs, a sync's p50 fell from between 2.6 and 3.7 ms to between 0.8 and 1.0, at 500 to 700 MB/s.
 Slots that overlapped by a quarter moved 560 to 800 MB/s, and slots of 4 ms gained nothing. The runs above then showed that one transfer at a time is too few.
 
+A second series, run in the same way, set what ships (67c9848a) against the slots with no feedback from latency (a759054b). Both have the other changes since 0.6.1. No run had a wrong answer or a failed call.
+
+| code | move, s | ack p99: baseline, move | their ratio | page p99, worst 10 s | CPU time withheld by the host, s |
+| --- | --- | --- | --- | --- | --- |
+| ships | 177.7 | 29.1, 41.7 | 1.44 | **120** | 1,780 |
+| slots | 98.9 | 29.7, 45.8 | 1.54 | 22.1 | 890 |
+| ships | 111.7 | 11.1, 17.2 | 1.54 | 8.4 | 24 |
+| slots | 77.3 | 10.4, 22.4 | 2.16 | 9.2 | 4 |
+| ships | 118.7 | 11.3, 17.5 | 1.56 | **42.0** | 4 |
+| slots | 68.0 | 10.6, 16.0 | 1.52 | 19.1 | 2 |
+
+- **The slots take a third off the move, at the same median ratio.** One of their runs was far worse, through ten seconds of the build at an ack p99 of about 28 ms, which I have not explained.
+- **Both miss the ratio.** What ships had 1.19 to 1.33 in the first series, on another machine and without the other changes. I did not find which of those differences raised it.
+- The window of 120 ms lay in the baseline or at the move's start, on a busy host. That of 42 ms held the move's first seconds. Most of both was spent outside the gateway.
+- In the fastest run the fetch took 17 s, the build 30, the catch-up 4, the digests 15 and the trial 2. Row nodes wrote 19.5 GB and read 19.9, which is 2.1 times the files that they built.
+
 ## Options that lost
 
 - **A lock across processes** keeps the disk busier than slots do, since it passes an unused turn on. But a node that is stopped while it holds the lock would stop the others' flushes. A lease in shared memory mends that, and needs a file that all nodes of a machine may write. Slots need nothing shared.
@@ -99,7 +115,7 @@ Slots that overlapped by a quarter moved 560 to 800 MB/s, and slots of 4 ms gain
 
 In the order of their likely gain:
 
-1. Settle the pace at a shared disk, with the slots above. Then find what the fetch costs acknowledgements: the log's scans, its network threads, or the row nodes' first touch of their caches.
+1. Ship the slots, and try two nodes at a time in place of three. Then find what the fetch costs acknowledgements: the log's scans, its network threads, or the row nodes' first touch of their caches.
 2. Overlap the fetch and the build. The disk idles for the first 12 to 19 s at `box`, and the builders for 70 s at full scale. Follows and headers would have to be fetched first, in a call of their own.
 3. At full scale, a row node's sorts still spill about as much as it stores, while most of its cache is empty. Scratch could borrow that memory. Its fetch is mostly on the disk, and is saved as before.
 4. On separate machines, try two digests on a list node of four cores again, and a higher floor for the log's pace. By arithmetic they would take off 15 s and up to 35 s.

@@ -106,9 +106,30 @@ final class LiveWrites {
     }
   }
 
+  private static final long[] ACKS = new long[16_000_000];
+  private static final java.util.concurrent.atomic.AtomicInteger COUNT =
+      new java.util.concurrent.atomic.AtomicInteger();
+
+  static {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      try (var out = java.nio.file.Files.newOutputStream(java.nio.file.Path.of(System.getenv("LAB"), "acks"))) {
+        var bytes = java.nio.ByteBuffer.allocate(8 * Math.min(COUNT.get(), ACKS.length)).order(java.nio.ByteOrder.LITTLE_ENDIAN);
+        bytes.asLongBuffer().put(ACKS, 0, bytes.capacity() / 8);
+        out.write(bytes.array());
+      } catch (java.io.IOException e) {
+        throw new IllegalStateException(e);
+      }
+    }));
+  }
+
+  private static void noteAck(long nanos) {
+    ACKS[COUNT.getAndIncrement() % ACKS.length] = (System.currentTimeMillis() - nanos / 1_000_000) << 20 | Math.min(nanos / 1000, (1 << 20) - 1);
+  }
+
   private void acknowledged(long due, long from, long to) {
     long now = lane.now();
     lane.record(Measurements.Metric.ACK, due, now - due);
+    noteAck(now - due);
     lane.rig()
         .measurements()
         .record(

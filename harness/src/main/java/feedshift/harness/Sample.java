@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * @param depth how many entries of each feed
  */
 record Sample(List<Feed> feeds, List<Subject> subjects, int depth) {
-  private static final int RANDOM = 100_000;
+  private static final int RANDOM = 1000;
   private static final int HOT = 16;
   private static final int FANS = 500;
   private static final int DEPTH = 1000;

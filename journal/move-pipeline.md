@@ -59,7 +59,7 @@ Both had the shorter fetch, the cache's fill from written blocks and three list 
 | pace | move, s | ack ratio | page p99, worst 10 s | fetch, build, digests, s |
 | --- | --- | --- | --- | --- |
 | 0.6.1's feedback | 143, 142, 163 | 1.33, 1.19, 1.28 | 17.2, 13.6, 15.7 | 23 to 39, 37 to 80, 35 to 46 |
-| no feedback; one transfer of 512 KiB on the whole machine, by a file lock; builders at `SCHED_IDLE` | 228, 247, 246 | 1.09, 1.32, 1.19 | 13.3, 15.0, 14.8 | 19, 87 to 97, 97 to 111 |
+| no feedback; one transfer of 512 KiB on the whole machine, by a file lock; builders at `SCHED_IDLE` (136213cc) | 228, 247, 246 | 1.09, 1.32, 1.19 | 13.3, 15.0, 14.8 | 19, 87 to 97, 97 to 111 |
 
 - **Fewer bytes alone gain little while the feedback sets the pace.** In each of its runs one data center ended 27 to 40 s after the median node's digests.
 - **One transfer at a time is nearly harmless, and far too slow.** In the build and the digests, the usual second's ack p99 was within 0 to 13% of the baseline's, but the disk moved only about 220 MB a second.
@@ -76,7 +76,7 @@ Both had the shorter fetch, the cache's fill from written blocks and three list 
 
 ## Time slots at the disk, which do not ship yet
 
-Commit 4292f739 takes them out again, so reverting it brings them back. Each row node on a log's machine gets half of every 12 ms, spread evenly by the machine's clock, so three of six nodes use the disk at a time.
+Their last form is commit a759054b, which the history keeps without its changes, so a cherry-pick brings them back. It was not shipped since one run had the worst ack ratio of all, and only one test class has run on it. Each row node on a log's machine gets half of every 12 ms, spread evenly by the machine's clock, so three of six nodes use the disk at a time.
 They replace `DiskPace`, `SyncProbe` and all of `LatencyPace` but its gentle start.
 
 A first form gave each node 2 ms alone. With six Java processes beside the C program's logs, a sync's p50 fell from between 2.6 and 3.7 ms to between 0.8 and 1.0, at 500 to 700 MB/s.
@@ -122,4 +122,4 @@ In the order of their likely gain:
 5. Store fewer bytes. Four changes of format would make a copy a fifth smaller.
 6. Let another replica take a slow log node's ranges, and a slow row node take a sibling's files. Neither is begun.
 
-Nothing here has run on separate machines, or with the `stars` and `app` shapes.
+[One run on separate machines](runs/first-trial-of-the-hot-set.md) showed no gain. Nothing here has run with the `stars` and `app` shapes.

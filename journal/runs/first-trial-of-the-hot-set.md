@@ -53,7 +53,7 @@ Log leaders handed over for a starved host 192 times, up to 20 times a minute, a
 
 A row node read 37 GB and wrote 34, where 0.6.1's read 47 and wrote 35. Its builders ran 0.7 of 3 cores.
 **The list nodes' digests began only after the builds, and ran one after another,** since a node with four cores has one thread for them. The usual digest took 6.5 s. One starved list node took 33, 26 and 25 s, and set the move's end.
-Naming the cut earlier, and digesting on two threads there, is the cheapest gain in sight.
+Digesting on two threads there is the cheapest gain in sight. An earlier cut is not, since it [would not cover the catch-up](../move-pipeline.md#options-that-lost).
 
 ## The failed reads
 

@@ -149,9 +149,20 @@ class Link:
 class Linked(Cluster):
     """A local cluster, some of whose nodes can be run behind a Link to the east's log nodes."""
 
-    def __init__(self, *args):
+    def __init__(self, *args, has_hot_sets=False):
         super().__init__(*args)
-        self.procs = {}
+        self.procs, self.has_hot_sets = {}, has_hot_sets
+
+    def up(self):
+        """A hot set would answer in the place of the copies that most scripts look at."""
+        super().up()
+        if self.has_hot_sets:
+            return
+        edit(self, lambda f: [n.update(hot_set_mb=0) for n in f["nodes"] if "gateway" in n["roles"]])
+        for name in self.names("east", "gateway"):
+            self.kill(name)
+            need(self.start(name).returncode == 0, "a gateway did not start")
+        self.await_nodes()
 
     def behind(self, link, *names, only=None):
         self.stop(*names)

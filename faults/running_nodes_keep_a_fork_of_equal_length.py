@@ -39,7 +39,8 @@ def start_west(c):
     return terms
 
 
-def main():
+def try_to_fork():
+    """Gives the verdict, or None if the two histories did not draw the same terms."""
     with Cluster(launcher(), *SMALL, "--partitions", "1") as c:
         disks = sorted({*c.names("west", "log"), *c.names("west", "control"), *c.names("west", "row")})
         c.save([checkin(1, 1)], WEST)
@@ -48,12 +49,16 @@ def main():
         c.kill(*c.names("west"))
         for name in disks:
             shutil.copytree(folder(c, name), folder(c, name) + ".old")
+        # With the link up, control would record one more thing about the east than it does on the old disks.
+        c.run("local", "partition")
         place = start_west(c)
         c.save([delete(1, 2, 1)], WEST)
+        need(until(lambda: c.get("/v1/users/1/posts/1", WEST)[0] == 410, 30), "the west does not show the delete")
+        c.run("local", "heal")
         need(until(lambda: posts(c, EAST) == [] == posts(c, WEST), 30), "the delete is not shown")
 
         c.run("local", "partition")
-        for attempt in range(8):
+        for attempt in range(3):
             c.kill(*c.names("west"))
             for name in disks:
                 shutil.rmtree(folder(c, name)) if attempt else os.rename(folder(c, name), folder(c, name) + ".newest")
@@ -62,7 +67,7 @@ def main():
             if start_west(c) == place:
                 break
         else:
-            need(False, "control never drew the same term")
+            return None
         for id in (101, 102) if CONTROL else (101,):
             c.save([checkin(1, id)], WEST)
             time.sleep(2)
@@ -90,6 +95,14 @@ def main():
         "user 1 has the posts %s at first and then %s in the west (/readyz %d) and %s in the east; the deleted post 1 gets %d and %d"
         % (shown, west, ready, east, *first),
     )
+
+
+def main():
+    # The first history may have drawn terms that seldom come again, so a new cluster draws both anew.
+    for _ in range(6):
+        if outcome := try_to_fork():
+            return outcome
+    need(False, "control never drew the same term")
 
 
 run(main)

@@ -99,10 +99,11 @@ An independent check, by a model, read every change to an existing test, checker
 | `DeployPlannerTest` | has 41 machines and 7 gateways, for the spare | as exact |
 | `ArchitectureTest` | lets `gateway` use `views`, and `harness` use the client's choice of gateways | looser by design |
 | `StoredClusterTest` | checks the row files and the log with hot sets off, and gains a case with them on | as strict. A set would answer in the files' place |
+| `running_nodes_keep_a_fork_of_equal_length` | makes its first history in a partition too, and begins with a new cluster if the terms do not match | as strict. Its set-up failed on 0.6.1 too, since control recorded one more thing with the link up. Eras now catch this fork first, so it no longer proves its own fix alone |
 | every simulated cluster | its gateways draw a hot set of up to 1 MiB, or none | the checks are the same, but every seed takes another course |
 | `DashboardIT`, `UpgradeIT`, `TransferTest`, `AdvancerTest` | use the `watch` token, name the data center, or advance as the role does | as strict |
 
-**The hot set can hide a store's fault from any check that reads pages,** since posts and counters now mostly come from the set. Only `StoredClusterTest` has been changed for that. The fault scripts were not gone through.
+**The hot set can hide a store's fault from any check that reads pages,** since posts and counters now mostly come from the set. `StoredClusterTest` and the scripts that use `proof_lib.Linked` now turn the sets off. The other scripts, and `bench`'s final check, still read through them.
 
 `ArchiveScenariosTest` was wrong. A segment stays until the index has saved it and the other side has its events, which took up to 1.2 s.
 The random clients write spells of 32 KB texts, and each fills a segment of 4 KiB. Sampled 100 times in each of 16 seeds, 0 to 16% of the moments had more than four, and the excess was gone within 200 ms after the writes stopped.

@@ -6,6 +6,7 @@ import feedshift.core.api.HotSetApi;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
+import feedshift.gateway.status.MismatchWatch;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.views.changes.Slice;
@@ -79,6 +80,7 @@ final class CutFollower {
   /** Null until the set has started. */
   private @Nullable LogCheck check;
 
+  private long doubts;
   private long era;
   private boolean isAboutToReplay;
 
@@ -120,7 +122,7 @@ final class CutFollower {
 
   void poll() {
     long lineage = node.lineage();
-    if (lineage == DcState.UNKNOWN_LINEAGE) {
+    if (lineage == DcState.UNKNOWN_LINEAGE || awaitsSoundStores()) {
       loop.schedule(RETRY, this::poll);
       return;
     }
@@ -142,6 +144,23 @@ final class CutFollower {
           control.refusedBy(leader, refusal);
           loop.schedule(RETRY, this::poll);
         });
+  }
+
+  /**
+   * The set may hold values from a copy that has turned out wrong. It stays empty until that is
+   * settled, so that no gateway copies such values from one that hears of it a moment later.
+   */
+  private boolean awaitsSoundStores() {
+    MismatchWatch mismatches = node.status().mismatches();
+    long heard = mismatches.doubts();
+    if (heard != doubts && applied != null) {
+      restart("doubt", "a store's copy may have been wrong");
+      listener.progressed();
+    }
+    doubts = heard;
+    boolean isOpen = mismatches.isOpen();
+    hasReplayedInEra &= !isOpen;
+    return isOpen;
   }
 
   /** Empties the set, which starts again at the next cut that control names. */

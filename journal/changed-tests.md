@@ -103,7 +103,7 @@ An independent check, by a model, read every change to an existing test, checker
 | every simulated cluster | its gateways draw a hot set of up to 1 MiB, or none | the checks are the same, but every seed takes another course |
 | `DashboardIT`, `UpgradeIT`, `TransferTest`, `AdvancerTest` | use the `watch` token, name the data center, or advance as the role does | as strict |
 
-**The hot set can hide a store's fault from any check that reads pages,** since posts and counters now mostly come from the set. `StoredClusterTest` and the scripts that use `proof_lib.Linked` now turn the sets off. The other scripts, and `bench`'s final check, still read through them.
+**The hot set can hide a store's fault from any check that reads pages,** since posts and counters now mostly come from the set. `StoredClusterTest` and the scripts that use `proof_lib.Linked` itself now turn the sets off. The other scripts, and `bench`'s final check, still read through them.
 
 `ArchiveScenariosTest` was wrong. A segment stays until the index has saved it and the other side has its events, which took up to 1.2 s.
 The random clients write spells of 32 KB texts, and each fills a segment of 4 KiB. Sampled 100 times in each of 16 seeds, 0 to 16% of the moments had more than four, and the excess was gone within 200 ms after the writes stopped.

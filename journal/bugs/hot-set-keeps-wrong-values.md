@@ -19,13 +19,16 @@ A page that missed took a text from a wrong row copy, and the set kept it. `veri
 A gateway that has had no status for 3 s may have missed a mismatch, so it empties its set too. **That has a cost:** if control is down for 3 s, all of a side's sets are emptied, and one gateway replays the log.
 A count of mismatches in control's records would avoid that, and is the better design. The rule for a gap has no test of its own.
 
+A second reading, by a model, found two gaps that such a count would also close. Neither has been shown in a run, and each needs a wrong copy first.
+Control holds a mismatch for 3 s only on the row store, and only in its leader's memory. And a gateway notices its gap only when the next status comes, so a sibling could copy from it just before.
+
 ## Live changes had no checksum
 
 Only a replay's changes had one. A store's live steps are covered by the next verification, but nothing covers a set, so one changed packet stayed in it. That needs a link without TLS. Live changes for a gateway now carry checksums.
 
 ## The sets also hid faults from the tests
 
-With every row copy wrong, 40 of 40 pages read right, from the sets. So the scripts about wrong copies now turn the sets off (`proof_lib.Linked`).
+With every row copy wrong, 40 of 40 pages read right, from the sets. So the scripts about wrong copies now turn the sets off (`proof_lib.Linked`, but not its subclass `Deployed`).
 
 ## Tests
 

@@ -156,11 +156,10 @@ final class CutFollower {
     if (heard != doubts && applied != null) {
       restart("doubt", "a store's copy may have been wrong");
       listener.progressed();
+      hasReplayedInEra = false;
     }
     doubts = heard;
-    boolean isOpen = mismatches.isOpen();
-    hasReplayedInEra &= !isOpen;
-    return isOpen;
+    return mismatches.isOpen();
   }
 
   /** Empties the set, which starts again at the next cut that control names. */

@@ -119,6 +119,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
+| [runs/box-runs-of-0.7.0](runs/box-runs-of-0.7.0.md) | three runs of 0.7.0 on one machine, beside 0.6.1 |
 | [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |
 | [promises-of-0.6.1](promises-of-0.6.1.md) | each promise, how it was checked, and the result |

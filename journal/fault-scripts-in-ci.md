@@ -13,3 +13,13 @@ and the rewrites of the read path, the log's appends and the row store could bri
 | **One of six shares, by a hash of the script's name and the day of the last commit** | Chosen. A share has 28 to 37 scripts, and a new script moves no other |
 
 The cost is that a bug can come back for up to five days unseen, or longer if some days have no commit. So all scripts run before a release.
+
+## What the first runs found
+
+About 65 scripts ran for release 0.7.0. The day's share takes 10 minutes.
+
+| script | outcome |
+| --- | --- |
+| `running_nodes_keep_a_fork_of_equal_length` | Its set-up no longer worked, on 0.6.1 either. [It was mended](changed-tests.md#release-070), and still depends on a race |
+| `deletes_stall_a_full_list_store` | It failed in all three runs, one of them on a quiet machine, and in the one run of 0.6.1, on an overloaded one. It is an open bug again, and its cause has not been sought |
+| `burst_collapses_a_narrow_link` | It failed on an overloaded machine, with 5 of 173 reads behind, and passed on a quiet one. Its burst takes 2.4 s to cross the link, so it has little room under the 3 s |

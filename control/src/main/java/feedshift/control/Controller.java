@@ -380,7 +380,9 @@ final class Controller {
         paused,
         shard.check().wanted() ? shard.check().cut() : 0,
         shard.check().wanted() ? 0 : shard.check().cut(),
-        fleet.nodes(number, shard.late()));
+        fleet.nodes(number, shard.late()),
+        fleet.nodes(number, move.verifier().borrowers(number, shard)),
+        move.verifier().isWitnessed(number, shard));
   }
 
   Status status(Cut visible, long now, long wallMillis) {

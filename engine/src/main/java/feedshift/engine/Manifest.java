@@ -2,6 +2,7 @@ package feedshift.engine;
 
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
 import feedshift.runtime.SmallFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,11 @@ final class Manifest {
     folder.delete(NAME + ".new");
     saved = new State(List.copyOf(held), stored.position());
     return saved;
+  }
+
+  /** Writes the first manifest of a folder that no store has open. */
+  static void create(Disk folder, Stored stored) {
+    new SmallFile<>(folder, NAME, VERSION, CODEC).replaceDurably(stored);
   }
 
   State saved() {

@@ -138,6 +138,11 @@ public final class SimWorld {
     return simHost(node);
   }
 
+  /** Has a node lack a kind of call until its next start, as an earlier release would. */
+  public void withdraw(int node, Method<?, ?> method) {
+    simHost(node).withdraw(method);
+  }
+
   /** Starts a fresh incarnation on the node's disk, killing any that runs. */
   public void boot(int node, Consumer<Host> main) {
     kill(node);

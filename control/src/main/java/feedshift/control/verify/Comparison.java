@@ -13,14 +13,18 @@ import feedshift.control.ledger.Shard.Phase;
  * @param placed all of the shard's copies that have a node
  * @param unfit the copies that cannot be built, since they do not fit
  */
-record Comparison(Shard shard, long copies, long agreed, long placed, long unfit) {
-  /** The list copies share one vote, so that they can never have every serving copy freed. */
-  static int votes(long copies) {
-    return Integer.bitCount(Shard.recorded(copies));
+record Comparison(Shard shard, long copies, long agreed, long placed, long unfit, Kinship kinship) {
+  int votes(long some) {
+    return kinship.votes(some);
   }
 
   long odd() {
     return copies & ~agreed;
+  }
+
+  /** The compared copies that add no vote to their side, since they come from the same files. */
+  long voteless() {
+    return kinship.voteless(agreed) | kinship.voteless(odd());
   }
 
   /** The copies that differed before, and were not compared now. */
@@ -31,11 +35,11 @@ record Comparison(Shard shard, long copies, long agreed, long placed, long unfit
   /** Whether the copies that agree may serve, although others differ or are absent. */
   boolean hasMajority() {
     // Row copies share their code and often their source, so their number proves nothing against
-    // a list copy. One that no longer fits gives way only to a copy that was built since.
+    // a list copy. One that no longer fits gives way only to a copy that was replayed since.
     long objecting = (odd() | disputed()) & Shard.LIST;
     if ((agreed & Shard.LIST) == 0
         && objecting != 0
-        && ((objecting & ~unfit) != 0 || (agreed & ~disputed()) == 0)) {
+        && ((objecting & ~unfit) != 0 || (agreed & ~disputed() & ~kinship.borrowed()) == 0)) {
       return false;
     }
     // An absent list copy might side with a row copy that was trusted until now.

@@ -50,6 +50,9 @@ public final class Copy {
   /** Whether it needs no verification before it serves. See {@code Vouching}. */
   public boolean isVouched;
 
+  /** What {@link ControlApi.CopyReport#origins} is to say. */
+  public int[] origins = {};
+
   /** What its marks say of whose it is. See {@link Mark#ownerOf}. */
   public volatile long owner;
 
@@ -164,6 +167,10 @@ public final class Copy {
     }
     diskFault = why;
     diskRetryAt = nowNanos + DISK_WAIT_NANOS;
+  }
+
+  public void endWaitForDisk() {
+    diskFault = "";
   }
 
   public boolean waitsForDisk(long nowNanos) {

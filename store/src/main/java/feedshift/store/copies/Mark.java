@@ -36,6 +36,11 @@ public record Mark(int format, long[] positions, long owner, long[] checksums) {
     return CODEC.encode(new Mark(FORMAT, positions, owner, checksums));
   }
 
+  /** The same mark for a copy of the store's files. */
+  public byte[] encodeFor(long newOwner) {
+    return CODEC.encode(new Mark(format, positions, newOwner, checksums));
+  }
+
   /** A stream's checksum, or 0. */
   public long checksum(int stream) {
     return stream < checksums.length ? checksums[stream] : 0;
@@ -58,7 +63,7 @@ public record Mark(int format, long[] positions, long owner, long[] checksums) {
 
   /**
    * Names one shard of one history of a data center. It names the node too, since verification
-   * relies on each node's copy being a build of its own.
+   * takes a copy without {@link Origins} for a build of the node's own.
    */
   static long ownerOf(long lineage, int node, int shard) {
     return Bytes.mix(Bytes.mix(lineage, node), shard) | 1;

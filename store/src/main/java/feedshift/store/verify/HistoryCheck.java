@@ -105,6 +105,12 @@ public final class HistoryCheck {
     }
   }
 
+  /** Puts up a copy that has been opened on another node's files. */
+  public void add(Copy copy) {
+    waiting.put(copy, host.nanoTime());
+    cuts.holdBack(copy);
+  }
+
   /** Live copies have the same events, so one of them speaks for all. */
   private void sample(int partition) {
     Copy copy =

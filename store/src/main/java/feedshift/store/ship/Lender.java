@@ -1,0 +1,137 @@
+package feedshift.store.ship;
+
+import feedshift.core.api.DcState;
+import feedshift.core.api.ShipApi;
+import feedshift.engine.RowStore;
+import feedshift.engine.SavedFiles;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.store.copies.Copies;
+import feedshift.store.copies.Copy;
+import feedshift.store.copies.StoreNode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/** Keeps the files of verified copies for the siblings that copy them, and reads them out. */
+final class Lender {
+  /** A loan keeps files that merges have replaced, so a dead borrower must not hold it for long. */
+  static final Duration LEASE = Duration.ofSeconds(15);
+
+  private static final class Lease {
+    final Copy copy;
+    final SavedFiles files;
+    long endsAt;
+    int reads;
+
+    Lease(Copy copy, SavedFiles files, long endsAt) {
+      this.copy = copy;
+      this.files = files;
+      this.endsAt = endsAt;
+    }
+  }
+
+  private final Host host;
+  private final Loop loop;
+  private final Copies copies;
+  private final IntPredicate isBarred;
+  private final ByteRate rate;
+  private final Map<Long, Lease> leases = new LinkedHashMap<>();
+
+  /** {@code isBarred} says whether control doubts this node's copy of a shard. */
+  Lender(StoreNode node, Copies copies, IntPredicate isBarred, ByteRate rate) {
+    host = node.host();
+    loop = node.loop();
+    this.copies = copies;
+    this.isBarred = isBarred;
+    this.rate = rate;
+    host.serve(ShipApi.LEND, (_, query) -> CompletableFuture.supplyAsync(() -> lend(query), loop));
+    host.serve(
+        ShipApi.PIECE,
+        (_, query) -> CompletableFuture.completedFuture(query).thenComposeAsync(this::read, loop));
+    host.serve(
+        ShipApi.RENEW, (_, query) -> CompletableFuture.supplyAsync(() -> renew(query), loop));
+  }
+
+  /** Lets go of the files of the loans that have ended. */
+  void sweep() {
+    leases
+        .values()
+        .removeIf(lease -> {
+          boolean isOver = lease.reads == 0 && !holds(lease);
+          if (isOver) {
+            lease.files.close();
+          }
+          return isOver;
+        });
+  }
+
+  private boolean holds(Lease lease) {
+    return host.nanoTime() - lease.endsAt < 0 && mayLend(lease.copy);
+  }
+
+  /** A copy that is short of disk needs the space that a loan would keep. */
+  private boolean mayLend(Copy copy) {
+    return !copy.isClosed()
+        && copy.isLive
+        && copy.isVouched
+        && !copy.waitsForDisk(host.nanoTime())
+        && !isBarred.test(copy.shard);
+  }
+
+  private ShipApi.Loan lend(ShipApi.LoanQuery query) {
+    DcState.requireLineage(query.lineage(), copies.lineage());
+    Copy copy = copies.get(query.shard());
+    if (copy == null || !mayLend(copy)) {
+      throw new Refused(Refused.Reason.NOT_READY, "it has no live and verified copy");
+    }
+    RowStore store = (RowStore) copy.store;
+    if (store.savedPosition().length == 0) {
+      store.saveSoon();
+      throw new Refused(Refused.Reason.NOT_READY, "its copy is not saved yet");
+    }
+    // A counter could give a number again after a restart, for other files.
+    long id = loop.random().nextLong(Long.MAX_VALUE);
+    SavedFiles files = store.savedFiles();
+    leases.put(id, new Lease(copy, files, host.nanoTime() + LEASE.toNanos()));
+    return new ShipApi.Loan(id, files.sizes(), files.position(), copy.origins);
+  }
+
+  private Method.None renew(ShipApi.Renewal renewal) {
+    Lease lease = leases.get(renewal.loan());
+    if (lease != null) {
+      lease.endsAt = host.nanoTime() + (renewal.isNeeded() ? LEASE.toNanos() : 0);
+    }
+    return Method.NONE;
+  }
+
+  private CompletableFuture<ShipApi.Piece> read(ShipApi.PieceQuery query) {
+    Lease lease = leases.get(query.loan());
+    if (lease == null || !holds(lease)) {
+      throw new Refused(Refused.Reason.NOT_READY, "it no longer keeps those files");
+    }
+    CompletableFuture<ShipApi.Piece> answer = new CompletableFuture<>();
+    lease.reads++;
+    // The background threads may all be resting in paced work, for longer than a borrower waits.
+    loop.schedule(
+        rate.book(query.length()),
+        () ->
+            loop.offload(
+                host.diskReaders(),
+                () -> lease.files.read(query.file(), query.position(), query.length()),
+                bytes -> {
+                  lease.reads--;
+                  answer.complete(new ShipApi.Piece(bytes));
+                },
+                failure -> {
+                  lease.reads--;
+                  answer.completeExceptionally(
+                      new Refused(Refused.Reason.FAILED, failure.toString()));
+                }));
+    return answer;
+  }
+}

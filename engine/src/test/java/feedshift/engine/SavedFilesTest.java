@@ -41,7 +41,8 @@ class SavedFilesTest {
     appendFiles(1);
     try (SavedFiles files = rig.store.savedFiles()) {
       receive(files);
-      ByteWriter header = new ByteWriter().put(files.read(0, 0, 4), 0, 4).putInt(RowFile.VERSION + 1);
+      ByteWriter header =
+          new ByteWriter().put(files.read(0, 0, 4), 0, 4).putInt(RowFile.VERSION + 1);
       RowFile.seal(header, 0);
       write(0, header.toArray());
       assertThatThrownBy(() -> SavedFiles.complete(received, 1, files.position()))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.api.ShipApi;
 import feedshift.core.config.Role;
-import java.util.regex.Pattern;
 import feedshift.simhost.SimDisk;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,7 +237,9 @@ class ShippingTest {
       int[] rows = s.east(Role.ROW);
       borrower = rows[0];
       siblings = Arrays.copyOfRange(rows, 1, rows.length);
-      s.app.save(EAST, App.each(0, POSTS, id -> s.app.review(Scenario.CROWD + id % 20, id, "x".repeat(1000))));
+      s.app.save(
+          EAST,
+          App.each(0, POSTS, id -> s.app.review(Scenario.CROWD + id % 20, id, "x".repeat(1000))));
       s.operator.command(EAST, "start");
       s.operator.awaitAll(EAST, "moved");
       s.operator.command(EAST, "finish");
@@ -276,7 +278,8 @@ class ShippingTest {
     void writeUntilMerged() {
       long author = s.userIn(0);
       for (int write = 1; write <= 16; write++) {
-        s.app.save(EAST, App.each(1000L * write, 3, id -> s.app.review(author, id, "y".repeat(10_000))));
+        s.app.save(
+            EAST, App.each(1000L * write, 3, id -> s.app.review(author, id, "y".repeat(10_000))));
         s.runMillis(200);
       }
     }
@@ -303,7 +306,10 @@ class ShippingTest {
     }
 
     long lines(String pattern) {
-      return Pattern.compile(pattern).matcher(s.cluster.diary.text().substring(diaryStart)).results().count();
+      return Pattern.compile(pattern)
+          .matcher(s.cluster.diary.text().substring(diaryStart))
+          .results()
+          .count();
     }
   }
 }

@@ -15,6 +15,7 @@
  *       the cut. Cold and long reads wait in the {@code ReadQueues}.
  *   <li>Verification: the {@code Digester} sums a copy up for control. The {@code Throttle} paces
  *       it, and replays too. Beside a log, a node's bulk transfers take {@code DiskTurns}.
+ *   <li>Repair: {@code Shipping} fills an empty row copy of a moved shard from a sibling's files.
  *   <li>A first start: the {@code StepRehearsal} warms the code of steps and reads up.
  * </ul>
  */

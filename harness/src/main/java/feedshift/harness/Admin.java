@@ -57,16 +57,16 @@ final class Admin {
     return byName(tryBoth("/v1/admin/nodes"));
   }
 
-  /** A node's metrics that have no labels, or none if it cannot be reached. */
+  /** A node's metrics, each summed over its labels, or none if it cannot be reached. */
   Map<String, Double> metrics(ClusterFile.Node node) {
     Map<String, Double> metrics = new HashMap<>();
     tryGet(Share.DC_NAMES.indexOf(node.dc()), "/v1/admin/nodes/" + node.name() + "/metrics")
         .stream()
         .flatMap(answer -> new String(answer.body(), StandardCharsets.UTF_8).lines())
-        .map(line -> line.split(" ", -1))
+        .map(line -> line.replaceFirst("\\{.*}", "").split(" ", -1))
         .filter(
             words -> words.length == 2 && words[0].matches("\\w+") && words[1].matches("-?\\d.*"))
-        .forEach(words -> metrics.put(words[0], Double.valueOf(words[1])));
+        .forEach(words -> metrics.merge(words[0], Double.valueOf(words[1]), Double::sum));
     return metrics;
   }
 

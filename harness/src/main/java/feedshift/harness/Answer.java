@@ -24,6 +24,11 @@ record Answer(int status, HttpHeaders headers, byte[] body, int length) {
     return status / 100 == 2;
   }
 
+  /** Whether the answer says that it may lack events that are over 3 seconds old. */
+  boolean isBehind() {
+    return headers.contains("Feedshift-Behind");
+  }
+
   boolean isRefusal() {
     return status == 429 || status == 503;
   }

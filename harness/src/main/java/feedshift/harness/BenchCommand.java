@@ -98,8 +98,14 @@ public final class BenchCommand implements Callable<Integer> {
             "--row-heap-mb needs --shape growth on a local cluster, and must be below --row-memory-mb");
       }
       Path clusterFile = dir != null ? dir.resolve("cluster.json") : config;
+      if (clusterFile != null && !planOptions.faults().isEmpty()) {
+        throw new RunFailed(
+            "--faults needs the cluster that bench starts: leave out --dir and --config");
+      }
       return print(
-          clusterFile != null ? run(clusterFile, plan, progress) : runOnNewCluster(plan, progress));
+          clusterFile != null
+              ? run(clusterFile, null, plan, progress)
+              : runOnNewCluster(plan, progress));
     } catch (RunFailed e) {
       progress.say("bench failed: " + e.getMessage());
       return 2;
@@ -120,7 +126,7 @@ public final class BenchCommand implements Callable<Integer> {
               : neededGb > LEAST_DEFAULT_HEAP_GB ? Math.max(neededGb, 16) : 0;
       cluster.up(gb == 0 ? List.of() : List.of("--memory-gb", Long.toString(gb)));
       try {
-        return run(cluster.clusterFile(), plan, progress);
+        return run(cluster.clusterFile(), cluster, plan, progress);
       } finally {
         if (out != null) {
           cluster.copyLogsTo(out.resolve("logs"));
@@ -129,7 +135,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Report run(Path clusterFile, Plan plan, Progress progress) {
+  /** {@code own} is the cluster if bench has started it. */
+  private Report run(Path clusterFile, @Nullable LocalCluster own, Plan plan, Progress progress) {
     ClusterFile cluster = ClusterFile.read(clusterFile);
     try (Team team = teamOptions.meet(cluster, progress);
         Rig rig = new Rig(cluster, progress)) {
@@ -145,6 +152,9 @@ public final class BenchCommand implements Callable<Integer> {
       Path partitions = planOptions.partitions();
       if (partitions != null) {
         run.readPartitionsFrom(partitions);
+      }
+      if (own != null && !planOptions.faults().isEmpty()) {
+        run.use(new FaultPlayer(rig, own, planOptions.faults()));
       }
       if (plan.shape() != Shape.GROWTH || config != null || !team.leads()) {
         return run.execute();

@@ -19,6 +19,12 @@ final class FinalCheck {
   private static final int READERS = Math.clamp(4L * Rig.CORES, 16, 32);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** So many of a load machine's feeds have their newest entries read from the stores too. */
+  private static final int FEEDS_FROM_STORES = 2000;
+
+  private static final int LEAST_FEEDS_FOR_EACH = 32;
+  private static final int ENTRIES_FROM_STORES = 10;
+
   private final Rig rig;
   private final Workload workload;
   private final Sample sample;
@@ -59,7 +65,12 @@ final class FinalCheck {
     while ((next = nextFeed.getAndIncrement()) < sample.feeds().size()) {
       String path = sample.feeds().get(next).path(workload);
       int[] posts = model.feed(next);
-      rig.findings().check(dc, path, () -> checkFeed(client, page, path, posts));
+      boolean isRight = rig.findings().check(dc, path, () -> checkFeed(client, page, path, posts));
+      if (isRight
+          && next % Math.max(LEAST_FEEDS_FOR_EACH, sample.feeds().size() / FEEDS_FROM_STORES)
+              == 0) {
+        rig.findings().check(dc, path, () -> checkInStores(client, page, path, posts));
+      }
       rig.progress()
           .tick(() ->
               "compared %,d entries".formatted(rig.findings().get(Findings.Count.CHECKED_ENTRIES)));
@@ -87,6 +98,21 @@ final class FinalCheck {
       }
       cursor = "&cursor=" + URLEncoder.encode(next, StandardCharsets.UTF_8);
     }
+  }
+
+  /** A gateway's hot set answers for the newest posts, unless a page is gathered key by key. */
+  private void checkInStores(Client client, Page page, String path, int[] posts) {
+    String query = "?gather=unbatched&limit=" + ENTRIES_FROM_STORES;
+    page.read(
+        client.insist(Request.get(path + query, rig.cluster().adminToken(), TIMEOUT)).ok(), true);
+    int seen = 0;
+    for (Page.Entry entry : page.entries()) {
+      checkEntry(entry, posts, seen++);
+    }
+    if (seen < Math.min(ENTRIES_FROM_STORES, posts.length)) {
+      throw missing(posts, seen);
+    }
+    rig.findings().add(Findings.Count.CHECKED_IN_STORES, seen);
   }
 
   private void checkEntry(Page.Entry entry, int[] posts, int index) {

@@ -14,8 +14,10 @@ final class Findings {
   enum Count {
     CHECKED,
     CHECKED_ENTRIES,
+    CHECKED_IN_STORES,
     REFUSED_WRITES,
     UNANSWERED_WRITES,
+    UNANSWERED_RESENDS,
     FAILED_READS,
     RETRIED_READS
   }

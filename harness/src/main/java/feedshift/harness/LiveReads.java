@@ -226,6 +226,9 @@ final class LiveReads {
           if (metrics.contains(Measurements.Metric.PAGE)) {
             lane.rig().reasons().record(lane.dc(), due, began, finished, answer);
           }
+          if (answer.isBehind()) {
+            lane.record(Measurements.Metric.BEHIND, finished, finished % 1_000_000_000);
+          }
           if (!answer.isOk()) {
             findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
           }

@@ -156,13 +156,18 @@ final class LiveWrites {
 
   private void onAnswer(Write write, int attempt, Answer answer) {
     Findings findings = lane.rig().findings();
-    if (answer.isUnknown()) {
+    // The link to the other data center may be cut, and these events are sent at home until saved.
+    boolean isLostResend = write.client() == away && answer.isUnknown() && !answer.isRefusal();
+    if (answer.isUnknown() && !isLostResend) {
       findings.mishap(
           answer.isRefusal() ? Findings.Count.REFUSED_WRITES : Findings.Count.UNANSWERED_WRITES,
           lane.dc(),
           write.request(),
           answer);
-      lane.record(Measurements.Metric.FAILED_WRITE, lane.now(), 0);
+      int asked = write.client() == away ? 1 - lane.dc() : lane.dc();
+      lane.rig()
+          .measurements()
+          .record(Measurements.Metric.FAILED_WRITE, asked, Measurements.second(lane.now()), 0);
       if (attempt == 0 && retrying == MAX_RETRYING) {
         awaitingRetry.add(write);
         return;
@@ -171,7 +176,10 @@ final class LiveWrites {
       lane.after(Client.retryWaitMs(attempt), () -> retryInTurn(write, attempt + 1));
       return;
     }
-    if (findings.check(lane.dc(), write.request(), () -> answer.checkSaved(write.events()))) {
+    if (isLostResend) {
+      findings.add(Findings.Count.UNANSWERED_RESENDS, 1);
+    } else if (findings.check(
+        lane.dc(), write.request(), () -> answer.checkSaved(write.events()))) {
       write.onSaved().accept(answer);
     }
     unanswered.decrementAndGet();

@@ -36,6 +36,8 @@ final class Measurements {
     ACK,
     /** One sample for each try of a write that was refused or not answered. */
     FAILED_WRITE,
+    /** The reads whose answer had {@code Feedshift-Behind}, by when in its second each came. */
+    BEHIND,
     /** One sample for each event, in the second of its acknowledgement. */
     EVENT,
     SCHEDULE_LAG,

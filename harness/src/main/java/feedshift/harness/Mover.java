@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -13,6 +14,11 @@ import tools.jackson.databind.JsonNode;
 final class Mover {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration STALL = Duration.ofMinutes(5);
+
+  /** A move is in its middle while the shards' mean progress is between these. */
+  private static final double EARLIEST_MIDDLE = 0.2;
+
+  private static final double LATEST_MIDDLE = 0.9;
 
   private final Admin admin;
   private final Progress progress;
@@ -27,8 +33,30 @@ final class Mover {
 
   /** Returns the seconds from the first command to the last cutover. */
   double move(boolean throttle) {
-    return command(
-        "start", throttle ? "{}" : "{\"throttle\":false}", shard -> serves(shard, "row"));
+    return command("start", startBody(throttle), shard -> serves(shard, "row"));
+  }
+
+  /**
+   * Returns a data center's progress once it is in the middle of a move. A move that is past its
+   * middle first runs to its end, and is rolled back.
+   */
+  double reachMiddle(int dc, boolean throttle) {
+    if (progress(shardsOf(dc)) > LATEST_MIDDLE) {
+      move(throttle);
+      command("rollback", "{}", shard -> isIn(shard, "idle"));
+    }
+    admin.migration("start", startBody(throttle));
+    // A gateway's status may still show the rollback, whose progress is not the move's.
+    Predicate<List<JsonNode>> isInMiddle =
+        all ->
+            progress(all) >= EARLIEST_MIDDLE
+                && all.stream().noneMatch(shard -> isIn(shard, "rolling_back"));
+    return progress(await("start", () -> shardsOf(dc), isInMiddle));
+  }
+
+  /** Waits until the row store serves all of a data center's shards. */
+  void awaitRows(int dc) {
+    await("start", () -> shardsOf(dc), all -> all.stream().allMatch(shard -> serves(shard, "row")));
   }
 
   /** Returns the seconds until the list store serves every shard. */
@@ -87,11 +115,17 @@ final class Mover {
   private double command(String verb, String body, Predicate<JsonNode> done) {
     long started = System.nanoTime();
     admin.migration(verb, body);
+    await(verb, admin::shards, shards -> shards.stream().allMatch(done));
+    return (System.nanoTime() - started) / 1e9;
+  }
+
+  /** Returns the shards as they stand once a command has taken them far enough. */
+  private List<JsonNode> await(
+      String verb, Supplier<List<JsonNode>> poll, Predicate<List<JsonNode>> done) {
     String before = "";
-    long movedAt = started;
-    for (List<JsonNode> shards = admin.shards();
-        !shards.stream().allMatch(done);
-        shards = admin.shards()) {
+    long movedAt = System.nanoTime();
+    List<JsonNode> shards;
+    while (!done.test(shards = poll.get())) {
       for (JsonNode shard : shards) {
         if (verb.equals("start") && isIn(shard, "failed")) {
           throw new RunFailed("a shard's move failed: " + shard);
@@ -102,14 +136,33 @@ final class Mover {
         before = now;
         movedAt = System.nanoTime();
       } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
-        JsonNode first = shards.stream().filter(done.negate()).findFirst().orElseThrow();
-        throw new RunFailed(
-            "`" + verb + "` has stalled at " + now + ": " + first.path("detail").asString(""));
+        String detail =
+            shards.stream()
+                .map(shard -> shard.path("detail").asString(""))
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
+        throw new RunFailed("`" + verb + "` has stalled at " + now + ": " + detail);
       }
       whileWaiting.accept(now);
       Threads.sleep(POLL);
     }
-    return (System.nanoTime() - started) / 1e9;
+    return shards;
+  }
+
+  private List<JsonNode> shardsOf(int dc) {
+    return admin.statuses().get(dc).path("shards").valueStream().toList();
+  }
+
+  private static String startBody(boolean throttle) {
+    return throttle ? "{}" : "{\"throttle\":false}";
+  }
+
+  private static double progress(List<JsonNode> shards) {
+    return shards.stream()
+        .mapToDouble(shard -> shard.path("progress").asDouble(0))
+        .average()
+        .orElse(0);
   }
 
   private static String describe(List<JsonNode> shards) {
@@ -118,12 +171,8 @@ final class Mover {
             .collect(
                 Collectors.groupingBy(
                     shard -> shard.path("state").asString(), TreeMap::new, Collectors.counting()));
-    double progress =
-        shards.stream()
-            .mapToDouble(shard -> shard.path("progress").asDouble(0))
-            .average()
-            .orElse(0);
-    return "shards %s, progress %.3f".formatted(states, progress);
+
+    return "shards %s, progress %.3f".formatted(states, progress(shards));
   }
 
   private static boolean isStoppedListNode(JsonNode node) {

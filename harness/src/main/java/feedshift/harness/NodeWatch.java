@@ -54,6 +54,10 @@ final class NodeWatch implements AutoCloseable {
     stoppedOnPurpose.add(node);
   }
 
+  synchronized void expectToRun(String node) {
+    stoppedOnPurpose.remove(node);
+  }
+
   /** The nodes that were seen down, though the run did not stop them. */
   synchronized List<String> lost() {
     return List.copyOf(lost);

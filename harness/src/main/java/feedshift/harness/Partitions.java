@@ -47,6 +47,11 @@ final class Partitions {
     }
   }
 
+  /** Adds a partition that bench played itself. */
+  void add(long cut, long healed) {
+    spans.add(new Span(cut, healed));
+  }
+
   /**
    * Judges the probes. One that a partition delayed has until 10 s after the heal, and is left out
    * of the usual freshness figures.

@@ -106,6 +106,13 @@ final class PlanOptions {
   private @Nullable Path partitions;
 
   @Option(
+      names = "--faults",
+      paramLabel = "LIST",
+      description =
+          "Play these faults in mid-move, and report what each cost: all, or items such as kill-log,freeze-row:5,starve-gateway,partition:60.")
+  private @Nullable String faults;
+
+  @Option(
       names = "--row-memory-mb",
       paramLabel = "MIB",
       description =
@@ -122,6 +129,10 @@ final class PlanOptions {
     return partitions;
   }
 
+  List<PlannedFault> faults() {
+    return faults == null ? List.of() : PlannedFault.parse(faults);
+  }
+
   Plan plan() {
     Size size = size();
     double share = fraction == null ? size.fraction : fraction;
@@ -136,6 +147,7 @@ final class PlanOptions {
     require(
         grows || (rowMemoryMb == null && growTo == null),
         "--row-memory-mb and --grow-to need --shape growth");
+    require(!grows || faults == null, "--faults cannot be used with --shape growth");
     require(rowMemoryMb == null || rowMemoryMb >= 1, "--row-memory-mb must be at least 1");
     require(growTo == null || growTo >= 1, "--grow-to must be at least 1");
     int usualMemoryMb = share < Size.BOX.fraction ? 512 : 1024;
@@ -152,7 +164,8 @@ final class PlanOptions {
         rollback,
         keepList,
         loadOnly,
-        partitions != null,
+        partitions != null
+            || faults().stream().anyMatch(fault -> fault.harm() == PlannedFault.Harm.PARTITION),
         grows ? Objects.requireNonNullElse(rowMemoryMb, usualMemoryMb) : 0,
         grows ? Objects.requireNonNullElse(growTo, 10) : 0);
   }

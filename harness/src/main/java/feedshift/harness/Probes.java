@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
   static final long PROMISE_NANOS = 3_000_000_000L;
 
-  private static final String BEHIND_HEADER = "Feedshift-Behind";
   private static final long GIVE_UP_NANOS = 30_000_000_000L;
   private static final long LONGEST_PARTITION_NANOS = Duration.ofMinutes(10).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -70,8 +69,8 @@ final class Probes {
     private WrongAnswer late(String rule, long askedAt, String with) {
       return new WrongAnswer(
           rule,
-          "still unknown %d ms after it was saved, %s %s"
-              .formatted((askedAt - savedAt) / 1_000_000, with, BEHIND_HEADER));
+          "still unknown %d ms after it was saved, %s Feedshift-Behind"
+              .formatted((askedAt - savedAt) / 1_000_000, with));
     }
   }
 
@@ -139,7 +138,7 @@ final class Probes {
           answer -> {
             boolean missed = answer.status() == 404;
             missedAt = missed ? askedAt : missedAt;
-            unmarkedAt = missed && !answer.headers().contains(BEHIND_HEADER) ? askedAt : unmarkedAt;
+            unmarkedAt = missed && !answer.isBehind() ? askedAt : unmarkedAt;
             boolean unseen = missed || answer.isUnknown();
             if (unseen && age() < (later == null ? GIVE_UP_NANOS : LONGEST_PARTITION_NANOS)) {
               askSoon();

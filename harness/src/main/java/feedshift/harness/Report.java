@@ -232,16 +232,20 @@ final class Report {
     to.put("schedule_lag_p99_ms", lag.ms(99)).put("schedule_lag_max_ms", lag.ms(100));
   }
 
-  /** Slides a window of 10 s, or of the whole stretch if that is shorter, over each data center. */
   static Window worstWindow(Measurements measurements, int from, int to) {
+    Window east = worstWindow(measurements, 0, from, to);
+    Window west = worstWindow(measurements, 1, from, to);
+    return west.p99Ms() > east.p99Ms() ? west : east;
+  }
+
+  /** Slides a window of 10 s, or of the whole stretch if that is shorter, over a data center. */
+  static Window worstWindow(Measurements measurements, int dc, int from, int to) {
     int window = Math.min(WINDOW_S, to - from);
-    Window worst = new Window(0, from, from + window, 0);
+    Window worst = new Window(dc, from, from + window, 0);
     for (int start = from; start + window <= to; start++) {
-      for (int dc = 0; dc < 2; dc++) {
-        double p99 = measurements.spread(Metric.PAGE, dc, start, start + window).ms(99);
-        if (p99 > worst.p99Ms()) {
-          worst = new Window(dc, start, start + window, p99);
-        }
+      double p99 = measurements.spread(Metric.PAGE, dc, start, start + window).ms(99);
+      if (p99 > worst.p99Ms()) {
+        worst = new Window(dc, start, start + window, p99);
       }
     }
     return worst;

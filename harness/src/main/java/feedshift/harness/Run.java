@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 
 /** One load machine's whole run: the history, a round of live traffic, and the final check. */
 final class Run {
@@ -38,6 +39,7 @@ final class Run {
   private RunState state;
   private RowNodes rowNodes = RowNodes.ELSEWHERE;
   private @Nullable Path partitionsFile;
+  private @Nullable FaultPlayer faults;
   private long startMs;
   private @Nullable Script script;
   private @Nullable Traffic traffic;
@@ -73,6 +75,10 @@ final class Run {
     rowNodes = nodes;
   }
 
+  void use(FaultPlayer player) {
+    faults = player;
+  }
+
   void readPartitionsFrom(Path file) {
     partitionsFile = file;
   }
@@ -94,14 +100,17 @@ final class Run {
       failure = String.valueOf(e.getMessage());
     }
     Script.Outcome outcome = script == null ? null : script.outcome();
-    if (outcome != null && traffic != null && partitionsFile != null) {
+    if (outcome != null && traffic != null && plan.partitions()) {
       unjudged.addAll(traffic.unjudged());
       try {
-        double catchUpS = Partitions.read(partitionsFile, startMs).judge(unjudged, rig);
+        double catchUpS = partitions().judge(unjudged, rig);
         outcome.more().put("catch_up_s", Report.round(catchUpS));
       } catch (RunFailed e) {
         failure = String.valueOf(e.getMessage());
       }
+    }
+    if (outcome != null) {
+      addFaultCosts(outcome);
     }
     Report report =
         new Report(
@@ -118,6 +127,33 @@ final class Run {
       report.fail(failure);
     }
     return report;
+  }
+
+  private List<FaultPlayer.Played> playedFaults() {
+    return faults == null ? List.of() : faults.played();
+  }
+
+  private Partitions partitions() {
+    Partitions partitions =
+        partitionsFile == null
+            ? new Partitions(List.of(), startMs)
+            : Partitions.read(partitionsFile, startMs);
+    playedFaults().stream()
+        .filter(played -> played.fault().harm() == PlannedFault.Harm.PARTITION)
+        .forEach(played -> partitions.add(played.began(), played.ended()));
+    return partitions;
+  }
+
+  private void addFaultCosts(Script.Outcome outcome) {
+    FaultCosts costs = new FaultCosts(rig.measurements(), startMs);
+    ArrayNode spells = costs.spells(outcome.phases().stream().mapToInt(Phase::to).max().orElse(0));
+    outcome.more().set("spells", spells);
+    spells.forEach(spell -> rig.progress().say(FaultCosts.describeSpell(spell)));
+    if (faults != null) {
+      ArrayNode played = costs.of(faults.played());
+      outcome.more().set("faults", played);
+      played.forEach(fault -> rig.progress().say(FaultCosts.describeFault(fault)));
+    }
   }
 
   private void takeSteps() {
@@ -223,7 +259,7 @@ final class Run {
                 1,
                 TimeUnit.SECONDS);
         team.meetAnd(() -> {
-          script = new Script(rig, plan, live, heavy, rowNodes);
+          script = new Script(rig, plan, live, heavy, rowNodes, faults);
           script.play();
         });
         sides = heavy.stop();

@@ -29,6 +29,7 @@ final class Script {
   private final Traffic traffic;
   private final HeavySenders heavySenders;
   private final RowNodes rowNodes;
+  private final @Nullable FaultPlayer faults;
   private final NodeWatch nodes;
   private final Admin admin;
   private final Mover mover;
@@ -41,8 +42,15 @@ final class Script {
   private double rollbackS = Double.NaN;
   private double secondMoveS = Double.NaN;
 
-  Script(Rig rig, Plan plan, Traffic traffic, HeavySenders heavySenders, RowNodes rowNodes) {
+  Script(
+      Rig rig,
+      Plan plan,
+      Traffic traffic,
+      HeavySenders heavySenders,
+      RowNodes rowNodes,
+      @Nullable FaultPlayer faults) {
     this.rig = rig;
+    this.faults = faults;
     this.heavySenders = heavySenders;
     this.rowNodes = rowNodes;
     nodes = new NodeWatch(rig);
@@ -91,6 +99,12 @@ final class Script {
       phase("moved", "Serving from the row store", () -> waitUntil(second + SETTLE_S));
       phase("rollback", "Rolling back to the list store", this::rollBack);
       phase("second_move", "Moving again", () -> secondMoveS = mover.move(plan.throttle()));
+    }
+    if (faults != null) {
+      phase(
+          "faults",
+          "Playing faults in the middle of further moves",
+          () -> faults.play(mover, plan.throttle(), nodes, traffic::now));
     }
     if (!plan.keepList()) {
       phase(

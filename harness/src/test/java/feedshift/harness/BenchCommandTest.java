@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class BenchCommandTest {
   private static final String TINY =
@@ -258,6 +259,50 @@ class BenchCommandTest {
   }
 
   @Test
+  void storesThatDifferFromTheHotSetsFailTheRun() throws IOException {
+    try (MockCluster cluster = new MockCluster()) {
+      cluster.describeIn(dir);
+      cluster.tamperInStores =
+          answer ->
+              answer
+                  .findParents("likes")
+                  .forEach(post -> ((ObjectNode) post).put("likes", 999_999));
+      Result result = bench("--keep-list");
+      assertThat(result.json().path("wrong_by_rule").propertyNames()).containsExactly("counter");
+    }
+  }
+
+  @Test
+  void resendsToADataCenterThatCannotBeReachedAreNotFailedCalls() throws IOException {
+    try (MockCluster cluster = new MockCluster();
+        MockCluster cutOff = new MockCluster()) {
+      cutOff.ignores = _ -> true;
+      List<ClusterFile.Node> nodes =
+          Stream.concat(cluster.file().nodesIn(0).stream(), cutOff.file().nodesIn(1).stream())
+              .toList();
+      Plan plan = plan("--rate-factor 500");
+      Workload workload =
+          new Workload(1, plan.scale(), List.of(new Round(1_800_000_000_000L, 3000, 1000, true)));
+      try (Rig rig = MockCluster.quietRig(new ClusterFile("app", "admin", nodes));
+          Traffic traffic =
+              new Traffic(
+                  rig,
+                  workload,
+                  plan,
+                  List.of(new Share(0, 0, 1)),
+                  plan.scale().historyEvents(),
+                  System.nanoTime())) {
+        while (rig.findings().get(Findings.Count.UNANSWERED_RESENDS) == 0) {
+          traffic.checkRunning();
+          assertThat(rig.measurements().spread(Measurements.Metric.FAILED_WRITE, 1, 0, 60).count())
+              .isZero();
+          Threads.sleep(Duration.ofMillis(50));
+        }
+      }
+    }
+  }
+
+  @Test
   void aRunThatCannotEndStillGivesItsFigures() throws IOException {
     try (MockCluster cluster = new MockCluster()) {
       cluster.describeIn(dir);
@@ -312,6 +357,7 @@ class BenchCommandTest {
               "--round 0",
               "--config other.json",
               "--shape big",
+              "--faults all",
               "--grow-to 4")) {
         assertThat(bench(options).exit()).as(options).isEqualTo(2);
       }

@@ -37,6 +37,9 @@ final class MockCluster implements AutoCloseable {
   /** Plants a fault in an answer. */
   volatile Consumer<ObjectNode> tamper = _ -> {};
 
+  /** The same, only for a page that is gathered key by key. */
+  volatile Consumer<ObjectNode> tamperInStores = _ -> {};
+
   volatile BooleanSupplier rowsAreUp = () -> true;
   volatile LongSupplier diskBytes = () -> 5_000_000;
 
@@ -115,6 +118,9 @@ final class MockCluster implements AutoCloseable {
     int status =
         route(List.of(exchange.getRequestURI().getPath().split("/", -1)), query, body, answer);
     tamper.accept(answer);
+    if (query.containsKey("gather")) {
+      tamperInStores.accept(answer);
+    }
     headers.forEach(exchange.getResponseHeaders()::add);
     exchange.getResponseHeaders().add("Feedshift-Store", serving());
     exchange.getResponseHeaders().add("Feedshift-Shard", "0");

@@ -2,36 +2,32 @@ package feedshift.harness.chaos;
 
 import feedshift.harness.ClusterFile;
 import feedshift.harness.LocalCluster;
+import feedshift.harness.Processes;
 import feedshift.harness.RunFailed;
 import feedshift.harness.Threads;
 import feedshift.harness.history.Reply;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The cluster's processes. It signals through handles, so it never hits a reused process id. */
+/** The cluster's nodes, and what a fault run does to them. */
 final class Nodes {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final List<ClusterFile.Node> all;
-  private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final Processes processes;
 
   Nodes(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
     this.recorder = recorder;
     all = new CopyOnWriteArrayList<>(ClusterFile.read(cluster.clusterFile()).nodes());
-    adopt(all);
-    // A frozen node would not hear the request to stop.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> kill(all)));
+    processes = new Processes(cluster);
   }
 
   List<ClusterFile.Node> all() {
@@ -51,48 +47,28 @@ final class Nodes {
   }
 
   void kill(List<ClusterFile.Node> nodes) {
-    List<ProcessHandle> handles = handles(nodes);
-    handles.forEach(ProcessHandle::destroyForcibly);
-    handles.forEach(handle -> handle.onExit().join());
+    processes.kill(nodes);
   }
 
   void signal(String name, List<ClusterFile.Node> nodes) {
-    for (ProcessHandle handle : handles(nodes)) {
-      try {
-        var _ =
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + handle.pid())
-                .start()
-                .onExit()
-                .join();
-      } catch (IOException e) {
-        throw new RunFailed("cannot send SIG" + name, e);
-      }
-    }
+    processes.signal(name, nodes);
   }
 
-  /** Starts them side by side, since one may not be ready without the others. */
   void start(List<ClusterFile.Node> nodes) {
-    try {
-      Threads.runAll(
-          nodes.stream()
-              .<Runnable>map(node -> () -> cluster.run("start", List.of(node.name())))
-              .toList());
-    } finally {
-      adopt(nodes);
-    }
+    processes.start(nodes);
   }
 
   void addRowNode(String dc) {
     cluster.run("add", List.of("--dc", dc));
     all.add(ClusterFile.read(cluster.clusterFile()).nodes().getLast());
-    adopt(List.of(all.getLast()));
+    processes.adopt(List.of(all.getLast()));
   }
 
   void restartInTurn(List<ClusterFile.Node> nodes) {
     try {
       cluster.run("nodes", "restart", nodes.stream().map(ClusterFile.Node::name).toList());
     } finally {
-      adopt(nodes);
+      processes.adopt(nodes);
     }
   }
 
@@ -101,7 +77,7 @@ final class Nodes {
     try {
       cluster.run("refill", "--dc=" + dc, List.of());
     } finally {
-      adopt(all);
+      processes.adopt(all);
     }
   }
 
@@ -109,7 +85,7 @@ final class Nodes {
     try {
       cluster.up(ChaosRun.UP_OPTIONS);
     } finally {
-      adopt(all);
+      processes.adopt(all);
     }
   }
 
@@ -143,17 +119,6 @@ final class Nodes {
   }
 
   List<ProcessHandle> handles(List<ClusterFile.Node> nodes) {
-    return nodes.stream()
-        .map(node -> processes.get(node.name()))
-        .filter(handle -> handle != null && handle.isAlive())
-        .toList();
-  }
-
-  private void adopt(List<ClusterFile.Node> started) {
-    for (ClusterFile.Node node : ClusterFile.read(cluster.clusterFile()).nodes()) {
-      if (node.pid() > 0 && started.stream().anyMatch(other -> other.name().equals(node.name()))) {
-        ProcessHandle.of(node.pid()).ifPresent(handle -> processes.put(node.name(), handle));
-      }
-    }
+    return processes.handles(nodes);
   }
 }

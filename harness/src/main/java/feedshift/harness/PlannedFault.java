@@ -1,0 +1,78 @@
+package feedshift.harness;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One item of {@code --faults}.
+ *
+ * @param role the victim's role, which is empty for a partition
+ */
+record PlannedFault(Harm harm, String role, Duration length) {
+  private static final List<String> ROLES = List.of("gateway", "log", "control", "row", "list");
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "(?:partition|(kill|freeze|starve)-(%s))(?::([1-9]\\d{0,2}))?"
+              .formatted(String.join("|", ROLES)));
+  private static final int NODE_FAULT_S = 10;
+  private static final int PARTITION_S = 60;
+
+  /** A probe follows a post for ten minutes, which must cover a partition and its catch-up. */
+  private static final int LONGEST_S = 300;
+
+  enum Harm {
+    STARVE,
+    FREEZE,
+    KILL,
+    PARTITION;
+
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Takes items such as {@code kill-log} or {@code partition:30} with commas between them. */
+  static List<PlannedFault> parse(String list) {
+    List<PlannedFault> faults = new ArrayList<>();
+    for (String item : list.split(",", -1)) {
+      faults.addAll(item.strip().equals("all") ? all() : List.of(parseItem(item.strip())));
+    }
+    return faults;
+  }
+
+  String name() {
+    return harm == Harm.PARTITION ? harm.word() : harm.word() + "-" + role;
+  }
+
+  private static List<PlannedFault> all() {
+    List<PlannedFault> all = new ArrayList<>();
+    for (Harm harm : List.of(Harm.STARVE, Harm.FREEZE, Harm.KILL)) {
+      ROLES.forEach(role -> all.add(parseItem(harm.word() + "-" + role)));
+    }
+    all.add(parseItem("partition"));
+    return all;
+  }
+
+  private static PlannedFault parseItem(String item) {
+    Matcher parts = ITEM.matcher(item);
+    if (!parts.matches()) {
+      throw new RunFailed(
+          "--faults does not know \"%s\". It takes all, partition, and kill-, freeze- or starve- before one of %s. :SECONDS may follow a fault"
+              .formatted(item, String.join(", ", ROLES)));
+    }
+    boolean isPartition = parts.group(1) == null;
+    int usualS = isPartition ? PARTITION_S : NODE_FAULT_S;
+    int seconds = parts.group(3) == null ? usualS : Integer.parseInt(parts.group(3));
+    if (seconds > LONGEST_S) {
+      throw new RunFailed("a fault may last " + LONGEST_S + " seconds at most");
+    }
+    return new PlannedFault(
+        isPartition ? Harm.PARTITION : Harm.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
+        isPartition ? "" : parts.group(2),
+        Duration.ofSeconds(seconds));
+  }
+}

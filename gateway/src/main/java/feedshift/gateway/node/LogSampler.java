@@ -7,8 +7,10 @@ import feedshift.gateway.routing.Hubs;
 import feedshift.gateway.routing.LogProbe;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Keeps asking one data center's log how far its own events are saved. */
@@ -25,7 +27,7 @@ final class LogSampler {
   private final Loop loop;
   private final Dc dc;
   private final Duration period;
-  private final Runnable onSample;
+  private final LongConsumer onSample;
   private final LogProbe probe;
   private final int[] hubs;
   private int hubFailures;
@@ -34,7 +36,8 @@ final class LogSampler {
   /** Oldest first. */
   private volatile List<Sample> samples = List.of();
 
-  LogSampler(GatewayNode node, Loop loop, Dc dc, Runnable onSample) {
+  /** {@code onSample} gets the number of events in each sample. */
+  LogSampler(GatewayNode node, Loop loop, Dc dc, LongConsumer onSample) {
     this.node = node;
     this.loop = loop;
     this.dc = dc;
@@ -92,7 +95,7 @@ final class LogSampler {
             .toList();
     long took = node.host().nanoTime() - askedAt;
     loop.schedule(period.minusNanos(Math.min(period.toNanos(), took)), this::sample);
-    onSample.run();
+    onSample.accept(Arrays.stream(sample.positions()).sum());
   }
 
   private boolean holds(Cut cut, Sample sample) {

@@ -8,8 +8,10 @@ import java.util.stream.Stream;
  * The events that a read has to include, by some of the promises, and those it cannot include.
  *
  * @param session what the read's session has written or seen
+ * @param claimedComplete see {@link CatchUps#claimedComplete}
  */
-record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements Presence.Known {
+record Bounds(Read read, Set<Fate> session, long claimedComplete, List<Promise> promises)
+    implements Presence.Known {
   /** The promises that make a read include an event and need no clock, in the order of blame. */
   static final List<Promise> UNTIMED =
       List.of(
@@ -20,7 +22,11 @@ record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements P
           Promise.NEVER_REORDERED);
 
   Bounds and(Promise promise) {
-    return new Bounds(read, session, Stream.concat(promises.stream(), Stream.of(promise)).toList());
+    return new Bounds(
+        read,
+        session,
+        claimedComplete,
+        Stream.concat(promises.stream(), Stream.of(promise)).toList());
   }
 
   @Override
@@ -48,10 +54,7 @@ record Bounds(Read read, Set<Fate> session, List<Promise> promises) implements P
       case SESSION -> session.contains(fate);
       case FRESH_AT_HOME ->
           fate.due[dc] < start && fate.acknowledged[dc] <= fate.acknowledged[1 - dc];
-      case FRESH_ABROAD ->
-          fate.due[dc] < start
-              || (!read.exchange.reply().isBehind()
-                  && fate.acknowledged[1 - dc] < start - Ledger.FRESH);
+      case FRESH_ABROAD -> fate.due[dc] < start || fate.acknowledged[1 - dc] < claimedComplete;
       case NEVER_REORDERED -> fate.visible(dc) < start;
       default -> false;
     };

@@ -19,6 +19,7 @@ public final class Checker {
   private final History history;
   private final Scoreboard score = new Scoreboard();
   private final Ledger ledger = new Ledger();
+  private final CatchUps catchUps;
   private final WriteCheck writes;
   private final EpochCheck epochs = new EpochCheck(score);
   private final RefreshCheck refreshes;
@@ -36,9 +37,10 @@ public final class Checker {
         .filter(exchange -> exchange.call().isWrite())
         .sorted(Comparator.comparingLong(Exchange::start))
         .forEach(writes::enter);
-    ledger.close(history.faults());
-    refreshes = new RefreshCheck(ledger, history.faults(), score);
-    states = new StateCheck(ledger, score);
+    catchUps = new CatchUps(history);
+    ledger.close(catchUps);
+    refreshes = new RefreshCheck(ledger, catchUps, score);
+    states = new StateCheck(ledger, catchUps, score);
     exports = new ExportCheck(ledger, score);
   }
 
@@ -81,6 +83,7 @@ public final class Checker {
   private void checkService(Exchange exchange) {
     Call call = exchange.call();
     if (call.needsAdminToken()
+        || (call.mayWaitForOtherSide() && catchUps.isInOvertime(exchange))
         || history.faults().stream().anyMatch(fault -> fault.excusesDelayOf(exchange))) {
       return;
     }

@@ -35,7 +35,13 @@ public record Fault(
     MINORITY,
     /** The link is cut. Events stay in their home, and a session's reads may fail. */
     PARTITION,
-    /** A majority or all of some group is down. It excuses what both of the others do. */
+    /**
+     * A partition in which live writes went past the peak that the cluster is sized for, so its
+     * catch-up may take longer: see {@link CatchUps}. Bulk writes never count for that, since the
+     * system has to slow them.
+     */
+    OVERLOADED_PARTITION,
+    /** A majority or all of some group is down. Calls may fail, and events stay in their home. */
     OUTAGE,
     /**
      * One data center's nodes are slow, full or stuck. Its calls may fail, but it is never stale.
@@ -79,6 +85,7 @@ public record Fault(
     if (separates() && exchange.call().mayWaitForOtherSide()) {
       return exchange.start() <= caughtUp();
     }
-    return reach != Reach.PARTITION && hits(exchange) && exchange.start() <= end + RECOVERY;
+    boolean cutsOnlyTheLink = reach == Reach.PARTITION || reach == Reach.OVERLOADED_PARTITION;
+    return !cutsOnlyTheLink && hits(exchange) && exchange.start() <= end + RECOVERY;
   }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -37,12 +36,7 @@ final class Ledger {
   }
 
   /** Builds the indexes and sets the deadlines, once every write is entered. */
-  void close(List<Fault> faults) {
-    List<Fault> separations =
-        faults.stream()
-            .filter(Fault::separates)
-            .sorted(Comparator.comparingLong(Fault::start))
-            .toList();
+  void close(CatchUps catchUps) {
     for (Fate fate : possible()) {
       Event event = fate.event;
       event.counters().forEach(key -> add(counted, key, fate));
@@ -57,8 +51,7 @@ final class Ledger {
         long saved = fate.acknowledged[home];
         if (saved != Fate.NEVER) {
           fate.due[home] = Math.min(fate.due[home], saved + FRESH);
-          fate.due[1 - home] =
-              Math.min(fate.due[1 - home], dueAbroad(saved, 1 - home, separations));
+          fate.due[1 - home] = Math.min(fate.due[1 - home], catchUps.due(saved, 1 - home));
         }
       }
     }
@@ -67,17 +60,6 @@ final class Ledger {
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
-  }
-
-  private static long dueAbroad(long saved, int dc, List<Fault> separations) {
-    long due = saved + FRESH;
-    for (Fault fault : separations) {
-      boolean isOwnStall = fault.reach() == Fault.Reach.STALL && Objects.equals(fault.dc(), dc);
-      if (fault.start() <= due && !isOwnStall) {
-        due = Math.max(due, fault.caughtUp());
-      }
-    }
-    return due;
   }
 
   private static <K> void add(Map<K, List<Fate>> index, K key, Fate fate) {

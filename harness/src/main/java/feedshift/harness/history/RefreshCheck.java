@@ -1,6 +1,5 @@
 package feedshift.harness.history;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,20 +22,13 @@ final class RefreshCheck {
   private static final long MILLI = Exchange.SECOND / 1000;
 
   private final Ledger ledger;
-
-  /** The faults that can leave a data center behind, the last to be over first. */
-  private final List<Fault> separations;
-
+  private final CatchUps catchUps;
   private final Scoreboard score;
   private final Map<Long, Chain> chains = new HashMap<>();
 
-  RefreshCheck(Ledger ledger, List<Fault> faults, Scoreboard score) {
+  RefreshCheck(Ledger ledger, CatchUps catchUps, Scoreboard score) {
     this.ledger = ledger;
-    separations =
-        faults.stream()
-            .filter(Fault::separates)
-            .sorted(Comparator.comparingLong(Fault::caughtUp).reversed())
-            .toList();
+    this.catchUps = catchUps;
     this.score = score;
   }
 
@@ -99,12 +91,13 @@ final class RefreshCheck {
     long now = refresh.exchange.end();
     long usualSpan = BUSY_MILLIS * MILLI;
     long span = usualSpan;
-    for (Fault fault : separations) {
-      if (fault.start() < now && fault.caughtUp() >= now - span) {
+    for (Fault fault : catchUps.lastToEndFirst()) {
+      long caughtUp = catchUps.endAfter(fault);
+      if (fault.start() < now && caughtUp >= now - span) {
         span +=
             fault.reach() == Fault.Reach.LOSS
                 ? keptAtMillis * MILLI
-                : Math.min(now, fault.caughtUp()) - fault.start();
+                : Math.min(now, caughtUp) - fault.start();
       }
     }
     return !refresh.newerThan.isEmpty()

@@ -28,6 +28,10 @@ public record Reply(int status, Map<String, String> headers, String body) {
     return headers.containsKey("feedshift-behind");
   }
 
+  long secondsBehind() {
+    return Long.parseLong(header("feedshift-behind"));
+  }
+
   String header(String name) {
     return headers.getOrDefault(name, "");
   }

@@ -16,6 +16,7 @@ import java.util.Set;
  */
 final class StateCheck {
   private final Ledger ledger;
+  private final CatchUps catchUps;
   private final Scoreboard score;
   private final Floors floors = new Floors();
   private final Map<Long, Set<Fate>> sessions = new HashMap<>();
@@ -24,8 +25,9 @@ final class StateCheck {
   /** For each data center, the events sent so far that it is not yet known to show. */
   private final List<List<Fate>> spreading = List.of(new ArrayList<>(), new ArrayList<>());
 
-  StateCheck(Ledger ledger, Scoreboard score) {
+  StateCheck(Ledger ledger, CatchUps catchUps, Scoreboard score) {
     this.ledger = ledger;
+    this.catchUps = catchUps;
     this.score = score;
     unsent = new ArrayDeque<>(ledger.possible());
   }
@@ -38,7 +40,7 @@ final class StateCheck {
 
   void check(Read read, Span span) {
     tally(read);
-    Bounds bounds = new Bounds(read, sessionOf(read.exchange), Bounds.UNTIMED);
+    Bounds bounds = bounds(read, Bounds.UNTIMED);
     List<Claim> claims = Claims.of(ledger, read, span, bounds);
     Solver solver = ordered(bounds);
     Optional<String> contradiction = solver.solve(claims);
@@ -49,6 +51,11 @@ final class StateCheck {
       checkFreshness(bounds, span);
       learn(read, claims, solver);
     }
+  }
+
+  private Bounds bounds(Read read, List<Promise> promises) {
+    return new Bounds(
+        read, sessionOf(read.exchange), catchUps.claimedComplete(read.exchange), promises);
   }
 
   /** Nothing is learnt from deadlines, or one late event would make later answers look wrong. */
@@ -126,7 +133,7 @@ final class StateCheck {
   private void blame(Read read, Span span, String contradiction) {
     Exchange exchange = read.exchange;
     for (int count = 0; count <= Bounds.UNTIMED.size(); count++) {
-      Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED.subList(0, count));
+      Bounds bounds = bounds(read, Bounds.UNTIMED.subList(0, count));
       Solver solver = new Solver(bounds, (_, _) -> false);
       for (Claim claim : Claims.of(ledger, read, span, bounds)) {
         if (!claim.canHold().test(bounds)) {
@@ -142,7 +149,7 @@ final class StateCheck {
         }
       }
     }
-    Bounds bounds = new Bounds(read, sessionOf(exchange), Bounds.UNTIMED);
+    Bounds bounds = bounds(read, Bounds.UNTIMED);
     Optional<String> torn =
         new Solver(bounds, (_, _) -> false).solve(Claims.of(ledger, read, span, bounds));
     score.broken(

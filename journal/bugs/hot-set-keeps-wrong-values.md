@@ -14,13 +14,15 @@ A page that missed took a text from a wrong row copy, and the set kept it. `veri
 | --- | --- |
 | Never take a store's values | A set that lacks some keys could then never learn a new post |
 | Empty the set when a mismatch begins, and again when it ends | A gateway could copy the value back from a sibling that hears a moment later |
-| **Keep the set empty while any mismatch shows** | Chosen. Control shows one for at least 3 s, so all sets are empty at once |
+| Keep the set empty while the status shows a mismatch | Shipped in 0.7.0, as `MismatchWatch`. Control shows one for at least 3 s, so all sets were empty at once |
+| **Count the cuts since the last mismatch, in control's records** | Chosen for 0.8.0 |
 
-A gateway that has had no status for 3 s may have missed a mismatch, so it empties its set too. **That has a cost:** if control is down for 3 s, all of a side's sets are emptied, and one gateway replays the log.
-A count of mismatches in control's records would avoid that, and is the better design. The rule for a gap has no test of its own.
+In 0.7.0 a gateway that had no status for 3 s might have missed a mismatch, and emptied its set too. So 3 s without control emptied all of a side's sets.
+A second reading, by a model, found two gaps, neither of which was shown in a run. Control held a mismatch for 3 s only on the row store, and only in its leader's memory.
+And a gateway noticed its gap only when the next status came, so a sibling could copy from it just before.
 
-A second reading, by a model, found two gaps that such a count would also close. Neither has been shown in a run, and each needs a wrong copy first.
-Control holds a mismatch for 3 s only on the row store, and only in its leader's memory. And a gateway notices its gap only when the next status comes, so a sibling could copy from it just before.
+Now the count comes with the cuts themselves, and a set that began before the counted cuts is emptied. A set gives a sibling its values only at a cut that both have, so it has heard of every mismatch before that cut.
+No timer is left. The price is that the sets of an idle cluster start again only with its next cut, after a mismatch and once after the upgrade.
 
 ## Live changes had no checksum
 

@@ -259,6 +259,21 @@ class HotSetTest {
   }
 
   @Test
+  void setsKeepTheirValuesThroughSecondsWithoutWordFromControl() {
+    saveAFeed();
+    for (int gateway : gateways) {
+      world.pause(gateway);
+    }
+    world.runFor(Duration.ofSeconds(5));
+    for (int gateway : gateways) {
+      world.resume(gateway);
+    }
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(metric(gateways[0], "emptied_total")).isZero();
+    assertThat(content(page(gateways[0], READERS_FEED))).isEqualTo("hot-set");
+  }
+
+  @Test
   void aSampleOfPagesIsComparedWithTheStores() {
     saveAFeed();
     for (int i = 0; i < 1000; i++) {

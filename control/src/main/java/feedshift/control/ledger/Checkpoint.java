@@ -25,13 +25,14 @@ public record Checkpoint(
     int limitPercent,
     List<StoredShard.Addendum> addenda,
     @Nullable Eras eras,
-    @Nullable PeerEras peerEras) {
+    @Nullable PeerEras peerEras,
+    long soundCuts) {
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
-   * and 0.5.0 before the eras.
+   * 0.5.0 before the eras, and 0.7.0 before the sound cuts.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(6);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(7);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -46,7 +47,8 @@ public record Checkpoint(
         0,
         List.of(),
         null,
-        null);
+        null,
+        1);
   }
 
   List<Shard> shards() {

@@ -27,6 +27,7 @@ public final class Ledger {
   private Cut newest;
   private long version;
   private long planVersion;
+  private long soundCuts;
   private volatile @Nullable Origin origin;
   private volatile @Nullable Eras eras;
   private volatile @Nullable PeerEras peerEras;
@@ -47,6 +48,7 @@ public final class Ledger {
     firstKnown = newest.number();
     recent[(int) (firstKnown % WINDOW)] = newest;
     version = from.version();
+    soundCuts = from.soundCuts();
     origin = from.origin();
     eras = from.eras();
     peerEras = from.peerEras();
@@ -61,6 +63,7 @@ public final class Ledger {
       return;
     }
     version++;
+    boolean hadMismatch = hasMismatch();
     for (Decision.Change change : decision.changes()) {
       shards[change.number()] = change.shard();
       planVersion = version;
@@ -75,7 +78,20 @@ public final class Ledger {
       newest = new Cut(newest.number() + 1, positions, epochs);
       recent[(int) (newest.number() % WINDOW)] = newest;
       history.add(HomeCut.of(positions, layout, dc));
+      soundCuts++;
     }
+    if (hadMismatch || hasMismatch()) {
+      soundCuts = 0;
+    }
+  }
+
+  private boolean hasMismatch() {
+    return Arrays.stream(shards).anyMatch(shard -> !shard.check().fault().isEmpty());
+  }
+
+  /** How many of the newest cuts were made after the last mismatch had been settled. */
+  public long soundCuts() {
+    return soundCuts;
   }
 
   public void apply(Origin next) {
@@ -128,7 +144,8 @@ public final class Ledger {
         limitPercent,
         Arrays.stream(shards).map(StoredShard.Addendum::of).toList(),
         eras,
-        peerEras);
+        peerEras,
+        soundCuts);
   }
 
   public long version() {

@@ -25,8 +25,13 @@ public final class HotSetApi {
    */
   public record CutsQuery(long known, long lineage) {}
 
-  /** Consecutive cuts, oldest first, and the data center's newest era. */
-  public record Cuts(List<Cut> cuts, long era) {}
+  /**
+   * Consecutive cuts up to the newest, oldest first, and the data center's newest era.
+   *
+   * @param soundCuts how many of control's newest cuts were made after the last mismatch had been
+   *     settled. Release 0.7.0 does not say, which reads as none
+   */
+  public record Cuts(List<Cut> cuts, long era, long soundCuts) {}
 
   /** Asks another gateway what its hot set could give. One that has none refuses. */
   public static final Method<Method.None, SetState> STATE =

@@ -6,7 +6,6 @@ import feedshift.core.api.HotSetApi;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.gateway.node.GatewayNode;
-import feedshift.gateway.status.MismatchWatch;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.views.changes.Slice;
@@ -80,7 +79,9 @@ final class CutFollower {
   /** Null until the set has started. */
   private @Nullable LogCheck check;
 
-  private long doubts;
+  /** Control's newest cut when the set started. No store's value in it is of an earlier one. */
+  private long startedAt;
+
   private long era;
   private boolean isAboutToReplay;
 
@@ -122,7 +123,7 @@ final class CutFollower {
 
   void poll() {
     long lineage = node.lineage();
-    if (lineage == DcState.UNKNOWN_LINEAGE || awaitsSoundStores()) {
+    if (lineage == DcState.UNKNOWN_LINEAGE) {
       loop.schedule(RETRY, this::poll);
       return;
     }
@@ -135,7 +136,11 @@ final class CutFollower {
         TIMEOUT.plusMillis(layout.slackMillis()),
         answer -> {
           heard(answer);
-          poll();
+          if (applied == null) {
+            loop.schedule(RETRY, this::poll);
+          } else {
+            poll();
+          }
           beginFetches();
           // The calls leave at the end of this task, so they do not wait for the work below.
           loop.schedule(Duration.ZERO, this::takeChunks);
@@ -144,22 +149,6 @@ final class CutFollower {
           control.refusedBy(leader, refusal);
           loop.schedule(RETRY, this::poll);
         });
-  }
-
-  /**
-   * The set may hold values from a copy that has turned out wrong. It stays empty until that is
-   * settled, so that no gateway copies such values from one that hears of it a moment later.
-   */
-  private boolean awaitsSoundStores() {
-    MismatchWatch mismatches = node.status().mismatches();
-    long heard = mismatches.doubts();
-    if (heard != doubts && applied != null) {
-      restart("doubt", "a store's copy may have been wrong");
-      listener.progressed();
-      hasReplayedInEra = false;
-    }
-    doubts = heard;
-    return mismatches.isOpen();
   }
 
   /** Empties the set, which starts again at the next cut that control names. */
@@ -244,7 +233,13 @@ final class CutFollower {
     } else if (known != null && !cuts.isEmpty() && isTooFarBehind(cuts.getLast())) {
       restart("behind", "it has fallen far behind the log");
     }
-    if (cuts.isEmpty()) {
+    // A sibling gets its cuts from the same answers, so one that has a later cut has been emptied
+    // too, and no wrong value can be copied back from it.
+    if (known != null && !isSoundUpTo(cuts.isEmpty() ? known : cuts.getLast(), answer)) {
+      restart("doubt", "a store's copy may have been wrong");
+      hasReplayedInEra = false;
+    }
+    if (cuts.isEmpty() || answer.soundCuts() == 0) {
       return;
     }
     if (applied == null) {
@@ -255,6 +250,10 @@ final class CutFollower {
     } else {
       waiting.addAll(cuts);
     }
+  }
+
+  private boolean isSoundUpTo(Cut newest, HotSetApi.Cuts answer) {
+    return newest.number() - startedAt < answer.soundCuts();
   }
 
   private boolean follows(Cut later, Cut earlier) {
@@ -277,6 +276,7 @@ final class CutFollower {
     hasReplayedInEra = replays || (hasReplayedInEra && newestEra == era);
     Cut first = replays ? Cut.first(layout) : newest;
     era = newestEra;
+    startedAt = newest.number();
     applied = first;
     check = new LogCheck(loop, layout, node.dc(), first);
     if (replays) {

@@ -47,7 +47,6 @@ public final class StatusBoard {
   private final GatewayMetrics metrics;
   private final LeaderFinder finder;
   private final History history = new History();
-  private final MismatchWatch mismatches = new MismatchWatch();
   private final Stalls stalls;
   private volatile @Nullable Seen latest;
   private volatile long lastCommandSeenAt;
@@ -114,10 +113,6 @@ public final class StatusBoard {
         : Math.min(
             host.wallMillis(),
             seen.status().wallMillis() + (host.nanoTime() - seen.atNanos()) / 1_000_000);
-  }
-
-  public MismatchWatch mismatches() {
-    return mismatches;
   }
 
   public History history() {
@@ -267,7 +262,6 @@ public final class StatusBoard {
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
       lastCommandSeenAt = host.nanoTime();
     }
-    mismatches.take(status, held == null ? 0 : host.nanoTime() - held.atNanos());
     latest = new Seen(status, host.nanoTime());
     if (!status.gate().isRoomUnknown()) {
       lastWordOnRoom = status.gate();

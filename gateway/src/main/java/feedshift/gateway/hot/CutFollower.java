@@ -136,7 +136,7 @@ final class CutFollower {
         TIMEOUT.plusMillis(layout.slackMillis()),
         answer -> {
           heard(answer);
-          if (applied == null) {
+          if (answer.soundCuts() == 0) {
             loop.schedule(RETRY, this::poll);
           } else {
             poll();

@@ -124,8 +124,8 @@ final class Mover {
       String verb, Supplier<List<JsonNode>> poll, Predicate<List<JsonNode>> done) {
     String before = "";
     long movedAt = System.nanoTime();
-    List<JsonNode> shards;
-    while (!done.test(shards = poll.get())) {
+    List<JsonNode> shards = poll.get();
+    while (!done.test(shards)) {
       for (JsonNode shard : shards) {
         if (verb.equals("start") && isIn(shard, "failed")) {
           throw new RunFailed("a shard's move failed: " + shard);
@@ -146,6 +146,7 @@ final class Mover {
       }
       whileWaiting.accept(now);
       Threads.sleep(POLL);
+      shards = poll.get();
     }
     return shards;
   }

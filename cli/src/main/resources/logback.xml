@@ -8,6 +8,7 @@
   </appender>
   <logger name="io.microraft" level="ERROR"/>
   <logger name="io.netty" level="WARN"/>
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <logger name="feedshift" level="${FEEDSHIFT_LOG_LEVEL:-INFO}"/>
   <root level="INFO">
     <appender-ref ref="stderr"/>

@@ -140,6 +140,9 @@ final class Controller {
   /** Throws the reason, if a command cannot be taken. */
   void vet(Command command) {
     vet(command.shards());
+    if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
+      throw new Refused(Refused.Reason.FAILED, "this cluster has no list store to go back to");
+    }
   }
 
   private void vet(int[] shards) {
@@ -162,10 +165,7 @@ final class Controller {
     lagMillis = fleet.servingLag(ledger);
     long version = ledger.version() + 1;
     Shard[] next = ledger.shards().toArray(Shard[]::new);
-    Arrays.setAll(
-        next,
-        number ->
-            stamp(next[number], next[number].with(fleet.seats(number, next[number])), version));
+    Arrays.setAll(next, number -> stamp(next[number], seated(number, next[number]), version));
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       Shard[] before = next.clone();
@@ -214,6 +214,11 @@ final class Controller {
         commands.stream()
             .mapToInt(Command::limitPercent)
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier));
+  }
+
+  private Shard seated(int number, Shard shard) {
+    Shard seated = shard.with(fleet.seats(number, shard));
+    return layout.hasListStore(dc) || shard.isOnRowStore() ? seated : seated.finishedFromTheStart();
   }
 
   private void refresh(long now) {

@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A local cluster of real processes. */
-final class Cluster implements AutoCloseable {
+class Cluster implements AutoCloseable {
   static final int SHARDS = 8;
   static final List<String> DCS = List.of("east", "west");
 
@@ -108,6 +108,11 @@ final class Cluster implements AutoCloseable {
   Gateway gateway(String dc, int number) {
     URI url = URI.create(node(dc + "-gateway-" + number).path("url").asString());
     return new Gateway(url, Map.of()).withToken(appToken());
+  }
+
+  /** The store that serves until a test moves the shards. */
+  String firstStore() {
+    return "list";
   }
 
   Gateway east() {

@@ -89,7 +89,7 @@ class ReadsIT {
     assertThat(east.read(path + "?limit=1").ids()).isEqualTo(ids.subList(0, 1));
     Answer first = east.read(path + "?limit=200");
     assertThat(first.ids()).isEqualTo(ids.subList(0, 200));
-    assertThat(first.header("Feedshift-Store")).isEqualTo("list");
+    assertThat(first.header("Feedshift-Store")).isEqualTo(cluster.firstStore());
     assertThat(Integer.parseInt(first.header("Feedshift-Shard"))).isBetween(0, Cluster.SHARDS - 1);
     Answer last = east.read(path + "?cursor=" + first.ok().path("next").asString());
     assertThat(last.ids()).isEqualTo(ids.subList(200, 250));

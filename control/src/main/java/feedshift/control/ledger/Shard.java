@@ -289,6 +289,14 @@ public record Shard(
     return new Shard(version, phase, wish, held, check, epoch + 1, cut, seats);
   }
 
+  /** As a shard starts that is never on the list store. */
+  public Shard finishedFromTheStart() {
+    return onOtherStoreFrom(0)
+        .in(Phase.FINISHED)
+        .aimedAt(Goal.FINISHED)
+        .heldBy(seats.copiesOn(seats.nodes()));
+  }
+
   public Shard changedIn(long record) {
     return new Shard(record, phase, wish, held, check, epoch, epochCut, seats);
   }

@@ -108,7 +108,7 @@ final class Preflight {
     return Shard.each(fleet.all(number) & Shard.LIST)
         .mapToLong(copy -> fleet.expandedBytes(number, copy))
         .max()
-        .orElseThrow();
+        .orElse(0);
   }
 
   private void addShares(int number) {

@@ -107,6 +107,18 @@ class DashboardIT {
   }
 
   @Test
+  void aLoneDataCenterIsShownAloneAndRaisesNoAlarm(@TempDir Path temp) throws IOException {
+    try (DevServer dev = new DevServer(Shell.LAUNCHER, temp)) {
+      browser = openBrowser();
+      browser.get(dev.east().url() + "/dashboard");
+      signIn(dev.adminToken());
+      awaitCount(".node.healthy", 3);
+      awaitCount("#west", 0);
+      awaitCount("#findings .is-bad", 0);
+    }
+  }
+
+  @Test
   void finishFreesOnlyTheShardsThatItNamed() {
     cluster.ask("start", "{\"shards\":[1]}");
     open();

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Fills real list nodes, in each of the ways that could end them. */
-@Order(SharedCluster.LAST)
+@Order(SharedCluster.FIRST)
 class FullListStoreIT {
   private static final String FULL = "the list store is full";
   private static final String TEXT = "x".repeat(30_000);

@@ -14,6 +14,9 @@ final class SharedCluster implements ParameterResolver {
   /** The order of tests that do without this cluster, so that it need not start again. */
   static final int LAST = Order.DEFAULT + 1;
 
+  /** The longest of those go before it starts, so that no run ends with them alone. */
+  static final int FIRST = Order.DEFAULT - 1;
+
   private static final Cluster CLUSTER =
       new Cluster(Shell.LAUNCHER, Shell.ROOT.resolve("system-tests/target/cluster"));
 

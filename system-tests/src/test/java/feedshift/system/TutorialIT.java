@@ -22,7 +22,8 @@ class TutorialIT {
 
   @Test
   void printsWhatItShows(Cluster cluster) throws IOException {
-    StringBuilder script = new StringBuilder("set -euo pipefail\n");
+    StringBuilder script =
+        new StringBuilder("set -euo pipefail\ntrap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n");
     Map<Integer, String> shown = new TreeMap<>();
     int commands = 0;
     for (Matcher block = BLOCK.matcher(Files.readString(Shell.ROOT.resolve("docs/tutorial.md")));

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Takes clusters of earlier releases through the changelog's upgrades, step by step. */
-@Order(SharedCluster.LAST)
+@Order(SharedCluster.FIRST)
 class UpgradeIT {
   /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
   private static final String FROM = System.getProperty("upgrade.from", "521e8fc");

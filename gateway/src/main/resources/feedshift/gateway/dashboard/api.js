@@ -11,9 +11,10 @@ export const token = {
 
 /** A call that failed. Its status is 0 if nothing came back. */
 export class Failure extends Error {
-  constructor(status, detail) {
+  constructor(status, detail, field = "") {
     super(detail);
     this.status = status;
+    this.field = field;
   }
 }
 
@@ -34,7 +35,7 @@ export async function call(path, parameters, command, headers = {}) {
   } catch {
     throw new Failure(0, "the gateway that served this page does not answer");
   }
-  if (!response.ok) throw new Failure(response.status, answer.detail);
+  if (!response.ok) throw new Failure(response.status, answer.detail, answer.field);
   const answeredBy = response.headers.get("Feedshift-Dc") ?? answer.dc ?? parameters.dc;
   if (parameters.dc && answeredBy !== parameters.dc) throw new Failure(421, `the ${answeredBy} answered in its place`);
   return answer;

@@ -66,6 +66,13 @@ async function showWhoIsSignedIn() {
   byId("commands").hidden = scope !== "admin";
 }
 
+/** Takes a data center that the cluster does not have off the page. */
+function drop(dc) {
+  const place = dcs.indexOf(dc);
+  dcs.splice(place, 1);
+  panels.splice(place, 1)[0].root.remove();
+}
+
 function watch() {
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = false;
@@ -74,11 +81,12 @@ function watch() {
   wireCommands(dcs, selection);
   poll(() => 60_000, showWhoIsSignedIn);
   for (const dc of dcs) {
-    const ask = (path, parameters) => pollOnce(path, { dc: dc.name, ...parameters });
+    // The loops of a data center that was dropped wait for ever.
+    const ask = (path, parameters) => (dcs.includes(dc) ? pollOnce(path, { dc: dc.name, ...parameters }) : new Promise(() => {}));
     poll(
       () => STATUS_MS,
       async () => dc.takeStatus(await ask("migration")),
-      (failure) => (dc.failure = failure.message),
+      (failure) => (failure.field === "dc" ? drop(dc) : (dc.failure = failure.message)),
     );
     poll(
       () => HISTORY_MS,

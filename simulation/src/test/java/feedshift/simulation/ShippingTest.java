@@ -33,6 +33,8 @@ class ShippingTest {
     LENDER_RESTARTS,
     LENDER_GETS_AN_OLD_DISK,
     LENDER_IS_CUT_OFF,
+    BORROWER_IS_CUT_OFF,
+    BORROWER_FREEZES,
     BORROWER_LOSES_POWER,
     BORROWERS_DISK_FILLS
   }
@@ -94,6 +96,20 @@ class ShippingTest {
                 run.s.cluster.start(lender);
               }
               case LENDER_IS_CUT_OFF -> run.s.world.cut(lender, run.borrower);
+              case BORROWER_IS_CUT_OFF -> {
+                run.s.world.partition(
+                    new int[] {run.borrower},
+                    Arrays.stream(run.s.cluster.all())
+                        .filter(node -> node != run.borrower)
+                        .toArray());
+                run.s.runMillis(20_000);
+                run.s.world.heal();
+              }
+              case BORROWER_FREEZES -> {
+                run.s.world.pause(run.borrower);
+                run.s.runMillis(20_000);
+                run.s.world.resume(run.borrower);
+              }
               case BORROWER_LOSES_POWER -> {
                 run.s.world.powerLoss(run.borrower);
                 run.s.cluster.start(run.borrower);

@@ -34,9 +34,15 @@ import org.slf4j.LoggerFactory;
  */
 final class Borrower {
   private static final Logger LOG = LoggerFactory.getLogger(Borrower.class);
-  private static final Duration LEND_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LEND_TIMEOUT = Duration.ofSeconds(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** After such a gap in control's answers, this node may have been the one that was away. */
+  private static final long ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long FIRST_WAIT_FOR_ROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MOST_DOUBLINGS = 9;
 
   /** A shard's way to a verified copy, which may take several tries. */
   private static final class Repair {
@@ -48,6 +54,11 @@ final class Borrower {
 
     long patientUntil;
     long retryAt;
+
+    /** The size of the files that last did not fit, or 0, and how often they have not. */
+    long lackedBytes;
+
+    int lacks;
     String lastFailure = "no sibling has a verified copy";
 
     Repair(Copy copy) {
@@ -71,6 +82,7 @@ final class Borrower {
 
   private @Nullable Download download;
   private long downloads;
+  private long answeredAt;
 
   Borrower(
       StoreNode node,
@@ -90,8 +102,13 @@ final class Borrower {
     siblings = new Siblings(layout, host.node());
   }
 
-  /** Call after copies are opened, and before any of them advances. */
-  void run() {
+  /** See {@link Shipping#run}. */
+  void run(long controlAnsweredAt) {
+    if (controlAnsweredAt - answeredAt
+        > ABSENCE_NANOS + TimeUnit.MILLISECONDS.toNanos(layout.slackMillis())) {
+      repairs.values().forEach(this::renewPatience);
+    }
+    answeredAt = controlAnsweredAt;
     repairs.values().removeIf(this::isOver);
     for (Copy copy : copies.all()) {
       Repair repair = repairs.get(copy.shard);
@@ -131,29 +148,41 @@ final class Borrower {
     if (Arrays.stream(copy.positions).sum() == 0 && planOf(repair).rowsAreRead()) {
       repair.isHeld = true;
       repair.retryAt = host.nanoTime();
-      repair.patientUntil = host.nanoTime() + PATIENCE_NANOS;
+      renewPatience(repair);
       cuts.holdBack(copy);
     }
   }
 
   private void reconsider(Repair repair) {
     ShardPlan plan = planOf(repair);
-    long now = host.nanoTime();
     Cut newest = cuts.newest();
-    // Until the plan bars it, control has not heard that the copy is new.
     if (!plan.rowsAreRead()
         || (plan.bars(host.node()) && !plan.letsBorrow(host.node()))
         || (newest != null && newest.events() == 0)) {
       release(repair);
-    } else if (plan.paused() || download != null) {
-      repair.patientUntil = now + PATIENCE_NANOS;
-    } else if (now - repair.patientUntil > 0) {
+    } else if (!plan.bars(host.node())
+        || plan.paused()
+        || download != null
+        || repair.lackedBytes > 0) {
+      // Until the plan bars it, control has not heard that the copy is new.
+      renewPatience(repair);
+    } else if (answeredAt - repair.patientUntil > 0) {
       LOG.warn(
           "shard {} gets no sibling's files, and is replayed: {}",
           repair.copy.shard,
           repair.lastFailure);
       release(repair);
     }
+  }
+
+  private void renewPatience(Repair repair) {
+    repair.patientUntil = host.nanoTime() + PATIENCE_NANOS;
+  }
+
+  /** A wait for room ends as soon as the files would fit. */
+  private boolean isDue(Repair repair) {
+    return host.nanoTime() - repair.retryAt >= 0
+        || (repair.lackedBytes > 0 && host.disk().freeBytes() >= repair.lackedBytes);
   }
 
   private void release(Repair repair) {
@@ -175,7 +204,7 @@ final class Borrower {
   private void startNext() {
     if (current == null) {
       repairs.values().stream()
-          .filter(repair -> mayBorrow(repair) && host.nanoTime() - repair.retryAt >= 0)
+          .filter(repair -> mayBorrow(repair) && isDue(repair))
           .filter(repair -> siblings.best(planOf(repair), repair.tries).isPresent())
           .min(Comparator.comparingLong(repair -> repair.retryAt))
           .ifPresent(this::askForLoan);
@@ -186,6 +215,7 @@ final class Borrower {
     int lender = siblings.best(planOf(repair), repair.tries).orElseThrow();
     siblings.asked(lender);
     current = repair;
+    repair.lackedBytes = 0;
     node.loop()
         .call(
             lender,
@@ -240,12 +270,14 @@ final class Borrower {
   /** A replay would need more room than the files do, so a copy that lacks it waits. */
   private boolean hasRoom(Repair repair, long bytes) {
     long free = host.disk().freeBytes();
+    repair.copy.endWaitForDisk();
     if (free < bytes) {
+      repair.lackedBytes = bytes;
+      repair.lacks++;
       waitForDisk(
           repair, "its copy needs more than the %d MiB that are free".formatted(free >> 20));
       return false;
     }
-    repair.copy.endWaitForDisk();
     return true;
   }
 
@@ -281,7 +313,7 @@ final class Borrower {
   }
 
   private void waitForDisk(Repair repair, String why) {
-    repair.patientUntil = host.nanoTime() + PATIENCE_NANOS;
+    renewPatience(repair);
     repair.copy.waitForDisk(
         "disk is short on %s: %s".formatted(layout.nameOf(host.node()), why),
         true,
@@ -294,7 +326,11 @@ final class Borrower {
   }
 
   private void endTurn(Repair repair) {
-    repair.retryAt = host.nanoTime() + RETRY_NANOS;
+    long wait =
+        repair.lackedBytes == 0
+            ? RETRY_NANOS
+            : FIRST_WAIT_FOR_ROOM_NANOS << Math.min(repair.lacks, MOST_DOUBLINGS);
+    repair.retryAt = host.nanoTime() + wait;
     current = null;
     startNext();
   }

@@ -41,6 +41,7 @@ final class Lender {
   private final IntPredicate isBarred;
   private final ByteRate rate;
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
+  private boolean hasPlan;
 
   /** {@code isBarred} says whether control doubts this node's copy of a shard. */
   Lender(StoreNode node, Copies copies, IntPredicate isBarred, ByteRate rate) {
@@ -57,8 +58,9 @@ final class Lender {
         ShipApi.RENEW, (_, query) -> CompletableFuture.supplyAsync(() -> renew(query), loop));
   }
 
-  /** Lets go of the files of the loans that have ended. */
+  /** Lets go of the files of the loans that have ended. Call it only once there is a plan. */
   void sweep() {
+    hasPlan = true;
     leases
         .values()
         .removeIf(lease -> {
@@ -74,10 +76,13 @@ final class Lender {
     return host.nanoTime() - lease.endsAt < 0 && mayLend(lease.copy);
   }
 
-  /** A copy that is short of disk needs the space that a loan would keep. */
+  /**
+   * A copy may lend while it catches up after a restart. One that is short of disk needs the space
+   * that a loan would keep.
+   */
   private boolean mayLend(Copy copy) {
-    return !copy.isClosed()
-        && copy.isLive
+    return hasPlan
+        && !copy.isClosed()
         && copy.isVouched
         && !copy.waitsForDisk(host.nanoTime())
         && !isBarred.test(copy.shard);
@@ -87,7 +92,7 @@ final class Lender {
     DcState.requireLineage(query.lineage(), copies.lineage());
     Copy copy = copies.get(query.shard());
     if (copy == null || !mayLend(copy)) {
-      throw new Refused(Refused.Reason.NOT_READY, "it has no live and verified copy");
+      throw new Refused(Refused.Reason.NOT_READY, "it has no verified copy");
     }
     RowStore store = (RowStore) copy.store;
     if (store.savedPosition().length == 0) {

@@ -48,10 +48,15 @@ public final class Shipping {
             node, copies, cuts, plans, new ByteRate(node.host()::nanoTime, pace), onFilled);
   }
 
-  /** Call after copies are opened, and before any of them advances. */
-  public void run() {
+  /**
+   * Call after copies are opened, and before any of them advances.
+   *
+   * @param controlAnsweredAt when control last answered. Siblings are given up only while it does,
+   *     since a node that is cut off should not choose a long replay
+   */
+  public void run(long controlAnsweredAt) {
     lender.sweep();
-    borrower.run();
+    borrower.run(controlAnsweredAt);
   }
 
   /** The progress to report for a copy whose files are arriving, and else 0. */

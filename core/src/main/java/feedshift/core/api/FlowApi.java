@@ -123,7 +123,6 @@ public final class FlowApi {
    */
   public record Pace(double share, int node, String resource) {
     public static final String PROCESSORS = "processors";
-    public static final String DISK = "disk";
     public static final Pace FULL = new Pace(1, 0, "");
   }
 

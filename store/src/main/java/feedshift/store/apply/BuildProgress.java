@@ -18,17 +18,23 @@ final class BuildProgress implements ShardAdvance.Slices {
 
   private final ShardAdvance.Slices slices;
   private final long changeBytes;
+  private final double doneBefore;
   private final LongSupplier written;
   private final long writtenBefore;
   private final long expectedBytes;
   private volatile long readBytes;
 
-  /** Takes a count of all the bytes that the shard's store has written, and what the build adds. */
-  BuildProgress(ShardAdvance.Slices slices, LongSupplier written, long expectedBytes) {
+  /**
+   * Takes how many bytes of the changes were read before the build, a count of all the bytes that
+   * the shard's store has written, and what the build adds.
+   */
+  BuildProgress(
+      ShardAdvance.Slices slices, long readBefore, LongSupplier written, long expectedBytes) {
     this.slices = slices;
     this.written = written;
     this.expectedBytes = Math.max(1, expectedBytes);
     changeBytes = slices.bytes();
+    doneBefore = READING * Math.min(1, (double) readBefore / Math.max(1, changeBytes));
     writtenBefore = written.getAsLong();
   }
 
@@ -39,7 +45,8 @@ final class BuildProgress implements ShardAdvance.Slices {
       double rest = 1 - TRUSTED;
       writing = 1 - rest * rest / (rest + writing - TRUSTED);
     }
-    return READING * readBytes / Math.max(1, changeBytes) + (1 - READING) * writing;
+    double done = READING * readBytes / Math.max(1, changeBytes) + (1 - READING) * writing;
+    return done / (1 - doneBefore);
   }
 
   @Override

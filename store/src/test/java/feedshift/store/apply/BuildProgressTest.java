@@ -18,7 +18,7 @@ class BuildProgressTest {
     for (int slice = 0; slice < 10; slice++) {
       spool.add(List.of(new byte[100]));
     }
-    BuildProgress build = new BuildProgress(spool.of(0), () -> written, 10_000);
+    BuildProgress build = new BuildProgress(spool.of(0), 0, () -> written, 10_000);
     List<Double> shares = new ArrayList<>();
 
     build.forEach(_ -> shares.add(build.share()));

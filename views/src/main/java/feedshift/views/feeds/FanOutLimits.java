@@ -70,6 +70,10 @@ public record FanOutLimits(
         mostFollowers, mostPerAuthor, baseEntries, entriesPerEvent, room, aim, onNoRoom, withheld);
   }
 
+  public FanOutLimits withMoreRoom(long bytes) {
+    return roomBytes == Long.MAX_VALUE ? this : within(roomBytes + bytes, aimBytes, onNoRoom);
+  }
+
   public FanOutLimits countingIn(WithheldEntries count) {
     return new FanOutLimits(
         mostFollowers,

@@ -126,13 +126,19 @@ public final class ScratchFile implements AutoCloseable {
     public int read(byte[] into) {
       int length = nextLength();
       ScratchFile.this.read(next, into);
+      skip();
+      return length;
+    }
+
+    /** Passes the next block without reading it. */
+    public void skip() {
       long from = starts.getLong(firstKept);
-      long to = starts.getLong(next++) + length;
+      long to = starts.getLong(next) + nextLength();
+      next++;
       if (to - from >= DISCARD_BYTES) {
         file.discard(from, to - from);
         firstKept = next;
       }
-      return length;
     }
   }
 

@@ -1,0 +1,43 @@
+package feedshift.views;
+
+import feedshift.core.config.Sharding;
+import feedshift.views.changes.Slice;
+import feedshift.views.counters.CounterAdvance;
+import feedshift.views.feeds.FeedChanges;
+import feedshift.views.posts.PostBodies;
+import feedshift.views.sort.Workspace;
+
+/**
+ * The first pass of a {@link ShardAdvance}, which sorts a shard's slices into runs. It needs
+ * neither the range's posts nor the store, so it can begin before the whole range is here. One
+ * thread at a time may use it.
+ */
+public final class ShardChanges implements AutoCloseable {
+  final FeedChanges feeds;
+  final PostBodies bodies;
+  final CounterAdvance counters;
+  private final boolean hasFeeds;
+
+  public ShardChanges(Sharding sharding, int shard, Workspace space) {
+    hasFeeds = sharding.holdsFeeds(shard);
+    feeds = new FeedChanges(sharding, space.part(2));
+    bodies = new PostBodies(space.part(4));
+    counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1));
+  }
+
+  /** Takes the slices in any order. */
+  public void add(Slice slice) {
+    if (hasFeeds) {
+      feeds.add(slice);
+    }
+    bodies.add(slice);
+    counters.add(slice);
+  }
+
+  @Override
+  public void close() {
+    feeds.close();
+    bodies.close();
+    counters.close();
+  }
+}

@@ -73,6 +73,14 @@ public final class Peers {
         .toArray();
   }
 
+  /** Whether a circle has nodes of both sides, whose copies are then no separate builds anyway. */
+  boolean mixesSides(int[] circle) {
+    int[] pool = pool();
+    return circle.length > 1
+        && IntStream.of(circle)
+            .anyMatch(node -> Arrays.binarySearch(pool, node) % teams() % 2 != side());
+  }
+
   /** The shards that some node of its circle could be given, in order. */
   int[] shards() {
     int[] circle = circle(Long.MAX_VALUE);

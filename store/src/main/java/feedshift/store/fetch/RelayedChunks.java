@@ -53,7 +53,7 @@ final class RelayedChunks {
   }
 
   private final Host host;
-  private final LogClient log;
+  private final ChangeSource log;
   private final int[] shards;
   private final LinkedHashMap<Start, Chunk> chunks = new LinkedHashMap<>();
   private final List<Request> waiting = new ArrayList<>();
@@ -69,7 +69,7 @@ final class RelayedChunks {
 
   /** {@code shards} are consecutive, and are those that the circle's nodes may ask for. */
   RelayedChunks(
-      Host host, Loop loop, Layout layout, LogClient log, int[] shards, LongSupplier lineage) {
+      Host host, Loop loop, Layout layout, ChangeSource log, int[] shards, LongSupplier lineage) {
     this.host = host;
     this.log = log;
     this.shards = shards;

@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nine row nodes replay one partition. Each holds a third of the shards. A chunk is one event. */
 class RelaysTest {
@@ -59,6 +61,7 @@ class RelaysTest {
   private BiPredicate<Integer, Long> isDamaged = (_, _) -> false;
   private final List<Long> derived = new ArrayList<>();
   private @Nullable PaceBounds pace;
+  private int slowFollower = -1;
   private int deriving;
   private int mostAtOnce;
 
@@ -101,6 +104,25 @@ class RelaysTest {
     for (int node = 0; node < ROW_NODES; node++) {
       assertThat(replays[node].sources).containsOnly(node % 3 == 1 ? 1 : 2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSlowFollowersChunksPassToTheOther(int follower) {
+    slowFollower = follower;
+    startAll();
+    await(all());
+    assertEachChunkWasDerivedOnce();
+    assertThat(sentBy[follower]).isLessThan(ONE_COPY / 5);
+    assertThat(sentBy[0]).as("by the leader").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFrozenFollowerIsNotWaitedForAgainAndAgain(int follower) {
+    world.pause(follower);
+    startAll();
+    assertThat(await(all())).isLessThan(Duration.ofSeconds(45));
   }
 
   @Test
@@ -269,7 +291,7 @@ class RelaysTest {
     mostAtOnce = Math.max(mostAtOnce, ++deriving);
     CompletableFuture<LogApi.Changes> answer = new CompletableFuture<>();
     world.after(
-        logDelay,
+        logDelay.multipliedBy(replica == slowFollower ? 6 : 1),
         () -> {
           deriving--;
           var changes =

@@ -4,11 +4,8 @@ package feedshift.core.sizing;
 public final class ListDigests {
   private ListDigests() {}
 
-  /**
-   * Over half of its cores stay with reads and live steps. Two digests made reads fail on busy
-   * nodes of four cores.
-   */
+  /** Half of its cores stay with reads and live steps. A busy node also rests between its steps. */
   public static int atOnce(int cores) {
-    return Math.max(1, (cores - 1) / 2);
+    return Math.max(1, cores / 2);
   }
 }

@@ -2,6 +2,7 @@ package feedshift.store.apply;
 
 import feedshift.core.config.Sharding;
 import feedshift.store.copies.StoreNode;
+import feedshift.views.ShardAdvance;
 import feedshift.views.ShardChanges;
 import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
@@ -104,8 +105,7 @@ final class Presorter implements AutoCloseable {
 
   private boolean findMemory(Shard shard) {
     Sharding sharding = node.layout().sharding();
-    // A shard with only feeds leaves the content's half of its workspace unused.
-    double need = sharding.isSplit() && sharding.holdsFeeds(shard.number) ? 0.5 : 1;
+    double need = ShardAdvance.shareOfWorkspace(sharding, shard.number);
     if (shard.changes == null && need <= spareBuilders) {
       spareBuilders -= need;
       shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index));

@@ -46,7 +46,7 @@ final class DevPlan {
         isGateway
             ? List.of(Role.GATEWAY, Role.LOG, Role.CONTROL, Role.ROW)
             : List.of(Role.LOG, Role.CONTROL, Role.ROW);
-    int heapMb = (int) (Runtime.getRuntime().maxMemory() / NODES >> 20);
+    int heapMb = (int) ((Runtime.getRuntime().maxMemory() / NODES) >> 20);
     String url = isGateway ? "http://" + ClusterConfig.LOCAL_HOST + ":" + httpPort : null;
     return Node.unplaced(name, Dc.EAST, roles, 1, heapMb)
         .withAddress(ClusterConfig.LOCAL_HOST, port, 0, url)

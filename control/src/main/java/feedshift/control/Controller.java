@@ -5,6 +5,7 @@ import feedshift.control.cuts.VisibleTarget;
 import feedshift.control.fleet.CutTimes;
 import feedshift.control.fleet.Fleet;
 import feedshift.control.fleet.Health;
+import feedshift.control.fleet.Hurry;
 import feedshift.control.fleet.NextStep;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
@@ -62,6 +63,7 @@ final class Controller {
   private final VisibleTarget target;
   private final Move move;
   private final Relocation relocation;
+  private final Hurry hurry;
   private final RowStoreWatch watch = new RowStoreWatch();
   private final Trial trial;
   private final Forecast forecast;
@@ -95,6 +97,7 @@ final class Controller {
     brake = new Brake(ledger.probation());
     move = new Move(fleet, times, inspector, brake, trial, finalChecks);
     relocation = new Relocation(fleet);
+    hurry = new Hurry(fleet);
     waitsFor = new String[layout.shards()];
     Arrays.fill(waitsFor, "");
     isBlocked = new boolean[layout.shards()];
@@ -160,6 +163,7 @@ final class Controller {
     refresh(now);
     mismatches.watch(ledger.shards(), now);
     lagMillis = fleet.servingLag(ledger);
+    flow.noteSlowestLag(fleet.slowestLag(ledger));
     long version = ledger.version() + 1;
     Shard[] next = ledger.shards().toArray(Shard[]::new);
     Arrays.setAll(
@@ -198,6 +202,8 @@ final class Controller {
           brake.apply(
               wished, next, number -> move.canRetreat(number, next[number]), trial.hasGivenUp());
       Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
+      hurry.update(next, number -> isBlocked[number], flow.listMemory().isRunningOut()).stream()
+          .forEach(number -> next[number] = next[number].changedIn(version));
     }
     List<Decision.Change> changes =
         IntStream.range(0, next.length)
@@ -377,7 +383,7 @@ final class Controller {
         fleet.nodes(number, shard.holders()),
         fleet.nodes(number, shard.barred()),
         shard.rowsAreRead(),
-        paused,
+        paused || fleet.givesWay(number),
         shard.check().wanted() ? shard.check().cut() : 0,
         shard.check().wanted() ? 0 : shard.check().cut(),
         fleet.nodes(number, shard.late()));
@@ -427,6 +433,9 @@ final class Controller {
     Shard shard = ledger.shard(number);
     String mismatch = mismatches.of(number, shard);
     String detail = waitsFor[number].isEmpty() ? mismatch : waitsFor[number];
+    if (fleet.givesWay(number) && !isBlocked[number]) {
+      detail = "its build waits for the shards that the list store has lost or lacks room for";
+    }
     if (detail.isEmpty() && target.isPassedOver(number)) {
       detail = "no serving copy keeps up, so its reads wait or fail";
     }

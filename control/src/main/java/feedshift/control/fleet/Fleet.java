@@ -117,6 +117,7 @@ public final class Fleet {
   private final Copy[][] copies;
   private final long[] seated;
   private final BitSet paused = new BitSet();
+  private final BitSet givingWay = new BitSet();
   private long followedPlan = -1;
   private long fetchPatienceMillis = FETCH_PATIENCE_MILLIS;
 
@@ -182,6 +183,15 @@ public final class Fleet {
     return copy;
   }
 
+  /** Whether a shard's backfill waits for those that are in a {@link Hurry}. */
+  public boolean givesWay(int shard) {
+    return givingWay.get(shard);
+  }
+
+  void setGivesWay(int shard, boolean givesWay) {
+    givingWay.set(shard, givesWay);
+  }
+
   public void setTime(long millis) {
     now = millis;
   }
@@ -238,7 +248,7 @@ public final class Fleet {
     DoubleSummaryStatistics replays =
         report.copies().stream()
             .filter(copy -> copy.appliedCut() < 0 && copy.shortage().isEmpty())
-            .filter(copy -> !paused.get(copy.shard()))
+            .filter(copy -> !paused.get(copy.shard()) && !givesWay(copy.shard()))
             .mapToDouble(CopyReport::progress)
             .summaryStatistics();
     boolean hasStepped = report.pacedSteps() == 0 || report.pacedSteps() != member.pacedSteps;
@@ -458,11 +468,22 @@ public final class Fleet {
     return least;
   }
 
-  /**
-   * The lag that nine in ten shards' best serving copies stay within. It counts a copy's lag as of
-   * its last report, and not while it recovers from an absence, so that only load can raise it.
-   */
+  /** The lag that nine in ten shards stay within, so that one sick machine stops no live write. */
   public long servingLag(Ledger ledger) {
+    long[] lags = servingLags(ledger);
+    return lags.length == 0 ? 0 : lags[lags.length * 9 / 10];
+  }
+
+  /** The lag of the slowest shard, whose reads fail if it falls far behind. */
+  public long slowestLag(Ledger ledger) {
+    return Arrays.stream(servingLags(ledger)).max().orElse(0);
+  }
+
+  /**
+   * The lags of the shards' best serving copies, in order. It counts a copy's lag as of its last
+   * report, and not while it recovers from an absence, so that only load can raise it.
+   */
+  private long[] servingLags(Ledger ledger) {
     long[] lags = new long[copies.length];
     int count = 0;
     for (int shard = 0; shard < copies.length; shard++) {
@@ -481,7 +502,7 @@ public final class Fleet {
       }
     }
     Arrays.sort(lags, 0, count);
-    return count == 0 ? 0 : lags[count * 9 / 10];
+    return Arrays.copyOf(lags, count);
   }
 
   /** The copies that are not built, since they do not fit. */

@@ -125,8 +125,9 @@ public final class Exchange {
     }
     client.accept(response);
     if (!isRehearsed) {
-      node.metrics()
-          .answered(request, kind, response.status(), node.host().nanoTime() - startNanos);
+      long now = node.host().nanoTime();
+      node.metrics().answered(request, kind, response.status(), now - startNanos);
+      node.recentReads().note(kind, request.uri(), response.status(), now);
     }
   }
 

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * Has a gateway call itself before it says that it is ready, so that it and the nodes behind it
  * load and compile their code on no client's time. Nothing is saved, and no call counts as a
  * request. The calls come over loopback, with a token that never leaves the process.
+ *
+ * <p>Made-up reads find only empty feeds. So beside a busy gateway it also repeats that one's
+ * reads, as many as it has lately served, and goes on while its own hot set fills.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // the time limit ends a rehearsal whose socket fails
 final class Rehearsal {
@@ -65,30 +68,36 @@ final class Rehearsal {
   /** A method is compiled once it has run a few hundred times. */
   private static final int CALLS = 1000;
 
-  private static final int CONNECTIONS = 4;
+  private static final int CONNECTIONS = 8;
   private static final Duration LONGEST = Duration.ofSeconds(10);
+  private static final Duration LONGEST_BESIDE_A_BUSY_ONE = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final GatewayNode node;
   private final NettyLoop loop;
-  private final HttpConnections server;
+  private final List<HttpConnections> servers;
+  private final BorrowedReads borrowed;
   private final String authorization;
   private final List<NioSocketChannel> channels = new ArrayList<>();
   private int calls;
+  private int idleCallers;
 
-  private Rehearsal(GatewayNode node, NettyLoop loop, HttpConnections server) {
+  private Rehearsal(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
     this.node = node;
     this.loop = loop;
-    this.server = server;
+    this.servers = servers;
+    borrowed = new BorrowedReads(node, loop);
     byte[] secret = new byte[32];
     new SecureRandom().nextBytes(secret);
     authorization = "Bearer " + HexFormat.of().formatHex(secret);
   }
 
   /** Call before anyone can ask the node whether it is ready. */
-  static void start(GatewayNode node, NettyLoop loop, HttpConnections server) {
-    Rehearsal rehearsal = new Rehearsal(node, loop, server);
+  static void start(GatewayNode node, NettyLoop loop, List<HttpConnections> servers) {
+    Rehearsal rehearsal = new Rehearsal(node, loop, servers);
     node.beginRehearsal(rehearsal.authorization);
+    BorrowedReads.lendFrom(node);
+    loop.execute(rehearsal.borrowed::start);
     loop.execute(rehearsal::awaitCluster);
   }
 
@@ -97,13 +106,16 @@ final class Rehearsal {
       loop.schedule(POLL, this::awaitCluster);
       return;
     }
-    loop.schedule(LONGEST, this::end);
+    loop.schedule(LONGEST, this::endUnlessSpared);
+    loop.schedule(LONGEST_BESIDE_A_BUSY_ONE, this::end);
     try (ServerSocketChannel listener = ServerSocketChannel.open()) {
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       while (channels.size() < CONNECTIONS) {
         NioSocketChannel channel =
             new NioSocketChannel(SocketChannel.open(listener.getLocalAddress()));
-        server.adopt(new NioSocketChannel(listener.accept()));
+        servers
+            .get(channels.size() % servers.size())
+            .adopt(new NioSocketChannel(listener.accept()));
         channel.pipeline().addLast(new HttpClientCodec(), new Caller());
         channels.add(channel);
         loop.eventLoop().register(channel);
@@ -114,7 +126,21 @@ final class Rehearsal {
     }
   }
 
+  private void endUnlessSpared() {
+    if (needsMore()) {
+      loop.schedule(POLL, this::endUnlessSpared);
+    } else {
+      end();
+    }
+  }
+
+  /** Whether another gateway carries a load that this one is not fit for yet. */
+  private boolean needsMore() {
+    return borrowed.served() > CALLS && (calls < borrowed.served() || node.isHotSetWarming());
+  }
+
   private void end() {
+    borrowed.close();
     channels.forEach(NioSocketChannel::close);
     node.endRehearsal();
   }
@@ -123,8 +149,7 @@ final class Rehearsal {
     int kind = number % (READS.size() + 1);
     FullHttpRequest request =
         kind < READS.size()
-            ? new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.GET, READS.get(kind).formatted(number))
+            ? new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, read(kind, number))
             : new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.POST,
@@ -139,7 +164,12 @@ final class Rehearsal {
     return request;
   }
 
-  /** Makes one call after another, in a session. */
+  private String read(int kind, int number) {
+    List<String> real = borrowed.uris();
+    return number < CALLS ? READS.get(kind).formatted(number) : real.get(number % real.size());
+  }
+
+  /** Makes one call after another, half of them in a session. */
   private final class Caller extends SimpleChannelInboundHandler<HttpObject> {
     private String session = "";
 
@@ -159,11 +189,13 @@ final class Rehearsal {
     }
 
     private void callNext(ChannelHandlerContext context) {
-      if (calls < CALLS) {
+      if (calls < CALLS || needsMore()) {
         FullHttpRequest request = request(calls++);
-        request.headers().set(Session.HEADER, session);
+        if (loop.random().nextBoolean()) {
+          request.headers().set(Session.HEADER, session);
+        }
         context.writeAndFlush(request);
-      } else if (++calls == CALLS + CONNECTIONS) {
+      } else if (++idleCallers == CONNECTIONS) {
         end();
       }
     }

@@ -143,6 +143,9 @@ final class Controller {
   /** Throws the reason, if a command cannot be taken. */
   void vet(Command command) {
     vet(command.shards());
+    if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
+      throw new Refused(Refused.Reason.FAILED, "this cluster has no list store to go back to");
+    }
   }
 
   private void vet(int[] shards) {
@@ -166,10 +169,7 @@ final class Controller {
     flow.noteSlowestLag(fleet.slowestLag(ledger));
     long version = ledger.version() + 1;
     Shard[] next = ledger.shards().toArray(Shard[]::new);
-    Arrays.setAll(
-        next,
-        number ->
-            stamp(next[number], next[number].with(fleet.seats(number, next[number])), version));
+    Arrays.setAll(next, number -> stamp(next[number], seated(number, next[number]), version));
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       Shard[] before = next.clone();
@@ -220,6 +220,11 @@ final class Controller {
         commands.stream()
             .mapToInt(Command::limitPercent)
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier));
+  }
+
+  private Shard seated(int number, Shard shard) {
+    Shard seated = shard.with(fleet.seats(number, shard));
+    return layout.hasListStore(dc) || shard.isOnRowStore() ? seated : seated.finishedFromTheStart();
   }
 
   private void refresh(long now) {
@@ -386,7 +391,9 @@ final class Controller {
         paused || fleet.givesWay(number),
         shard.check().wanted() ? shard.check().cut() : 0,
         shard.check().wanted() ? 0 : shard.check().cut(),
-        fleet.nodes(number, shard.late()));
+        fleet.nodes(number, shard.late()),
+        fleet.nodes(number, move.verifier().borrowers(number, shard)),
+        move.verifier().isWitnessed(number, shard));
   }
 
   Status status(Cut visible, long now, long wallMillis) {

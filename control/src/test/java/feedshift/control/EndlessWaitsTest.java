@@ -24,7 +24,7 @@ class EndlessWaitsTest {
     bench.store(LIST).lackingShard = 1;
     bench.command(Action.START);
     assertThat(bench.runUntil(() -> bench.shard(1).state() == ShardState.MOVED, 60_000))
-        .isLessThan(1500);
+        .isBetween(29_000L, 32_000L);
   }
 
   @Test

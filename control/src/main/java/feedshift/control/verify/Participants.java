@@ -3,8 +3,12 @@ package feedshift.control.verify;
 import feedshift.control.fleet.Fleet;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
+import feedshift.core.api.ControlApi.CopyReport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the copies that a verification waits for. A row copy that is left out answers no reads
@@ -15,8 +19,9 @@ import java.util.Map;
  *   <li>Slow row copies are left out once the others can carry the load. They get some time first,
  *       since the others would have half as many reads again.
  *   <li>Before a cutover, a copy that has differed is never left out.
- *   <li>If the list store has lost a shard, two live row copies vouch for each other. A rebuilt
- *       list copy would serve with no witness at all.
+ *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
+ *       other. So do any, if the list copy is being rebuilt, since that would serve with no witness
+ *       at all.
  *   <li>One row copy is enough to prove a list copy, for a rollback or after a mismatch.
  * </ul>
  */
@@ -24,6 +29,11 @@ final class Participants {
   private static final long LEAST_PATIENCE_MILLIS = 3000;
   private static final long USUAL_PATIENCE_MILLIS = 20_000;
   private static final int REPLAY_TIME_PER_PATIENCE = 3;
+
+  /**
+   * After this long away no list copy is expected, and any row copies that agree end the outage.
+   */
+  private static final long ABANDONED_MILLIS = 30_000;
 
   /** Times a piece of work that all row copies do. */
   private static final class Race {
@@ -124,9 +134,15 @@ final class Participants {
     }
     // Reads fail meanwhile, so there is no patience with a slow copy.
     long first = mayTakeOver ? live(number, shard) : prompt;
-    return Long.bitCount(first) >= Verifier.LEAST_ROW_COPIES
-        ? first
-        : prompt | (copies & Shard.LIST);
+    long rebuilding = copies & fleet.reporting(number) & ~fleet.built(number);
+    boolean isListRebuilt = (Shard.LIST & fleet.all(number) & ~rebuilding) == 0;
+    if (isListRebuilt
+        ? Long.bitCount(first) >= Verifier.LEAST_ROW_COPIES
+        : canVouch(number, shard, first)) {
+      return first;
+    }
+    long lists = Shard.LIST & fleet.all(number) & ~fleet.away(number, ABANDONED_MILLIS);
+    return prompt | ((copies & Shard.LIST) != 0 ? copies & Shard.LIST : lists);
   }
 
   /** The row copies, less those that have had their time. */
@@ -151,6 +167,38 @@ final class Participants {
   private boolean isOver(Map<Integer, Race> races, int number) {
     Race race = races.get(number);
     return race != null && race.isOver(fleet.now());
+  }
+
+  /**
+   * Whether the agreement of some row copies would be evidence: one has been verified before, or
+   * two of them replayed each partition from different log replicas.
+   */
+  private boolean canVouch(int number, Shard shard, long rows) {
+    if (Long.bitCount(rows) < Verifier.LEAST_ROW_COPIES) {
+      return false;
+    }
+    List<byte[]> sources =
+        Shard.each(rows)
+            .mapToObj(copy -> fleet.report(number, copy))
+            .filter(Objects::nonNull)
+            .map(CopyReport::sources)
+            .filter(known -> known.length > 0)
+            .toList();
+    return (rows & shard.check().verified()) != 0
+        || (sources.size() >= Verifier.LEAST_ROW_COPIES
+            && IntStream.range(0, sources.getFirst().length)
+                .allMatch(partition -> areApart(sources, partition)));
+  }
+
+  private static boolean areApart(List<byte[]> sources, int partition) {
+    for (int one = 0; one < sources.size(); one++) {
+      for (int other = 0; other < one; other++) {
+        if ((sources.get(one)[partition] & sources.get(other)[partition]) == 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private long live(int number, Shard shard) {

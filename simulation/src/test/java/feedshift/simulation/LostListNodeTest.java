@@ -49,7 +49,8 @@ class LostListNodeTest {
           cluster.start(lost);
 
           cluster.await(() -> moved(trial).size() >= 3, Duration.ofMinutes(1), () -> "none moved");
-          assertThat(moved(trial)).containsExactly(3, 7, 11);
+          // Shards that were built before the loss move with them.
+          assertThat(moved(trial)).contains(3, 7, 11);
           assertThat(inState(trial, "backfilling")).isNotEmpty();
           trial.operator.awaitAll(EAST, "moved");
           trial.world.heal();

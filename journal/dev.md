@@ -32,3 +32,5 @@ These are single runs on three cores of a busy machine, timed from the launcher'
 
 I guessed that control's heartbeats were the idle cost, but no thread had over 2.5% of a core. It is spread over some twenty threads, which each wake for their own timers and heartbeats.
 To be nearly idle, every one of them would have to slow down while nothing is written.
+
+A million events of another mix, with a tenth of reviews and a fifth of follows, were imported in 29 s. The process then had 377 MiB, a page took 7 to 28 ms, and it was ready again 3.2 s after a kill. Half a minute after the import it still used 0.17 cores.

@@ -290,6 +290,7 @@ final class Borrower {
       throw new CancellationException();
     }
     Copy filled = copies.replace(empty, files.inbox());
+    filled.measure(host.nanoTime(), true);
     meet(filled);
     repair.lastFailure = "the files that it got were not sound";
     if (!repair.isHeld) {

@@ -1,7 +1,7 @@
 # The pace of a move
 
-Current. Each node paces background work by the resource that is short on its own machine. Where a store node shares its machine with a log or a gateway, control also caps its pace by the requests' latencies.
-That cap was missing in 0.4.0 and 0.5.0, [which let a move slow writes](bugs/move-slows-acknowledgements.md).
+Partly current. Each node paces background work by its own machine's idle processors. The probe of the disk and the cap by the requests' latencies, which this entry describes,
+were [replaced by time slots at the disk](move-pipeline.md#time-slots-at-the-disk) after 0.7.0. Their code is in 98af50ca.
 
 ## The problem
 

@@ -19,6 +19,6 @@ bin/feedshift bench --scale box --seed N --baseline-s 30 --after-s 20
 - **Pages and the load are faster beyond doubt.** Their ranges do not overlap. The slow pages now spend their time outside the gateway, and 0.1 ms in a gather.
 - **The move's gain is not shown.** Its median fell from 174 to 117 s, but 0.6.1's own runs spread over 119 s, and the worst run is the new code's. The feedback from latency still sets its time.
 - **Acknowledgements gained nothing here.** On loopback there is no round trip for the pipelining to hide.
-- [An earlier series](../move-pipeline.md#time-slots-at-the-disk-which-do-not-ship-yet), of nearly this code with shorter phases, had worse runs: ack ratios of 1.44 to 1.56, and worst windows of 42 and 120.
+- [An earlier series](../move-pipeline.md#time-slots-at-the-disk), of nearly this code with shorter phases, had worse runs: ack ratios of 1.44 to 1.56, and worst windows of 42 and 120.
 
 One more run, of 0.6.1's code in its new packages on a machine that had other work, moved in 341 s with no wrong answer and no failed call.

@@ -2,7 +2,6 @@ package feedshift.store.apply;
 
 import feedshift.core.config.Sharding;
 import feedshift.store.copies.StoreNode;
-import feedshift.views.ShardAdvance;
 import feedshift.views.ShardChanges;
 import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
@@ -105,7 +104,8 @@ final class Presorter implements AutoCloseable {
 
   private boolean findMemory(Shard shard) {
     Sharding sharding = node.layout().sharding();
-    double need = ShardAdvance.shareOfWorkspace(sharding, shard.number);
+    // A shard with only feeds leaves the content's half of its workspace unused.
+    double need = sharding.isSplit() && sharding.holdsFeeds(shard.number) ? 0.5 : 1;
     if (shard.changes == null && need <= spareBuilders) {
       spareBuilders -= need;
       shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index));

@@ -14,7 +14,6 @@ import feedshift.store.fetch.LogClient;
 import feedshift.store.fetch.Relays;
 import feedshift.store.pace.Throttle;
 import feedshift.store.space.Room;
-import feedshift.views.ShardAdvance;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.sort.Scratch;
 import feedshift.views.sort.Workspace;
@@ -87,7 +86,7 @@ final class StepPlanner {
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
     // A builder waits for the disk a quarter of its time, so an idle machine gets one more.
     int most = isRead ? threads() : allThreads() + (throttle.isHarmless() ? 1 : 0);
-    int builders = !isRead && fitsInOneWave(group) ? group.size() : Math.min(most, group.size());
+    int builders = Math.min(most, group.size());
     if (node.role() == Role.LIST) {
       builders = Math.clamp(CacheBudget.sorting(host, true) / LEAST_BUILDER_BYTES, 1, builders);
     }
@@ -130,19 +129,7 @@ final class StepPlanner {
         room,
         scratch,
         CacheBudget.sorting(host, isReplay)
-            / Math.min(builders, isReplay ? allThreads() + 1 : host.cores()));
-  }
-
-  /** A last wave with fewer builds than cores would leave an idle machine's other cores unused. */
-  private boolean fitsInOneWave(List<Copy> group) {
-    double workspaces =
-        group.stream()
-            .mapToDouble(
-                copy -> ShardAdvance.shareOfWorkspace(node.layout().sharding(), copy.shard))
-            .sum();
-    return throttle.isHarmless()
-        && group.size() <= 2 * allThreads()
-        && workspaces <= allThreads() + 1;
+            / (isReplay ? builders : Math.min(builders, host.cores())));
   }
 
   /** Later rounds chase live traffic, and might never catch it at a low pace. */

@@ -13,8 +13,12 @@ import java.util.Objects;
  * disk may name. The store's lock guards all but {@link #write} and {@link #saved}.
  */
 final class Manifest {
-  /** Files, oldest first, and the position of the last run they hold. */
-  record State(List<FileRun> files, byte[] position) {
+  /**
+   * Files, oldest first, and the position of the last run they hold.
+   *
+   * @param basePosition that of the last run in the oldest file, or empty if it is not known
+   */
+  record State(List<FileRun> files, byte[] position, byte[] basePosition) {
     boolean isSameAs(State other) {
       return files.equals(other.files) && Arrays.equals(position, other.position);
     }
@@ -22,16 +26,21 @@ final class Manifest {
 
   record Entry(String name, long bytes) {}
 
-  record Stored(List<Entry> files, byte[] position) {}
+  /** Releases before 0.8.0 lack the last field, and skip it. */
+  record Stored(List<Entry> files, byte[] position, byte[] basePosition) {
+    Stored(List<Entry> files, byte[] position) {
+      this(files, position, new byte[0]);
+    }
+  }
 
   private static final String NAME = "manifest";
   private static final int VERSION = 1;
-  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class).paddedWithZeros(1);
 
   private final StoreFolder folder;
   private final SmallFile<Stored> file;
   private final List<FileRun> held = new ArrayList<>();
-  private volatile State saved = new State(List.of(), new byte[0]);
+  private volatile State saved = new State(List.of(), new byte[0], new byte[0]);
 
   Manifest(StoreFolder folder) {
     this.folder = folder;
@@ -57,7 +66,7 @@ final class Manifest {
     }
     folder.keepOnly(stored.files().stream().map(Entry::name).toList());
     folder.delete(NAME + ".new");
-    saved = new State(List.copyOf(held), stored.position());
+    saved = new State(List.copyOf(held), stored.position(), stored.basePosition());
     return saved;
   }
 
@@ -78,7 +87,7 @@ final class Manifest {
   void write(State state) {
     List<Entry> entries =
         state.files().stream().map(run -> new Entry(run.name(), run.bytes())).toList();
-    file.replaceDurably(new Stored(entries, state.position()));
+    file.replaceDurably(new Stored(entries, state.position(), state.basePosition()));
   }
 
   void markSaved(State state) {
@@ -88,6 +97,6 @@ final class Manifest {
   }
 
   void close() {
-    markSaved(new State(List.of(), saved.position()));
+    markSaved(new State(List.of(), saved.position(), saved.basePosition()));
   }
 }

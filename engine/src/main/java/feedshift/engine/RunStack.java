@@ -12,16 +12,20 @@ final class RunStack {
 
   /**
    * Entry n is the newest position whose content is exactly the first n runs, or null between runs
-   * that were appended together.
+   * that were appended or saved together.
    */
   private final List<byte @Nullable []> positions;
 
   private final Versions versions;
+  private byte[] basePosition;
 
   RunStack(Manifest.State saved) {
     runs = new ArrayList<>(saved.files());
-    // Files never split, so the positions between those that were saved together are never used.
     positions = new ArrayList<>(Collections.nCopies(runs.size() + 1, saved.position()));
+    if (runs.size() > 1) {
+      Collections.fill(positions.subList(1, runs.size()), null);
+    }
+    basePosition = saved.basePosition();
     versions = new Versions(runs);
   }
 
@@ -85,7 +89,15 @@ final class RunStack {
   Manifest.State durableState() {
     int count = durableFiles();
     return new Manifest.State(
-        FileRun.among(runs.subList(0, count)), Objects.requireNonNull(positions.get(count)));
+        FileRun.among(runs.subList(0, count)),
+        Objects.requireNonNull(positions.get(count)),
+        count == 0 ? new byte[0] : basePosition());
+  }
+
+  /** A position through which all that was appended is summed up in the oldest run, or empty. */
+  private byte[] basePosition() {
+    basePosition = Objects.requireNonNullElse(positions.get(1), basePosition);
+    return basePosition;
   }
 
   /** What the runs in memory take, less so much of what memtables do. */

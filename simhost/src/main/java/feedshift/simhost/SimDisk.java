@@ -74,6 +74,14 @@ public final class SimDisk implements Disk {
     return file(path).size();
   }
 
+  /** A file's bytes, also those that the disk would fail to read. */
+  public byte[] content(String path) {
+    FileData readable = file(path).copy();
+    byte[] bytes = new byte[Math.toIntExact(readable.size())];
+    readable.read(0, bytes, 0, bytes.length);
+    return bytes;
+  }
+
   public long usedBytes() {
     return volume.usedBytes();
   }

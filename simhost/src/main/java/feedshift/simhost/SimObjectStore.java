@@ -64,7 +64,7 @@ public final class SimObjectStore {
     objects.remove(key);
   }
 
-  private byte[] object(String key) {
+  public byte[] object(String key) {
     return Objects.requireNonNull(objects.get(key), key);
   }
 
@@ -97,6 +97,15 @@ public final class SimObjectStore {
         if (state == State.GARBLES_READS) {
           into[offset + length / 2] ^= -1;
         }
+      }
+
+      @Override
+      public List<Listed> list(String folder, String after) {
+        requireUp();
+        String next = objects.higherKey(after);
+        return next != null && next.startsWith(folder + "/") && state != State.HIDES_OBJECTS
+            ? List.of(new Listed(next, size(next)))
+            : List.of();
       }
 
       @Override

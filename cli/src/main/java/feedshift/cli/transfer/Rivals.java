@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import feedshift.cli.console.Failure;
 import java.io.Closeable;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,7 +90,7 @@ final class Rivals implements Closeable {
     while (heldCount > 0) {
       List<InputEvent> round = new ArrayList<>();
       for (long bytes = 0; heldCount > 0 && bytes < ROUND_BYTES; heldCount--) {
-        round.add(readHeld(in));
+        round.add(InputEvent.readFrom(in));
         bytes += round.getLast().json().length + HEAP_PER_EVENT;
       }
       settle(round, restorer, onConflict);
@@ -132,17 +131,8 @@ final class Rivals implements Closeable {
   }
 
   private void hold(InputEvent event) throws IOException {
-    DataOutputStream out = held.out();
-    out.writeUTF(event.file());
-    out.writeLong(event.line());
-    out.writeLong(event.element());
-    out.writeInt(event.json().length);
-    out.write(event.json());
+    event.writeTo(held.out());
     heldCount++;
-  }
-
-  private static InputEvent readHeld(DataInputStream in) throws IOException {
-    return new InputEvent(in.readUTF(), in.readLong(), in.readLong(), in.readNBytes(in.readInt()));
   }
 
   @Override

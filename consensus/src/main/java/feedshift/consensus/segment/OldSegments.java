@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * disk for repair. It keeps the local segments starting where these end. Safe on any thread.
  */
 public final class OldSegments {
-  private static final String DRAFT = "recalled.new";
+  static final String DRAFT = "recalled.new";
 
   private record Recalled(Segment segment, long lastIndex) {}
 

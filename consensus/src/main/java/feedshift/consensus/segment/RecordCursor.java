@@ -45,6 +45,10 @@ public final class RecordCursor {
     return Bytes.checksum(bytes, start + LENGTH, HEADER_BYTES - LENGTH);
   }
 
+  int headerChecksum() {
+    return Bytes.getInt(buffer, at());
+  }
+
   public long offset() {
     return offset;
   }

@@ -1,7 +1,7 @@
 package feedshift.consensus.segment;
 
 /** The bytes of one segment, on the local disk or in the archive. Safe on any thread. */
-sealed interface Records permits Segment, ArchivedSegment, SalvagedSegment {
+sealed interface Records permits Segment, ArchivedSegment, SalvagedSegment, SegmentBytes {
   String name();
 
   long firstIndex();

@@ -44,6 +44,10 @@ public final class Segment implements Records {
   private volatile boolean headerIsIntact;
   private volatile boolean wasRead;
   private volatile boolean isGone;
+
+  /** Whether a power loss could still bring back the file that a draft has replaced. */
+  private volatile boolean isRenameUnsynced;
+
   private volatile String readError = "";
 
   Segment(Disk folder, long firstIndex, Consumer<Segment> onOpen) {
@@ -239,6 +243,36 @@ public final class Segment implements Records {
 
   void sync() {
     file().sync();
+    syncRename();
+  }
+
+  /**
+   * Puts a draft in the file's place, with what has been appended since it was made. Only the
+   * writing thread may call it. A read sees one file or the other.
+   */
+  void replaceWith(SegmentDraft draft) {
+    DiskFile replaced = file();
+    isRenameUnsynced = true;
+    try {
+      draft.finish(replaced::read, size, name());
+    } finally {
+      // A rename that has failed may still have taken effect, so the file is opened again anyway.
+      shrinking.writeLock().lock();
+      try {
+        file = null;
+        replaced.close();
+      } finally {
+        shrinking.writeLock().unlock();
+      }
+    }
+  }
+
+  /** Safe on any thread, but not during {@link #replaceWith}. */
+  void syncRename() {
+    if (isRenameUnsynced) {
+      folder.sync();
+      isRenameUnsynced = false;
+    }
   }
 
   void saveIndex() {

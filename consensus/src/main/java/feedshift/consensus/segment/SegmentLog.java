@@ -44,6 +44,7 @@ public final class SegmentLog {
   private final TreeMap<Long, Segment> discarded = new TreeMap<>();
   private final Queue<Segment> opened = new ConcurrentLinkedQueue<>();
   private final boolean dropsOld;
+  private final EditNote editNote;
   private final @Nullable OldSegments old;
   private final List<Long> damagedAtOpening;
   private Position last = Position.START;
@@ -66,6 +67,7 @@ public final class SegmentLog {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.onDamage = onDamage;
+    editNote = new EditNote(folder);
     Segment.firstIndexesIn(folder).forEach(first -> segments.put(first, segmentAt(first)));
     isMarkedUnwritten = folder.list().contains(UNWRITTEN);
     dropsOld = retention instanceof Retention.Snapshots;
@@ -97,6 +99,15 @@ public final class SegmentLog {
     if (firstLocalIndex() > 1) {
       commitThrough(Math.min(firstLocalIndex() + 1, last.index()));
     }
+  }
+
+  public EditNote editNote() {
+    return editNote;
+  }
+
+  /** Whether the newest file holds just this log's entries, and no failed write is in doubt. */
+  boolean isSettled() {
+    return settled && !syncFailed && discarded.isEmpty();
   }
 
   public @Nullable OldSegments old() {
@@ -219,6 +230,7 @@ public final class SegmentLog {
       throw new IllegalStateException(
           "entry " + entries.getFirst().index() + " cannot follow " + last);
     }
+    editNote.appending(entries.getFirst().index());
     for (int done = 0; done < entries.size(); ) {
       done += appendToNewest(entries.subList(done, entries.size()));
     }
@@ -430,6 +442,7 @@ public final class SegmentLog {
         next > committed()
             && next <= Math.min(last.index(), lastIndexOf(segment))
             && !new RecordCursor(segment, end).holds(next);
+    editNote.forget();
     segment.overwrite(damage.offset(), entries, reachesTail);
     // Many files may be lost, and their entries must not all go into one.
     if (end >= Math.max(segmentBytes, segment.size())
@@ -473,7 +486,7 @@ public final class SegmentLog {
     }
   }
 
-  private DamagedData damaged(Records segment, long index) {
+  DamagedData damaged(Records segment, long index) {
     if (segment instanceof Segment local && local.isGone()) {
       return new Archived(segment.name());
     }
@@ -497,7 +510,7 @@ public final class SegmentLog {
     return found;
   }
 
-  private @Nullable Segment localSegmentOf(long index) {
+  @Nullable Segment localSegmentOf(long index) {
     Map.Entry<Long, Segment> found = segments.floorEntry(index);
     return found != null ? found.getValue() : old != null ? old.recalledWith(index) : null;
   }

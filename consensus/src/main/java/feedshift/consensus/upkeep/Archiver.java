@@ -3,6 +3,7 @@ package feedshift.consensus.upkeep;
 import feedshift.consensus.group.Group;
 import feedshift.consensus.group.Retention;
 import feedshift.consensus.segment.ArchiveCatalog;
+import feedshift.consensus.segment.ArchiveEdits;
 import feedshift.consensus.segment.ArchivedSegment;
 import feedshift.consensus.segment.OldSegments;
 import feedshift.consensus.segment.RecordCursor;
@@ -10,6 +11,7 @@ import feedshift.consensus.segment.Segment;
 import feedshift.consensus.segment.SegmentLog;
 import feedshift.consensus.segment.SparseIndex;
 import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.Archived;
@@ -17,7 +19,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,14 +52,17 @@ final class Archiver {
   private final OldSegments old;
   private final ArchiveCatalog catalog;
   private final Archive archive;
+  private final ArchiveEdits edits;
   private final LongConsumer onLocalDamage;
   private final ArrayDeque<Long> suspects = new ArrayDeque<>();
   private long recalledAgainAt;
   private long workingUntil;
   private long complainAt;
+  private @Nullable Runnable onPaused;
 
   /** {@code onLocalDamage} is called on the group's loop. */
-  Archiver(Group group, SegmentLog log, OldSegments old, LongConsumer onLocalDamage) {
+  Archiver(Group group, SegmentLog log, Disk folder, OldSegments old, LongConsumer onLocalDamage) {
+    edits = new ArchiveEdits(folder, log, old);
     this.group = group;
     this.log = log;
     this.old = old;
@@ -83,7 +90,38 @@ final class Archiver {
     return group.millis() < workingUntil && oldestDue() != null;
   }
 
+  /** Runs the task once no job is under way, and starts no other until {@link #resume}. */
+  void pause(Runnable task) {
+    onPaused = task;
+  }
+
+  void resume() {
+    startJob();
+  }
+
+  /** Runs an edit on the archive's threads. Call it during a pause. */
+  <T> CompletableFuture<T> edit(Function<ArchiveEdits, T> work) {
+    return CompletableFuture.supplyAsync(() -> work.apply(edits), archive.threads());
+  }
+
   private void next() {
+    Runnable task = onPaused;
+    onPaused = null;
+    if (task == null) {
+      startJob();
+    } else {
+      task.run();
+    }
+  }
+
+  private void startJob() {
+    if (edits.mayHaveUpload()) {
+      run(() -> {
+        edits.finishUploads();
+        return true;
+      });
+      return;
+    }
     List<Segment> recalled = old.recalled();
     Long suspect = recalled.size() < MOST_RECALLED ? suspects.poll() : null;
     Segment oldest = oldestDue();
@@ -162,7 +200,14 @@ final class Archiver {
     Archive.Copy records;
     // A client that gives up interrupts its thread, which must not close the log's own descriptor.
     try (DiskFile file = segment.openAgain()) {
-      records = archive.put(catalog.recordsName(first), file::read, cursor.offset());
+      ArchivedSegment damaged = first <= catalog.lastIndex() ? old.find(first) : null;
+      if (damaged != null && damaged.size() == cursor.offset()) {
+        // After an edit the content has another hash, and a new key would leave the old object.
+        records = damaged.records();
+        archive.replace(records, file::read);
+      } else {
+        records = archive.put(catalog.recordsName(first), file::read, cursor.offset());
+      }
     }
     byte[] index = marks.encode(cursor.offset());
     Archive.Copy indexCopy =
@@ -192,6 +237,7 @@ final class Archiver {
       return true;
     }
     LOG.warn("{}: {} is damaged in the archive, and is fetched for repair", group, copy.name());
+    log.editNote().forget();
     old.recall(copy, file -> download(copy.records(), file));
     return true;
   }

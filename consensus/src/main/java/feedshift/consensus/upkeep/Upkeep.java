@@ -40,7 +40,7 @@ public final class Upkeep {
     this.retention = retention;
     this.repair = repair;
     OldSegments old = log.old();
-    archiver = old == null ? null : new Archiver(group, log, old, repair);
+    archiver = old == null ? null : new Archiver(group, log, folder, old, repair);
   }
 
   public void start() {
@@ -71,6 +71,10 @@ public final class Upkeep {
 
   private void scrub(Scrub.Scope scope) {
     new Scrub(group, log, folder, scope).start();
+  }
+
+  public LogEditor editor() {
+    return new LogEditor(group.loop(), log, folder, archiver);
   }
 
   /** A read has met a bad record. */

@@ -39,11 +39,16 @@ public record Event(
     out.putSized(body.array(), 0, body.size());
   }
 
-  public void write(ByteWriter out) {
+  /** Writes the fields that come before the rating. */
+  void writeHead(ByteWriter out) {
     out.putLong(actor).putLong(id).putByte(type.ordinal()).putLong(subject).putVarLong(time);
     if (type.namesPost()) {
       out.putLong(post);
     }
+  }
+
+  public void write(ByteWriter out) {
+    writeHead(out);
     if (type.isPost() || type == EventType.EDIT) {
       out.putByte(rating);
       writeOptional(text, out);

@@ -4,7 +4,6 @@ import feedshift.core.api.Cut;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
-import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.event.ExportStamp;
@@ -73,17 +72,7 @@ public final class Export implements VisibleCuts.Reader {
   public void start() {
     exchange.requireValidSession();
     LogPoll poll = new LogPoll(layout, reads.loop);
-    for (Dc home : isLocal ? List.of(node.dc()) : List.of(node.dc(), node.dc().other())) {
-      for (int partition = 0; partition < layout.partitions(); partition++) {
-        int stream = layout.stream(home, partition);
-        poll.add(
-            home,
-            partition,
-            LogApi.SAVED,
-            new LogApi.SavedQuery(partition),
-            answer -> saved[stream] = Math.max(saved[stream], answer.homePosition()));
-      }
-    }
+    poll.addSaved(isLocal ? List.of(node.dc()) : List.of(node.dc(), node.dc().other()), saved);
     long deadline = node.host().nanoTime() + CUT_DEADLINE.toNanos();
     poll.run(() -> awaitCut(deadline), silent -> giveUp(silent + " did not say what it has saved"));
   }
@@ -173,8 +162,7 @@ public final class Export implements VisibleCuts.Reader {
     exchange.session().saw(cut);
     Response response =
         Response.streamed(
-                "application/x-ndjson",
-                new ExportStream(node, exchange.loop(), from, cut.positions(), lines))
+                "application/x-ndjson", new ExportStream(node, exchange.loop(), from, cut, lines))
             .with("Feedshift-Cut", Long.toString(cut.number()))
             .with("Feedshift-Position", position);
     exchange.send(isLocal ? node.freshness().mark(response, start) : response);

@@ -34,7 +34,7 @@ final class ExportLines {
       if (events > 0) {
         closeEvent(out, events == 1 ? new ExportStamp(start, null) : null).putByte('\n');
       }
-      EventJson.writeOpenEvent(json.clear(), event.wrapNext(in).toEvent());
+      EventJson.writeOpenEvent(json.clear(), event.wrapNext(in));
       ByteBuffer line = json.view();
       out.put(line.array(), line.arrayOffset(), line.limit());
       checksum += ExportStamp.hash(line.array(), line.arrayOffset(), line.limit());

@@ -11,6 +11,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -51,6 +52,7 @@ public final class EventParser {
   private final JsonParser json;
   private final EventBatch batch;
   private final long latestMillis;
+  private final boolean takesErased;
 
   /** The member being read, to name in a problem. */
   private @Nullable String field;
@@ -70,8 +72,10 @@ public final class EventParser {
   private int rating;
   private byte @Nullable [] text;
   private byte @Nullable [] url;
+  private long erasedHash;
 
-  private EventParser(JsonParser json, EventBatch batch, long nowMillis) {
+  private EventParser(JsonParser json, EventBatch batch, long nowMillis, boolean takesErased) {
+    this.takesErased = takesErased;
     this.json = json;
     this.batch = batch;
     latestMillis = nowMillis + MAX_AHEAD_MILLIS;
@@ -82,6 +86,12 @@ public final class EventParser {
    * caller has to check the batch's {@link FutureEvents}.
    */
   public static EventBatch parse(byte[] body, boolean lines, Layout layout, long nowMillis) {
+    return parse(body, lines, layout, nowMillis, false);
+  }
+
+  /** The same. If it {@code takesErased}, the caller has to check its {@link ErasedEvents} too. */
+  public static EventBatch parse(
+      byte[] body, boolean lines, Layout layout, long nowMillis, boolean takesErased) {
     // Jackson's own decoding guesses at UTF-16 and lets overlong forms through. If the strict
     // decoder stops early, parsing up to there finds the event and the field to blame.
     ByteBuffer bytes = ByteBuffer.wrap(body);
@@ -91,7 +101,7 @@ public final class EventParser {
     try (JsonParser json =
         JSON.createParser(
             ObjectReadContext.empty(), chars.array(), start, chars.position() - start)) {
-      EventParser parser = new EventParser(json, new EventBatch(layout), nowMillis);
+      EventParser parser = new EventParser(json, new EventBatch(layout), nowMillis, takesErased);
       try {
         if (lines) {
           parser.readLines();
@@ -210,7 +220,9 @@ public final class EventParser {
     }
     checkFields(present);
     Event event = new Event(actor, id, time, type, subject, post, rating, text, url);
-    if (time > latestMillis) {
+    if ((present & EventField.ERASED.bit) != 0) {
+      batch.addErased(event, erasedHash);
+    } else if (time > latestMillis) {
       batch.addFuture(event, blamedLine());
     } else {
       batch.add(event);
@@ -228,6 +240,7 @@ public final class EventParser {
       case RATING -> rating = readRating();
       case TEXT -> text = readText(Event.MAX_TEXT_BYTES);
       case URL -> url = readText(Event.MAX_URL_BYTES);
+      case ERASED -> erasedHash = readHash();
       case POST -> {
         return readPost();
       }
@@ -239,11 +252,15 @@ public final class EventParser {
     if ((present & EventField.TYPE.bit) == 0) {
       throw invalid("type", "is missing");
     }
-    int extra = present & ~EventField.allowed(type);
+    boolean isErased =
+        (present & EventField.ERASED.bit) != 0 && (type.isPost() || type == EventType.EDIT);
+    int extra = present & ~(isErased ? EventField.ofErased(type) : EventField.allowed(type));
     if (extra != 0) {
-      throw invalid(EventField.firstOf(extra).label, "is not a field of the type " + type);
+      throw invalid(
+          EventField.firstOf(extra).label,
+          "is not a field of " + (isErased ? "an erased " : "the type ") + type);
     }
-    int missing = EventField.required(type) & ~present;
+    int missing = (isErased ? EventField.ofErased(type) : EventField.required(type)) & ~present;
     if (missing != 0) {
       throw invalid(EventField.firstOf(missing).label, "is missing");
     }
@@ -306,6 +323,17 @@ public final class EventParser {
       throw invalid(Decimals.NOT_AN_ID);
     }
     return value;
+  }
+
+  private long readHash() {
+    if (!takesErased) {
+      throw invalid("is taken only from an export, by feedshift import");
+    }
+    String digits = json.currentToken() == JsonToken.VALUE_STRING ? json.getString() : "";
+    if (digits.length() != 2 * Long.BYTES || !digits.chars().allMatch(HexFormat::isHexDigit)) {
+      throw invalid("must be a string of 16 hexadecimal digits");
+    }
+    return HexFormat.fromHexDigitsToLong(digits);
   }
 
   private int readRating() {

@@ -3,9 +3,11 @@ package feedshift.gateway.query;
 import feedshift.core.event.Counters.Subject;
 import feedshift.core.event.Event;
 import feedshift.core.event.EventType;
+import feedshift.core.event.EventView;
 import feedshift.gateway.http.JsonOut;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /** The JSON of feed entries, counters and exported events. */
 public final class EventJson {
@@ -56,8 +58,11 @@ public final class EventJson {
   }
 
   /** An event in the form that a write takes, without its last brace. */
-  public static void writeOpenEvent(JsonOut json, Event event) {
-    writeFields(json.beginObject(), event, ACTOR);
+  public static void writeOpenEvent(JsonOut json, EventView event) {
+    writeFields(json.beginObject(), event.toEvent(), ACTOR);
+    if (event.isErased()) {
+      json.name("erased").string(HexFormat.of().toHexDigits(event.contentHash()));
+    }
   }
 
   private static void writeFields(JsonOut json, Event event, byte[] actorName) {

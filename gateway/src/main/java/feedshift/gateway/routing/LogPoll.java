@@ -1,5 +1,6 @@
 package feedshift.gateway.routing;
 
+import feedshift.core.api.LogApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Loop;
@@ -47,6 +48,21 @@ public final class LogPoll {
               query,
               () -> open.contains(question),
               onAnswer.andThen(_ -> answered.run())));
+    }
+  }
+
+  /** Adds the question how far each stream of some homes is saved. The answers raise the array. */
+  public void addSaved(List<Dc> homes, long[] saved) {
+    for (Dc home : homes) {
+      for (int partition = 0; partition < layout.partitions(); partition++) {
+        int stream = layout.stream(home, partition);
+        add(
+            home,
+            partition,
+            LogApi.SAVED,
+            new LogApi.SavedQuery(partition),
+            answer -> saved[stream] = Math.max(saved[stream], answer.homePosition()));
+      }
     }
   }
 

@@ -1,11 +1,15 @@
 package feedshift.harness.history;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Holds each export, together with those that it goes on from, against the writes. */
 final class ExportCheck {
@@ -18,6 +22,9 @@ final class ExportCheck {
   private final Map<Event, Integer> numbers = new HashMap<>();
   private final Set<Long> actors = new HashSet<>();
 
+  /** The events that an erased line may stand for, by what is left of them. */
+  private final Map<Event, List<Event>> originals = new HashMap<>();
+
   /** The numbers of the events that were exported up to each position. */
   private final Map<String, BitSet> exported = new HashMap<>(Map.of("", new BitSet()));
 
@@ -27,6 +34,7 @@ final class ExportCheck {
     for (Fate fate : fates) {
       numbers.put(fate.event, numbers.size());
       actors.add(fate.event.actor());
+      originals.computeIfAbsent(withoutText(fate.event), _ -> new ArrayList<>()).add(fate.event);
     }
   }
 
@@ -42,12 +50,17 @@ final class ExportCheck {
     }
     score.checked(Promise.WHOLE_EXPORTS);
     BitSet held = (BitSet) before.clone();
-    for (Event event : Event.parseLines(export.reply().body().strip())) {
+    List<Event> erased = new ArrayList<>();
+    for (String line : export.reply().body().strip().lines().toList()) {
+      Event event = Event.parseLines(line).getFirst();
       // A scripted test may have actors of its own, whose writes are not in the history.
-      if (actors.contains(event.actor())) {
+      if (actors.contains(event.actor()) && line.contains("\"erased\":\"")) {
+        erased.add(event);
+      } else if (actors.contains(event.actor())) {
         add(export, event, held);
       }
     }
+    addErased(export, erased, held);
     for (int i = held.nextClearBit(0); i < fates.size(); i = held.nextClearBit(i + 1)) {
       if (dueSince(fates.get(i), export) < export.start()) {
         score.broken(Promise.WHOLE_EXPORTS, export, "lacks " + fates.get(i));
@@ -69,6 +82,42 @@ final class ExportCheck {
     } else {
       held.set(number);
     }
+  }
+
+  /** Each must come with its post's delete, and stand for an event that is not there otherwise. */
+  private void addErased(Exchange export, List<Event> erased, BitSet held) {
+    if (erased.isEmpty()) {
+      return;
+    }
+    var deleted =
+        held.stream()
+            .mapToObj(number -> fates.get(number).event)
+            .filter(event -> event.type() == Event.Type.DELETE)
+            .map(Event::post)
+            .collect(Collectors.toSet());
+    for (Event rest : erased) {
+      if (!deleted.contains(rest.post())) {
+        score.broken(
+            Promise.WHOLE_EXPORTS, export, "has an erased event, but not its delete: " + rest);
+      }
+      // Of rivals that differ only in their texts, the one that is most surely there comes first.
+      Event original =
+          originals.getOrDefault(rest, List.of()).stream()
+              .min(
+                  Comparator.comparing((Event event) -> held.get(numberOf(event)))
+                      .thenComparingLong(event -> dueSince(fates.get(numberOf(event)), export)))
+              .orElse(rest);
+      add(export, original, held);
+    }
+  }
+
+  private int numberOf(Event event) {
+    return Objects.requireNonNull(numbers.get(event));
+  }
+
+  private static Event withoutText(Event it) {
+    return new Event(
+        it.actor(), it.id(), it.time(), it.type(), it.target(), it.postId(), it.rating(), "", "");
   }
 
   private static long dueSince(Fate fate, Exchange export) {

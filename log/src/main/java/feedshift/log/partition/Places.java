@@ -15,6 +15,14 @@ public final class Places {
         Math.clamp(place.west(), from.west(), to.west()));
   }
 
+  public static Place min(Place one, Place other) {
+    return new Place(Math.min(one.east(), other.east()), Math.min(one.west(), other.west()));
+  }
+
+  public static Place max(Place one, Place other) {
+    return new Place(Math.max(one.east(), other.east()), Math.max(one.west(), other.west()));
+  }
+
   public static Place with(Place place, Dc stream, long position) {
     return stream == Dc.EAST
         ? new Place(position, place.west())

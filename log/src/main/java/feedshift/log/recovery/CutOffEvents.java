@@ -53,9 +53,21 @@ public final class CutOffEvents {
     this.loop = loop;
     // They lie beside the log's folder, which a refill would set aside.
     disk = partition.host().disk();
-    prefix = "cut-off-" + partition.folderName() + "-";
+    prefix = prefixOf(partition);
     leader = new LeaderFinder(partition.layout().logReplicas(partition.home(), partition.number()));
-    disk.list().stream().filter(name -> name.matches(prefix + "\\d+-\\w+")).forEach(pending::add);
+    pending.addAll(pendingOf(partition));
+  }
+
+  /** How the names of a partition's files begin. */
+  public static String prefixOf(Partition partition) {
+    return "cut-off-" + partition.folderName() + "-";
+  }
+
+  /** The files whose events have yet to be sent again. */
+  public static List<String> pendingOf(Partition partition) {
+    return partition.host().disk().list().stream()
+        .filter(name -> name.matches(prefixOf(partition) + "\\d+-\\w+"))
+        .toList();
   }
 
   /** Whether all have been sent again. Safe on any thread. */
@@ -84,7 +96,7 @@ public final class CutOffEvents {
   private void write(long lastOffset, Kept kept) {
     int checksum = Bytes.checksum(kept.events(), 0, kept.events().length);
     String name = prefix + String.format(Locale.ROOT, "%019d-%x", lastOffset, checksum);
-    file(name).replaceDurably(kept);
+    file(disk, name).replaceDurably(kept);
     pending.add(name);
     LOG.info("Partition {} keeps the events that it cuts off in {}", partition.number(), name);
   }
@@ -97,7 +109,7 @@ public final class CutOffEvents {
     String name = pending.first();
     Kept kept;
     try {
-      kept = file(name).read();
+      kept = file(disk, name).read();
     } catch (DamagedData | UncheckedIOException e) {
       setAside(name, "it cannot be read: " + e.getMessage());
       return;
@@ -142,7 +154,7 @@ public final class CutOffEvents {
     }
   }
 
-  private SmallFile<Kept> file(String name) {
+  public static SmallFile<Kept> file(Disk disk, String name) {
     return new SmallFile<>(disk, name, 1, Codec.of(Kept.class));
   }
 }

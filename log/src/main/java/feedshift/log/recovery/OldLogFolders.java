@@ -60,7 +60,7 @@ public final class OldLogFolders {
   }
 
   /** The folders of these partitions whose events have yet to be saved again. */
-  static List<String> pending(Disk disk, IntPredicate partitions) {
+  public static List<String> pending(Disk disk, IntPredicate partitions) {
     return disk.list().stream()
         .map(PENDING::matcher)
         .filter(name -> name.matches() && partitions.test(Integer.parseInt(name.group(1))))
@@ -69,7 +69,7 @@ public final class OldLogFolders {
   }
 
   /** The folders of a partition, whether their events are saved again or not. */
-  static List<String> allOf(Disk disk, int partition) {
+  public static List<String> allOf(Disk disk, int partition) {
     return disk.list().stream()
         .map(ANY::matcher)
         .filter(name -> name.matches() && Integer.parseInt(name.group(1)) == partition)

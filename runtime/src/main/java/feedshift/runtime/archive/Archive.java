@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,10 +19,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's files in an object store. A file's key ends in a hash of its content, so no upload
- * ever replaces other content, and an old disk's references stay good. Safe on any thread.
+ * ever replaces other content, and an old disk's references stay good. A file keeps its key when
+ * texts are erased from it. Safe on any thread.
  *
  * <p>Only {@link #threads} reach the store. On any other thread a call throws {@link Archived}, so
  * an archive that hangs can hold up nothing else.
@@ -30,8 +34,9 @@ public final class Archive {
   private static final int MOST_TASKS = 64;
   private static final int MOST_BLOCK_BYTES = 1 << 20;
   private static final int COPY_BYTES = 4 << 20;
+  private static final Pattern KEY = Pattern.compile("(.+)\\.([0-9a-f]{16})");
 
-  /** An archived file. Its owner keeps this, since the archive is never listed. */
+  /** An archived file, with the hash of the content that it was first given. */
   public record Copy(String name, long size, long hash) {}
 
   @SuppressWarnings("ThreadLocalUsage") // a simulation has many nodes on one thread
@@ -104,10 +109,61 @@ public final class Archive {
   public Copy put(String name, Source content, long size) {
     requireOwnThread(name);
     Copy copy = new Copy(name, size, hashOf(content, size));
+    upload(copy, content, copy.hash());
+    return copy;
+  }
+
+  /**
+   * Like {@link #put}, but under a copy's present key. The content must serve its readers as well,
+   * and the caller must keep it until this returns, since a failure may leave the copy damaged.
+   */
+  public void replace(Copy copy, Source content) {
+    requireOwnThread(copy.name());
+    try {
+      upload(copy, content, hashOf(content, copy.size()));
+    } finally {
+      cache.clear();
+    }
+  }
+
+  /** The copy in a folder whose key follows another's, or the first one. Null at the end. */
+  public @Nullable Copy next(String folder, @Nullable Copy previous) {
+    requireOwnThread(folder);
+    String after = previous == null ? prefix + "/" + folder + "/" : keyOf(previous);
+    while (true) {
+      List<ObjectStore.Listed> page = store.list(prefix + "/" + folder, after);
+      if (page.isEmpty()) {
+        return null;
+      }
+      for (ObjectStore.Listed object : page) {
+        var key = KEY.matcher(object.key().substring(prefix.length() + 1));
+        if (key.matches()) {
+          return new Copy(key.group(1), object.size(), HexFormat.fromHexDigitsToLong(key.group(2)));
+        }
+      }
+      after = page.getLast().key();
+    }
+  }
+
+  /** See {@link ObjectStore#dropUnfinished}. */
+  public void dropUnfinished(String folder) {
+    requireOwnThread(folder);
+    store.dropUnfinished(prefix + "/" + folder);
+  }
+
+  /** See {@link ObjectStore#hasOldVersions}. */
+  public boolean hasOldVersions(String folder) {
+    requireOwnThread(folder);
+    return store.hasOldVersions(prefix + "/" + folder);
+  }
+
+  private void upload(Copy copy, Source content, long hash) {
+    String name = copy.name();
+    long size = copy.size();
     try {
       store.put(keyOf(copy), content, size);
       bytes.labelValues("up").inc(size);
-      if (!isIntact(copy)) {
+      if (!hasHash(copy, hash)) {
         throw new UncheckedIOException(
             new IOException(keyOf(copy) + " differs from what was uploaded"));
       }
@@ -116,7 +172,6 @@ public final class Archive {
       throw e;
     }
     failedUploads.remove(name);
-    return copy;
   }
 
   /** Whether the last upload of some file failed, within a time. Its owner may have dropped it. */
@@ -128,10 +183,14 @@ public final class Archive {
 
   /** Reads the whole copy from the store, and compares its hash. */
   public boolean isIntact(Copy copy) {
+    return hasHash(copy, copy.hash());
+  }
+
+  private boolean hasHash(Copy copy, long hash) {
     requireOwnThread(copy.name());
     boolean isIntact;
     try {
-      isIntact = hashOf(uncached(copy), copy.size()) == copy.hash();
+      isIntact = hashOf(uncached(copy), copy.size()) == hash;
     } catch (DamagedData missing) {
       isIntact = false;
     }
@@ -193,7 +252,7 @@ public final class Archive {
     return content;
   }
 
-  private String keyOf(Copy copy) {
+  public String keyOf(Copy copy) {
     return prefix + "/" + copy.name() + "." + HexFormat.of().toHexDigits(copy.hash());
   }
 

@@ -2,6 +2,7 @@ package feedshift.runtime.archive;
 
 import feedshift.runtime.DamagedData;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -20,6 +21,20 @@ public interface ObjectStore {
 
   /** Fills the array's range. Throws {@link DamagedData} if the object is missing or too short. */
   void read(String key, long position, byte[] into, int offset, int length);
+
+  /** An object that a listing has found. */
+  record Listed(String key, long size) {}
+
+  /** The first few objects in a folder whose keys sort after a key, in order, if there are any. */
+  List<Listed> list(String folder, String after);
+
+  /** Removes what broken uploads have left in a folder. None may be under way. */
+  default void dropUnfinished(String folder) {}
+
+  /** Whether the store still keeps content that {@link #put} has replaced in a folder. */
+  default boolean hasOldVersions(String folder) {
+    return false;
+  }
 
   /** The threads that may wait for this store. Nothing else needs them. */
   Executor threads();

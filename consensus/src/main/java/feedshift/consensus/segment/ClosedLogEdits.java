@@ -1,0 +1,44 @@
+package feedshift.consensus.segment;
+
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import java.util.List;
+
+/** Edits the local files of a {@link ClosedLog} that nobody is reading. */
+public final class ClosedLogEdits {
+  private ClosedLogEdits() {}
+
+  /** The files that may hold entries, in order. */
+  public static List<String> filesIn(Disk folder) {
+    return folder.list().stream()
+        .filter(name ->
+            isDraft(name)
+                || name.endsWith(Segment.SUFFIX)
+                || ArchiveEdits.UPLOAD.matcher(name).matches())
+        .toList();
+  }
+
+  /** Durably edits a file's intact entries. False if it has other bytes too, which stay. */
+  public static boolean edit(Disk folder, String name, EntryEditor editor, long spareBytes) {
+    boolean isWhole = true;
+    if (isDraft(name)) {
+      folder.delete(name);
+    } else {
+      try (DiskFile file = folder.open(name);
+          SegmentDraft draft =
+              new SegmentDraft(
+                  folder, new SegmentBytes(name, file::read, file.size()), editor, spareBytes)) {
+        isWhole = draft.editThrough(Long.MAX_VALUE).isWhole();
+        if (draft.hasChanges()) {
+          draft.finish(file::read, file.size(), name);
+        }
+      }
+    }
+    folder.sync();
+    return isWhole;
+  }
+
+  private static boolean isDraft(String name) {
+    return name.equals(SegmentDraft.FILE) || name.equals(OldSegments.DRAFT);
+  }
+}

@@ -1,0 +1,175 @@
+package feedshift.consensus.segment;
+
+import feedshift.runtime.Bytes;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.DiskFile;
+import feedshift.runtime.archive.ObjectStore.Source;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edited copy of a segment. The original is never written to: the copy is synced, read back and
+ * renamed, so a power loss leaves one or the other whole. No file is made if no entry changes. One
+ * thread uses it at a time, and a folder has one draft at a time.
+ */
+final class SegmentDraft implements AutoCloseable {
+  static final String FILE = "edited.new";
+
+  private static final int COPY_BYTES = 256 << 10;
+
+  /**
+   * What a walk over the records has found.
+   *
+   * @param end the offset after the last intact record that it has visited
+   * @param lastIndex that record's, or 0
+   * @param isWhole whether it has met nothing but intact records
+   * @param headers a digest of their headers, which hold their checksums
+   */
+  record Walk(long end, long lastIndex, boolean isWhole, long headers) {}
+
+  private final Disk folder;
+  private final Records original;
+  private final EntryEditor editor;
+  private final long spareBytes;
+  private @Nullable DiskFile file;
+
+  /** The original's bytes that follow those written, with the edits so far. */
+  private byte[] window = new byte[0];
+
+  private int windowBytes;
+  private long written;
+
+  /** It fails rather than leave less than {@code spareBytes} free on the disk. */
+  SegmentDraft(Disk folder, Records original, EntryEditor editor, long spareBytes) {
+    this.folder = folder;
+    this.original = original;
+    this.editor = editor;
+    this.spareBytes = spareBytes;
+  }
+
+  /** Edits the intact entries up to an index. Damaged bytes between them are copied as they are. */
+  Walk editThrough(long lastIndex) {
+    folder.delete(FILE);
+    Walk walk = walk(original, lastIndex, this::edit);
+    DiskFile draft = file;
+    if (draft != null) {
+      moveWindowTo(walk.end() - 1);
+      write((int) (walk.end() - written));
+      draft.sync();
+      Walk copied = walk(new SegmentBytes(FILE, draft::read, written), lastIndex, _ -> {});
+      if (copied.headers() != walk.headers() || copied.end() != walk.end()) {
+        throw new DamagedData("the edited copy of " + original.name() + " does not match it");
+      }
+    }
+    return walk;
+  }
+
+  /** Shows each intact record up to an index to the visitor. */
+  static Walk walk(Records records, long lastIndex, Consumer<RecordCursor> visitor) {
+    long size = records.size();
+    long end = Math.min(size, Segment.HEADER_BYTES);
+    long index = 0;
+    long headers = 0;
+    boolean hasGap = false;
+    RecordCursor cursor = new RecordCursor(records, end);
+    while (cursor.offset() < size && index < lastIndex) {
+      if (!cursor.hasHeader()) {
+        cursor.nextByte();
+      } else if (!cursor.hasBody() || cursor.index() > lastIndex) {
+        cursor.nextRecord();
+      } else {
+        hasGap |= cursor.offset() != end;
+        index = cursor.index();
+        headers = Bytes.mix(Bytes.mix(headers, cursor.offset()), cursor.headerChecksum());
+        visitor.accept(cursor);
+        cursor.nextRecord();
+        end = cursor.offset();
+      }
+    }
+    return new Walk(end, index, !hasGap && cursor.offset() == end, headers);
+  }
+
+  private void edit(RecordCursor record) {
+    int size = RecordCursor.HEADER_BYTES + record.length();
+    editor.spent(size);
+    if (record.isInternal()
+        || !editor.edit(record.index(), record.array(), record.bodyAt(), record.length())) {
+      return;
+    }
+    if (!record.hasBody()) {
+      throw new IllegalStateException(
+          "an edit has changed the checksum of entry " + record.index());
+    }
+    long bodyOffset = record.offset() + RecordCursor.HEADER_BYTES;
+    for (int done = 0; done < record.length(); ) {
+      moveWindowTo(bodyOffset + done);
+      int at = (int) (bodyOffset + done - written);
+      int count = Math.min(record.length() - done, windowBytes - at);
+      System.arraycopy(record.array(), record.bodyAt() + done, window, at, count);
+      done += count;
+    }
+  }
+
+  /** Writes windows out until one holds the byte at this offset. */
+  private void moveWindowTo(long offset) {
+    if (file == null) {
+      if (folder.freeBytes() - original.size() < spareBytes) {
+        throw new UncheckedIOException(
+            "the disk has no room for a copy of " + original.name(), new IOException("disk full"));
+      }
+      file = folder.open(FILE);
+      window = new byte[(int) Math.min(COPY_BYTES, original.size())];
+    }
+    while (offset >= written + windowBytes) {
+      write(windowBytes);
+      windowBytes = original.read(written, window, window.length);
+      if (windowBytes == 0) {
+        throw new DamagedData(original.name() + " ends early");
+      }
+    }
+  }
+
+  private void write(int length) {
+    if (length > 0) {
+      file().write(written, window, 0, length);
+      file().writeBack();
+      written += length;
+      windowBytes = 0;
+      editor.spent(length);
+    }
+  }
+
+  boolean hasChanges() {
+    return file != null;
+  }
+
+  /** Adds the bytes that follow the edited entries, and then gives the draft its final name. */
+  void finish(Source rest, long size, String name) {
+    if (written < size) {
+      while (written < size) {
+        int length = (int) Math.min(window.length, size - written);
+        rest.read(written, window, 0, length);
+        file().write(written, window, 0, length);
+        written += length;
+      }
+      file().sync();
+    }
+    folder.rename(FILE, name);
+  }
+
+  @Override
+  public void close() {
+    if (file != null) {
+      file.close();
+      folder.delete(FILE);
+    }
+  }
+
+  private DiskFile file() {
+    return Objects.requireNonNull(file);
+  }
+}

@@ -1,0 +1,90 @@
+package feedshift.core.api;
+
+import feedshift.core.api.LogApi.Place;
+import feedshift.runtime.Method;
+import java.util.List;
+
+/**
+ * The calls by which gateways have deleted texts erased. Releases before 0.8.0 refuse them all. See
+ * docs/erasure.md.
+ *
+ * <p>Files are <em>clean</em> through some positions if they hold no text of an event there whose
+ * post is deleted there too.
+ */
+public final class ErasureApi {
+  private ErasureApi() {}
+
+  /** Gives a log node orders. It answers once those that its replicas have taken are durable. */
+  public static final Method<Orders, LogReport> LOG =
+      Method.of(230, "erase_log", Orders.class, LogReport.class);
+
+  public static final Method<Orders, StoreReport> STORE =
+      Method.of(231, "erase_store", Orders.class, StoreReport.class);
+
+  public static final Method<Method.None, GatewayReport> GATEWAY =
+      Method.of(232, "erase_gateway", Method.None.class, GatewayReport.class);
+
+  /**
+   * What a data center is to erase. A node keeps the highest values that it has been given.
+   *
+   * @param purge the number of the last purge
+   * @param wanted the positions through which it wants all files clean
+   * @param horizon the positions whose deletes both data centers show, and before which no
+   *     verification or export is under way
+   */
+  public record Orders(long lineage, long purge, long[] wanted, long[] horizon) {
+    /** Only asks for the report. */
+    public static Orders none(int streams) {
+      return new Orders(0, 0, new long[streams], new long[streams]);
+    }
+  }
+
+  public record LogReport(List<ReplicaReport> replicas) {}
+
+  /** One partition's part of the {@link Orders}. It is stored too. */
+  public record PartitionOrders(long purge, Place wanted, Place horizon) {}
+
+  /**
+   * How far a log replica is.
+   *
+   * @param finishedPurge the last purge for which it has searched all its files
+   * @param obstacle why it cannot go on, or empty
+   */
+  public record ReplicaReport(
+      int partition, PartitionOrders orders, long finishedPurge, Place clean, String obstacle) {}
+
+  /**
+   * How far a list or row node is.
+   *
+   * @param oldestNeededCut no read or verification in the data center needs an earlier one
+   * @param obstacle why it cannot go on, or empty
+   */
+  public record StoreReport(long oldestNeededCut, long[] clean, String obstacle) {}
+
+  /** Names the oldest cut that a gateway is exporting, or {@link Long#MAX_VALUE}. */
+  public record GatewayReport(long oldestExportedCut) {}
+
+  /** Whether the posts of some erased events are deleted, from one current replica. */
+  public static final Method<DeletesQuery, Deletes> DELETES =
+      Method.of(233, "deletes", DeletesQuery.class, Deletes.class);
+
+  /** Sized events of one partition, and the partition's place in a visible cut. */
+  public record DeletesQuery(int partition, byte[] events, Place visible) {}
+
+  /** How far a post's delete has come. */
+  public enum Delete {
+    MISSING,
+    SAVED,
+    VISIBLE
+  }
+
+  public record Deletes(List<Delete> ofEvents) {}
+
+  /** Counts an author's deleted posts of which the post or the delete lies after a place. */
+  public static final Method<WaitingQuery, Waiting> WAITING =
+      Method.of(234, "erasures_waiting", WaitingQuery.class, Waiting.class);
+
+  public record WaitingQuery(int partition, long author, Place clean) {}
+
+  public record Waiting(long posts) {}
+}

@@ -1,0 +1,270 @@
+package feedshift.gateway.erase;
+
+import feedshift.core.api.ControlApi;
+import feedshift.core.api.Cut;
+import feedshift.core.api.DcState;
+import feedshift.core.api.ErasureApi;
+import feedshift.core.api.Positions;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import feedshift.gateway.node.GatewayNode;
+import feedshift.gateway.routing.Countdown;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the data center's horizon, within which deleted texts may be erased, and passes the orders
+ * from node to node. The log replicas keep them, so any gateway can carry on where another stopped.
+ * It makes a round every twenty minutes, and round after round during a purge. One loop owns it.
+ */
+public final class Purger {
+  private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
+  private static final Duration ROUTINE = Duration.ofMinutes(20);
+  private static final Duration QUICKEST_ROUND = Duration.ofMillis(250);
+
+  /** Unless a purge waits for it, a candidate is at least this old when it becomes the horizon. */
+  private static final Duration GRACE = Duration.ofMinutes(30);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final int ORDER_ATTEMPTS = 8;
+
+  /** Positions that both data centers showed while a cut was visible here. */
+  private record Shown(long cut, long nanoTime, long[] positions) {}
+
+  private final GatewayNode node;
+  private final Layout layout;
+  private final Loop loop;
+
+  /** The next horizon, which an earlier round has taken. */
+  private @Nullable Shown candidate;
+
+  /** Why the horizon did not rise in the last round, or empty. */
+  private String obstacle = "";
+
+  private boolean knowsAllUpgraded;
+  private boolean isInRound;
+  private Loop.Timer nextRound = () -> {};
+  private Duration gap = ROUTINE;
+  private int controlTurn;
+
+  public Purger(GatewayNode node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+    layout = node.layout();
+  }
+
+  /** Starts the routine rounds, and answers other gateways. Call it for one purger of a node. */
+  public void start() {
+    node.host()
+        .serve(
+            ErasureApi.GATEWAY,
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    new ErasureApi.GatewayReport(node.exportedCuts().oldest())));
+    loop.execute(() -> loop.every(ROUTINE, this::round));
+  }
+
+  String obstacle() {
+    return obstacle;
+  }
+
+  void survey(Consumer<Survey> onDone) {
+    Survey.take(layout, loop, node.dc(), ErasureApi.Orders.none(layout.streams()), onDone);
+  }
+
+  /** Orders a purge. The callback gets null if the log has not saved it. */
+  void order(long[] wanted, Consumer<@Nullable Survey> onDone) {
+    survey(survey -> {
+      ErasureApi.Orders held = survey.orders(node.lineage());
+      // The clock keeps a number from being used again after the replicas that had it are lost.
+      long number = Math.max(held.purge() + 1, node.host().wallMillis());
+      deliver(
+          new ErasureApi.Orders(
+              held.lineage(), number, Positions.max(held.wanted(), wanted), held.horizon()),
+          ORDER_ATTEMPTS,
+          onDone);
+    });
+  }
+
+  private void deliver(ErasureApi.Orders orders, int attempts, Consumer<@Nullable Survey> onDone) {
+    Survey.take(
+        layout,
+        loop,
+        node.dc(),
+        orders,
+        survey -> {
+          if (survey.hasSaved(orders)) {
+            onDone.accept(survey);
+          } else if (attempts > 1) {
+            loop.schedule(QUICKEST_ROUND, () -> deliver(orders, attempts - 1, onDone));
+          } else {
+            onDone.accept(null);
+          }
+        });
+  }
+
+  /** Somebody waits for a purge. */
+  void hurry() {
+    gap = QUICKEST_ROUND;
+    round();
+  }
+
+  /**
+   * Gives the callback null if every node can read erased events, or else why not.
+   *
+   * @param needsAll whether a node that is out of reach counts against it
+   */
+  public void checkReleases(boolean needsAll, Consumer<@Nullable String> onDone) {
+    if (knowsAllUpgraded) {
+      onDone.accept(null);
+      return;
+    }
+    Map<Integer, Refused> refusals = new TreeMap<>();
+    Runnable settled =
+        new Countdown(
+            Dc.values().length,
+            () -> {
+              knowsAllUpgraded = refusals.isEmpty();
+              onDone.accept(
+                  refusals.entrySet().stream()
+                      .filter(refusal ->
+                          needsAll || refusal.getValue().reason() == Refused.Reason.NOT_READY)
+                      .map(refusal ->
+                          layout.nameOf(refusal.getKey())
+                              + " is not known to run release 0.8.0 or later")
+                      .findFirst()
+                      .orElse(null));
+            });
+    for (Dc dc : Dc.values()) {
+      Survey.take(
+          layout,
+          loop,
+          dc,
+          ErasureApi.Orders.none(layout.streams()),
+          survey -> {
+            refusals.putAll(survey.refusals());
+            settled.run();
+          });
+    }
+  }
+
+  private void round() {
+    DcState state = node.dcState();
+    if (isInRound || state == null || !state.isServing()) {
+      return;
+    }
+    isInRound = true;
+    nextRound.cancel();
+    survey(survey -> {
+      ErasureApi.Orders held = survey.orders(state.lineage());
+      // No horizon is set before all nodes are upgraded, and a node cannot go back.
+      knowsAllUpgraded |= Arrays.stream(held.horizon()).anyMatch(position -> position > 0);
+      checkReleases(
+          true,
+          why -> {
+            obstacle = why == null ? "" : why;
+            pass(why == null ? raised(held, survey) : held, state);
+          });
+    });
+  }
+
+  /** The orders with the candidate as their horizon, if nothing needs an earlier cut. */
+  private ErasureApi.Orders raised(ErasureApi.Orders held, Survey survey) {
+    Shown shown = candidate;
+    if (shown == null
+        || (!isAwaited(held) && node.host().nanoTime() - shown.nanoTime() < GRACE.toNanos())) {
+      return held;
+    }
+    String why = survey.whoNeedsCutsBefore(shown.cut());
+    if (why != null) {
+      obstacle = why;
+      return held;
+    }
+    candidate = null;
+    return new ErasureApi.Orders(
+        held.lineage(),
+        held.purge(),
+        held.wanted(),
+        Positions.max(held.horizon(), shown.positions()));
+  }
+
+  /** Whether a purge waits for the horizon to rise. */
+  static boolean isAwaited(ErasureApi.Orders orders) {
+    return !Positions.hold(orders.horizon(), orders.wanted());
+  }
+
+  private void pass(ErasureApi.Orders orders, DcState state) {
+    Survey.take(
+        layout,
+        loop,
+        node.dc(),
+        orders,
+        survey -> {
+          Runnable end = () -> endRound(orders.purge() > 0 && !survey.waits(orders).isEmpty());
+          if (candidate == null
+              || (isAwaited(orders) && !Positions.hold(candidate.positions(), orders.wanted()))) {
+            takeCandidate(state, Layout.RAFT_REPLICAS, end);
+          } else {
+            end.run();
+          }
+        });
+  }
+
+  private void takeCandidate(DcState state, int attempts, Runnable onDone) {
+    Cut here = node.safeCut();
+    int[] control = layout.nodes(node.dc().other(), Role.CONTROL);
+    if (control.length == 0) {
+      candidate = new Shown(here.number(), node.host().nanoTime(), here.positions());
+      onDone.run();
+      return;
+    }
+    long lineage = state.peerLineage() == 0 ? DcState.UNKNOWN_LINEAGE : state.peerLineage();
+    loop.call(
+        control[controlTurn % control.length],
+        ControlApi.VISIBLE,
+        new ControlApi.VisibleQuery(-1, null, lineage),
+        TIMEOUT,
+        there -> {
+          candidate =
+              new Shown(
+                  here.number(),
+                  node.host().nanoTime(),
+                  Positions.min(here.positions(), Objects.requireNonNull(there.cut()).positions()));
+          onDone.run();
+        },
+        refusal -> {
+          controlTurn++;
+          if (attempts > 1) {
+            takeCandidate(state, attempts - 1, onDone);
+          } else {
+            obstacle =
+                "the "
+                    + node.dc().other()
+                    + " does not say which deletes it shows: "
+                    + refusal.getMessage();
+            onDone.run();
+          }
+        });
+  }
+
+  private void endRound(boolean isPurging) {
+    isInRound = false;
+    if (isPurging && gap.compareTo(ROUTINE) < 0) {
+      nextRound = loop.schedule(gap, this::round);
+      gap = gap.plus(gap.dividedBy(4));
+    } else if (!obstacle.isEmpty()) {
+      LOG.warn("The texts of recently deleted posts are not erased yet: {}", obstacle);
+    }
+  }
+}

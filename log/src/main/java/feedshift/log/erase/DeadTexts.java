@@ -1,0 +1,127 @@
+package feedshift.log.erase;
+
+import feedshift.consensus.segment.EntryEditor;
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
+import feedshift.core.event.ErasedText;
+import feedshift.core.event.EventView;
+import feedshift.core.event.PostState;
+import feedshift.log.partition.LogEntry;
+import feedshift.log.partition.Places;
+import feedshift.log.serve.DirectoryKeeper;
+import feedshift.runtime.Host;
+import feedshift.views.directory.PostRecord;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Asks a replica's post directory which texts belong to deleted posts. Its calls wait for the disk,
+ * and throw {@link Refused} while the directory catches up.
+ */
+final class DeadTexts {
+  /** How many events' worth of the directory's siblings an editor reads at a time. */
+  private static final int WINDOW_EVENTS = 1 << 14;
+
+  /** A pass reads and writes at most 64 MiB a second together, in steps of 256 KiB. */
+  private static final long STEP_BYTES = 256 << 10;
+
+  private static final long REST_NANOS = Duration.ofMillis(4).toNanos();
+
+  private final Host host;
+  private final DirectoryKeeper directory;
+
+  DeadTexts(Host host, DirectoryKeeper directory) {
+    this.host = host;
+    this.directory = directory;
+  }
+
+  /** Whether a place holds a delete of the post that a post or an edit is about. */
+  boolean isDead(EventView event, Place place) {
+    return directory.read(
+        place, posts -> posts.isDeleted(event.actor(), PostState.postId(event), place));
+  }
+
+  /** Erases the event in place if its post is deleted within the horizon, and says if it has. */
+  boolean eraseIfDead(EventView event, Place horizon) {
+    boolean isDue = ErasedText.fitsIn(event) && isDead(event, horizon);
+    if (isDue) {
+      ErasedText.erase(event);
+    }
+    return isDue;
+  }
+
+  /**
+   * The ids of a range's posts that are deleted within the horizon. They are read in order, and
+   * spare a look-up of every other post.
+   */
+  LongSet deletedIds(Place from, Place to, Place horizon) {
+    return directory.read(
+        horizon,
+        posts -> {
+          LongSet ids = new LongOpenHashSet();
+          for (Dc stream : Dc.values()) {
+            for (List<PostRecord> siblings : posts.siblings(stream, from, to).values()) {
+              if (PostRecord.isDeleted(siblings, siblings.getFirst().id(), horizon)) {
+                ids.add(siblings.getFirst().id());
+              }
+            }
+          }
+          return ids;
+        });
+  }
+
+  /** See {@link PostDirectory#deletedBeyond}. */
+  long deletedBeyond(long author, Place place, Place end) {
+    return directory.read(end, posts -> posts.deletedBeyond(author, place, end));
+  }
+
+  /** Erases in this replica's own entries. One thread uses it at a time. */
+  EntryEditor ownEditor(Place horizon) {
+    return new Editor(horizon, true);
+  }
+
+  /** The same for entries whose offsets may be those of another history. */
+  EntryEditor foreignEditor(Place horizon) {
+    return new Editor(horizon, false);
+  }
+
+  private final class Editor implements EntryEditor {
+    private final Place horizon;
+    private final boolean isOwnLog;
+    private Place windowEnd = Places.START;
+    private LongSet deletedInWindow = LongSet.of();
+    private boolean hasErased;
+    private long unpacedBytes;
+
+    Editor(Place horizon, boolean isOwnLog) {
+      this.horizon = horizon;
+      this.isOwnLog = isOwnLog;
+    }
+
+    @Override
+    public boolean edit(long index, byte[] bytes, int offset, int length) {
+      LogEntry entry = new LogEntry(index, bytes, offset, length);
+      Place end = entry.after().place();
+      if (isOwnLog && !windowEnd.holds(end)) {
+        windowEnd = new Place(end.east() + WINDOW_EVENTS, end.west() + WINDOW_EVENTS);
+        deletedInWindow = deletedIds(entry.before().place(), windowEnd, horizon);
+      }
+      hasErased = false;
+      entry.forEach((event, _, _, _) -> {
+        if (!isOwnLog || !event.type().isPost() || deletedInWindow.contains(event.id())) {
+          hasErased |= eraseIfDead(event, horizon);
+        }
+      });
+      return hasErased;
+    }
+
+    @Override
+    public void spent(long bytes) {
+      for (unpacedBytes += bytes; unpacedBytes >= STEP_BYTES; unpacedBytes -= STEP_BYTES) {
+        host.rest(REST_NANOS);
+      }
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package feedshift.log.erase;
+
+import feedshift.consensus.replica.ReplicatedLog;
+import feedshift.consensus.segment.EditNote;
+import feedshift.consensus.upkeep.LogEditor;
+import feedshift.core.api.ErasureApi;
+import feedshift.core.api.LogApi.Place;
+import feedshift.log.partition.DiskReserve;
+import feedshift.log.partition.LogPoint;
+import feedshift.log.partition.Partition;
+import feedshift.log.partition.Places;
+import feedshift.log.partition.RecentEntries;
+import feedshift.log.recovery.Provenance;
+import feedshift.log.serve.DirectoryKeeper;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
+import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Erases deleted texts from one replica's files, in passes: one for each purge, and one every few
+ * days. A pass reads every entry, so it relies on no record of where texts were. It saves its place
+ * after each file, and starts again if the log has taken entries from a peer.
+ */
+public final class Eraser {
+  private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
+  private static final Duration LOCAL_PERIOD = Duration.ofDays(3);
+  private static final Duration ARCHIVE_PERIOD = Duration.ofDays(12);
+
+  /** Each replica's period is this much longer than the last one's, so their passes seldom meet. */
+  private static final Duration STAGGER = Duration.ofHours(5);
+
+  private static final Duration ROUTINE_REST = Duration.ofSeconds(4);
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  /** The orders, and when the first came, in Unix milliseconds. */
+  public record Saved(ErasureApi.PartitionOrders orders, long since) {}
+
+  private static final Saved NO_ORDERS =
+      new Saved(new ErasureApi.PartitionOrders(0, Places.START, Places.START), 0);
+
+  private final Partition partition;
+  private final Host host;
+  private final Loop loop;
+  private final Supplier<ReplicatedLog> log;
+  private final RecentEntries recent;
+  private final Provenance provenance;
+  private final DeadTexts texts;
+  private final SetAsideFiles setAside;
+  private final SmallFile<Saved> ordersFile;
+  private volatile Saved saved = NO_ORDERS;
+  private volatile String obstacle = "";
+  private boolean isBusy;
+
+  public Eraser(
+      Partition partition,
+      Loop loop,
+      Disk folder,
+      Supplier<ReplicatedLog> log,
+      RecentEntries recent,
+      DirectoryKeeper directory,
+      Provenance provenance) {
+    this.partition = partition;
+    this.loop = loop;
+    this.log = log;
+    this.recent = recent;
+    this.provenance = provenance;
+    host = partition.host();
+    texts = new DeadTexts(host, directory);
+    setAside = new SetAsideFiles(partition, texts);
+    ordersFile = new SmallFile<>(folder.folder("raft"), "erasure-orders", 1, Codec.of(Saved.class));
+    try {
+      saved = Objects.requireNonNullElse(ordersFile.read(), NO_ORDERS);
+    } catch (DamagedData e) {
+      LOG.warn(
+          "Partition {} erases nothing until its next orders: {}",
+          partition.number(),
+          e.getMessage());
+    }
+  }
+
+  /** Safe on any thread. */
+  ErasureLookups lookups() {
+    provenance.requireServing();
+    return new ErasureLookups(
+        partition, texts, recent.committed().place(), saved.orders().horizon());
+  }
+
+  /** Durably takes orders, if it has all that they speak of. It waits for the disk. */
+  synchronized void obey(ErasureApi.Orders orders, Executor threads) {
+    if (!provenance.isServing() || orders.lineage() != provenance.lineage()) {
+      return;
+    }
+    ErasureApi.PartitionOrders held = saved.orders();
+    var next =
+        new ErasureApi.PartitionOrders(
+            Math.max(held.purge(), orders.purge()),
+            Places.max(held.wanted(), Place.of(orders.wanted(), partition.number())),
+            Places.max(held.horizon(), Place.of(orders.horizon(), partition.number())));
+    if (!recent.committed().place().holds(Places.max(next.wanted(), next.horizon()))) {
+      return;
+    }
+    if (!next.equals(held)) {
+      Saved taken = new Saved(next, saved.since() == 0 ? host.wallMillis() : saved.since());
+      try {
+        ordersFile.replaceDurably(taken);
+      } catch (UncheckedIOException e) {
+        throw new Refused(Refused.Reason.DISK_FULL, String.valueOf(e.getMessage()));
+      }
+      saved = taken;
+    }
+    loop.execute(() -> {
+      if (!isBusy) {
+        isBusy = true;
+        goOn(threads);
+      }
+    });
+  }
+
+  /** It waits for the disk. */
+  ErasureApi.ReplicaReport report() {
+    Progress.Pass whole = Progress.decode(note().content()).whole();
+    ErasureApi.PartitionOrders orders = saved.orders();
+    if (whole == null || !stillHolds(whole)) {
+      return new ErasureApi.ReplicaReport(partition.number(), orders, 0, Places.START, obstacle);
+    }
+    Progress.Goal goal = whole.goal();
+    return whole.leftover().isEmpty()
+        ? new ErasureApi.ReplicaReport(
+            partition.number(), orders, goal.purge(), goal.horizon(), obstacle)
+        : new ErasureApi.ReplicaReport(
+            partition.number(),
+            orders,
+            0,
+            Places.START,
+            goal.purge() < orders.purge()
+                ? obstacle
+                : "texts may be left in " + whole.leftover() + ": delete that, and purge again");
+  }
+
+  /** Whether nothing has come to the node since that the pass should have searched. */
+  private boolean stillHolds(Progress.Pass finished) {
+    return provenance.isServing()
+        && recent.committed().place().holds(finished.goal().horizon())
+        && setAside.firstAfter(finished.files()) == null;
+  }
+
+  private void goOn(Executor threads) {
+    long generation = note().generation();
+    Progress progress = Progress.decode(note().content());
+    var _ =
+        CompletableFuture.supplyAsync(() -> dueGoal(progress), threads)
+            .thenComposeAsync(
+                goal ->
+                    goal != null
+                        ? CompletableFuture.completedFuture(new Progress.Pass(goal))
+                        : step(progress.pass(), threads),
+                loop)
+            .whenCompleteAsync((reached, _) -> save(generation, progress, reached), threads)
+            .whenCompleteAsync((reached, failure) -> stepped(reached, failure, threads), loop);
+  }
+
+  /** The pass to begin now, if any. A purge takes the place of a routine pass. */
+  private Progress.@Nullable Goal dueGoal(Progress progress) {
+    ErasureApi.PartitionOrders orders = saved.orders();
+    LogPoint end = recent.committed();
+    if (!provenance.isServing() || !log.get().isCurrent() || !end.place().holds(orders.horizon())) {
+      throw new Refused(Refused.Reason.NOT_READY, "its log is catching up");
+    }
+    if (orders.horizon().equals(Places.START) && orders.purge() == 0) {
+      return null;
+    }
+    Progress.Pass whole = progress.whole();
+    boolean isPurgeDue = orders.horizon().holds(orders.wanted()) && owesPurge(progress);
+    Progress.Pass running = progress.pass();
+    if (running != null && (!isPurgeDue || running.goal().isUrgent())) {
+      return null;
+    }
+    boolean isWhole =
+        isPurgeDue || hasPassed(ARCHIVE_PERIOD, whole == null ? 0 : whole.goal().beganAt());
+    return isWhole || hasPassed(LOCAL_PERIOD, progress.searchedAt())
+        ? new Progress.Goal(
+            orders.horizon().holds(orders.wanted()) ? orders.purge() : 0,
+            orders.horizon(),
+            Math.max(1, end.index()),
+            isWhole || partition.archive() == null,
+            isPurgeDue,
+            host.wallMillis())
+        : null;
+  }
+
+  private boolean owesPurge(Progress progress) {
+    ErasureApi.PartitionOrders orders = saved.orders();
+    Progress.Pass whole = progress.whole();
+    return orders.purge() > 0
+        && (whole == null
+            || whole.goal().purge() < orders.purge()
+            || !whole.goal().horizon().holds(orders.wanted())
+            || (!stillHolds(whole) && !setAside.areInUse()));
+  }
+
+  /** A clock that has jumped far back makes a pass due too, so that it cannot put one off. */
+  private boolean hasPassed(Duration period, long lastMillis) {
+    int[] replicas = partition.layout().logReplicas(partition.home(), partition.number());
+    long place = Arrays.stream(replicas).takeWhile(node -> node != host.node()).count();
+    long from = lastMillis == 0 ? saved.since() : lastMillis;
+    return Math.abs(host.wallMillis() - from)
+        >= period.plus(STAGGER.multipliedBy(place)).toMillis();
+  }
+
+  private CompletableFuture<Progress.@Nullable Pass> step(
+      Progress.@Nullable Pass pass, Executor threads) {
+    if (pass == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Place horizon = pass.goal().horizon();
+    LogEditor editor = log.get().editor();
+    return switch (pass.stage()) {
+      case LOCAL ->
+          editor
+              .editLocal(pass.nextIndex(), texts.ownEditor(horizon), DiskReserve.BYTES, threads)
+              .thenApply(pass::at);
+      case ARCHIVE ->
+          editor
+              .editArchived(
+                  pass.object(),
+                  texts.ownEditor(horizon),
+                  texts.foreignEditor(horizon),
+                  DiskReserve.BYTES)
+              .thenApply(pass::after);
+      case SET_ASIDE, OVER ->
+          CompletableFuture.supplyAsync(
+              () -> pass.after(setAside.eraseNext(pass.files(), horizon)), threads);
+    };
+  }
+
+  private void save(long generation, Progress progress, Progress.@Nullable Pass reached) {
+    if (reached == null) {
+      return;
+    }
+    note().save(generation, reached.goal().lastIndex(), progress.with(reached).encode());
+    if (reached.stage() != Progress.Stage.OVER) {
+      return;
+    }
+    if (reached.leftover().isEmpty()) {
+      LOG.info("Partition {} has searched its files for deleted texts", partition.number());
+    } else {
+      LOG.warn(
+          "Partition {} cannot erase deleted texts in {}", partition.number(), reached.leftover());
+    }
+  }
+
+  private void stepped(
+      Progress.@Nullable Pass reached, @Nullable Throwable failure, Executor threads) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof Refused
+        || cause instanceof DamagedData
+        || cause instanceof UncheckedIOException) {
+      obstacle = String.valueOf(cause.getMessage());
+      loop.schedule(RETRY, () -> goOn(threads));
+    } else if (cause != null) {
+      host.crash(cause);
+    } else {
+      obstacle = "";
+      isBusy = reached != null;
+      if (reached != null) {
+        loop.schedule(
+            reached.goal().isUrgent() ? Duration.ZERO : ROUTINE_REST, () -> goOn(threads));
+      }
+    }
+  }
+
+  private EditNote note() {
+    return log.get().editor().note();
+  }
+}

@@ -1,0 +1,83 @@
+package feedshift.log.erase;
+
+import feedshift.core.api.ErasureApi;
+import feedshift.core.api.LogApi;
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.event.ErasedText;
+import feedshift.core.event.EventView;
+import feedshift.log.partition.Partition;
+import feedshift.log.partition.Places;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.runtime.Refused;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Answers questions about deleted posts from a replica's directory, away from the caller's thread.
+ *
+ * @param end how far the replica's log is committed
+ * @param horizon the texts of the posts that are deleted within this place may be erased
+ */
+record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place horizon) {
+  CompletableFuture<ErasureApi.Deletes> deletes(ErasureApi.DeletesQuery query) {
+    if (!end.holds(query.visible())) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "the replica has not committed " + query.visible());
+    }
+    return read(() -> {
+      List<ErasureApi.Delete> deletes = new ArrayList<>();
+      EventView event = new EventView();
+      for (ByteReader in = new ByteReader(query.events()); in.hasRemaining(); ) {
+        if (texts.isDead(event.wrapNext(in), query.visible())) {
+          deletes.add(ErasureApi.Delete.VISIBLE);
+        } else {
+          deletes.add(
+              texts.isDead(event, end) ? ErasureApi.Delete.SAVED : ErasureApi.Delete.MISSING);
+        }
+      }
+      return new ErasureApi.Deletes(deletes);
+    });
+  }
+
+  CompletableFuture<ErasureApi.Waiting> waiting(ErasureApi.WaitingQuery query) {
+    return read(
+        () -> new ErasureApi.Waiting(texts.deletedBeyond(query.author(), query.clean(), end)));
+  }
+
+  /** Takes the texts out of an export's range that its files may yet hold. */
+  CompletableFuture<LogApi.Events> forExport(LogApi.EventsQuery query, LogApi.Events range) {
+    return read(() -> {
+      // An export must hold the delete of each erased post, or it could not be imported.
+      Place limit = Places.min(horizon, query.to());
+      boolean erases = !limit.equals(Places.START);
+      LongSet deleted =
+          erases ? texts.deletedIds(query.from(), range.reached(), limit) : LongSet.of();
+      ByteWriter out = new ByteWriter(range.events().length);
+      ByteWriter erased = new ByteWriter();
+      EventView event = new EventView();
+      for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
+        if (event.wrapNext(in).isErased() && !texts.isDead(event, query.to())) {
+          throw new Refused(
+              Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
+        }
+        boolean mayBeDead =
+            erases && event.hasText() && (!event.type().isPost() || deleted.contains(event.id()));
+        if (mayBeDead && texts.isDead(event, limit)) {
+          ErasedText.write(event.toEvent(), event.contentHash(), erased.clear());
+          out.putSized(erased.array(), 0, erased.size());
+        } else {
+          out.putSized(event.array(), event.offset(), event.length());
+        }
+      }
+      return new LogApi.Events(range.reached(), out.toArray());
+    });
+  }
+
+  private <T> CompletableFuture<T> read(Supplier<T> reading) {
+    return partition.read(partition.host().background(), reading);
+  }
+}

@@ -1,0 +1,122 @@
+package feedshift.log.erase;
+
+import feedshift.consensus.segment.ClosedLogEdits;
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.event.EventView;
+import feedshift.log.partition.DiskReserve;
+import feedshift.log.partition.Partition;
+import feedshift.log.recovery.CutOffEvents;
+import feedshift.log.recovery.OldLogFolders;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Refused;
+import feedshift.runtime.SmallFile;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Erases in a partition's logs from before a refill, and in events that were cut off its log. */
+public final class SetAsideFiles {
+  /**
+   * How far a pass has come.
+   *
+   * @param done names in the data folder
+   * @param folder the old log that is under way, or empty
+   * @param file the last of its files that is done
+   */
+  public record Cursor(List<String> done, String folder, String file) {
+    static final Cursor START = new Cursor(List.of(), "", "");
+
+    Cursor withDone(String name) {
+      return new Cursor(Stream.concat(done.stream(), Stream.of(name)).toList(), "", "");
+    }
+  }
+
+  /** The leftover names a file that could not be searched whole, or is empty. */
+  record Step(Cursor cursor, boolean isLast, String leftover) {}
+
+  private final Partition partition;
+  private final Disk disk;
+  private final DeadTexts texts;
+
+  SetAsideFiles(Partition partition, DeadTexts texts) {
+    this.partition = partition;
+    this.texts = texts;
+    disk = partition.host().disk();
+  }
+
+  /** The first name in the data folder that a pass has not dealt with, or null. */
+  @Nullable String firstAfter(Cursor cursor) {
+    return Stream.concat(
+            OldLogFolders.allOf(disk, partition.number()).stream(),
+            disk.list().stream().filter(this::isCutOff))
+        .filter(name -> !cursor.done().contains(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether some of their events are on their way into the log. */
+  boolean areInUse() {
+    return !OldLogFolders.pending(disk, number -> number == partition.number()).isEmpty()
+        || !CutOffEvents.pendingOf(partition).isEmpty();
+  }
+
+  /** Durably erases in one file. */
+  Step eraseNext(Cursor cursor, Place horizon) {
+    if (areInUse()) {
+      throw new Refused(
+          Refused.Reason.NOT_READY, "events that were set aside have yet to be saved again");
+    }
+    String name = firstAfter(cursor);
+    if (name == null) {
+      return new Step(cursor, true, "");
+    }
+    try {
+      if (!isCutOff(name)) {
+        return eraseInOldLog(name, cursor, horizon);
+      }
+      eraseInCutOff(name, horizon);
+      return new Step(cursor.withDone(name), false, "");
+    } catch (DamagedData | UncheckedIOException e) {
+      return new Step(cursor.withDone(name), false, name + " (" + e.getMessage() + ")");
+    }
+  }
+
+  private Step eraseInOldLog(String name, Cursor cursor, Place horizon) {
+    Disk folder = disk.folder(name).folder("raft");
+    String last = name.equals(cursor.folder()) ? cursor.file() : "";
+    for (String file : ClosedLogEdits.filesIn(folder)) {
+      if (file.compareTo(last) > 0) {
+        boolean isWhole =
+            ClosedLogEdits.edit(folder, file, texts.foreignEditor(horizon), DiskReserve.BYTES);
+        return new Step(
+            new Cursor(cursor.done(), name, file),
+            false,
+            isWhole ? "" : name + " (its file " + file + " is damaged or cut short)");
+      }
+    }
+    return new Step(cursor.withDone(name), false, "");
+  }
+
+  private void eraseInCutOff(String name, Place horizon) {
+    SmallFile<CutOffEvents.Kept> file = CutOffEvents.file(disk, name);
+    CutOffEvents.Kept kept = file.read();
+    if (kept == null) {
+      return;
+    }
+    boolean hasErased = false;
+    EventView event = new EventView();
+    for (ByteReader in = new ByteReader(kept.events()); in.hasRemaining(); ) {
+      hasErased |= texts.eraseIfDead(event.wrapNext(in), horizon);
+    }
+    if (hasErased) {
+      file.replaceDurably(kept);
+    }
+  }
+
+  private boolean isCutOff(String name) {
+    return name.startsWith(CutOffEvents.prefixOf(partition));
+  }
+}

@@ -1,0 +1,165 @@
+package feedshift.store.erase;
+
+import feedshift.core.api.ErasureApi;
+import feedshift.core.api.Positions;
+import feedshift.core.config.Role;
+import feedshift.engine.RowStore;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Codec;
+import feedshift.runtime.DamagedData;
+import feedshift.runtime.Host;
+import feedshift.runtime.SmallFile;
+import feedshift.store.copies.Copies;
+import feedshift.store.copies.Copy;
+import feedshift.store.copies.StoreNode;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store node's part in erasure. A delete replaces a post's text when the two meet in a merge, so
+ * a row node merges all files of each copy, one copy at a time: for each purge, and every few days.
+ */
+public final class StoreEraser {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreEraser.class);
+  private static final Duration PERIOD = Duration.ofDays(4);
+
+  /** Nodes add up to this to their periods, so that a shard's copies seldom merge together. */
+  private static final Duration STAGGER = Duration.ofDays(2);
+
+  private static final Duration CHECK = Duration.ofMillis(250);
+
+  /** When all copies were last merged, in Unix milliseconds. */
+  public record MergedAt(long millis) {}
+
+  private final StoreNode node;
+  private final Host host;
+  private final Copies copies;
+  private final LongSupplier oldestNeededCut;
+  private final LongSupplier freeBytes;
+  private final CleanFiles cleanFiles;
+  private final SmallFile<MergedAt> mergedAt;
+
+  /** Every copy is to be merged through these positions. */
+  private long[] goal;
+
+  /** The goal of the routine merge that is under way, if any. Guarded by this. */
+  private long @Nullable [] routineGoal;
+
+  private volatile String obstacle = "";
+  private boolean isBusy;
+
+  /** The suppliers run on the node's loop. The first gives -1 until the node follows a plan. */
+  public StoreEraser(
+      StoreNode node, Copies copies, LongSupplier oldestNeededCut, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
+    this.node = node;
+    this.copies = copies;
+    this.oldestNeededCut = oldestNeededCut;
+    host = node.host();
+    cleanFiles = new CleanFiles(node);
+    mergedAt = new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class));
+    goal = new long[node.layout().streams()];
+  }
+
+  public void serve() {
+    host.serve(
+        ErasureApi.STORE,
+        (_, orders) ->
+            CompletableFuture.completedFuture(orders).thenComposeAsync(this::obey, node.loop()));
+  }
+
+  private CompletableFuture<ErasureApi.StoreReport> obey(ErasureApi.Orders orders) {
+    long cut = oldestNeededCut.getAsLong();
+    long[] nothing = new long[goal.length];
+    if (cut < 0) {
+      return CompletableFuture.completedFuture(
+          new ErasureApi.StoreReport(cut, nothing, "it has yet to hear from control"));
+    }
+    List<Copy> rowCopies = rowCopies();
+    boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
+    if (isOrdered) {
+      mergeThrough(orders.wanted());
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            long[] clean = cleanFiles.through(rowCopies);
+            if (isOrdered) {
+              keepToPeriod(orders.horizon(), clean);
+            }
+            return new ErasureApi.StoreReport(cut, clean, obstacle);
+          } catch (UncheckedIOException | CancellationException e) {
+            return new ErasureApi.StoreReport(cut, nothing, String.valueOf(e.getMessage()));
+          }
+        },
+        host.diskReaders());
+  }
+
+  private synchronized void keepToPeriod(long[] horizon, long[] clean) {
+    MergedAt last;
+    try {
+      last = mergedAt.read();
+    } catch (DamagedData e) {
+      LOG.warn("the row files are merged early: {}", e.getMessage());
+      last = new MergedAt(0);
+    }
+    long period = PERIOD.toMillis() + Math.floorMod(Bytes.mix(host.node()), STAGGER.toMillis());
+    if (last == null || (routineGoal != null && Positions.hold(clean, routineGoal))) {
+      mergedAt.replaceDurably(new MergedAt(host.wallMillis()));
+      routineGoal = null;
+    } else if (routineGoal == null && Math.abs(host.wallMillis() - last.millis()) >= period) {
+      routineGoal = horizon;
+      node.loop().execute(() -> mergeThrough(horizon));
+    }
+  }
+
+  private void mergeThrough(long[] positions) {
+    goal = Positions.max(goal, positions);
+    if (!isBusy) {
+      mergeNext();
+    }
+  }
+
+  private void mergeNext() {
+    List<Copy> left =
+        rowCopies().stream()
+            .filter(copy -> !Positions.hold(CleanFiles.mergedThrough(copy, node.layout()), goal))
+            .toList();
+    isBusy = !left.isEmpty();
+    if (isBusy) {
+      node.loop().schedule(CHECK, this::mergeNext);
+    }
+    String why = "";
+    for (Copy copy : left) {
+      why = obstacleTo(copy);
+      if (why.isEmpty()) {
+        // The loop must not wait for the store's lock.
+        host.workers().execute(((RowStore) copy.store)::compactFully);
+        break;
+      }
+    }
+    obstacle = why;
+  }
+
+  private String obstacleTo(Copy copy) {
+    if (!Positions.hold(copy.positions, goal)) {
+      return "its copy of shard "
+          + copy.shard
+          + " has yet to catch up; resume the move if it is paused";
+    }
+    return freeBytes.getAsLong() > copy.bytes()
+        ? ""
+        : "it lacks the disk space to merge shard " + copy.shard;
+  }
+
+  private List<Copy> rowCopies() {
+    return node.role() == Role.ROW ? List.copyOf(copies.all()) : List.of();
+  }
+}

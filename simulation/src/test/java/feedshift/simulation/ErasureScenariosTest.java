@@ -257,7 +257,7 @@ class ErasureScenariosTest {
           s.operator.reach("start", "moved");
           delete(s);
           s.clients.stop();
-          s.world.runFor(Duration.ofMinutes(61));
+          skipToRound(s, 1, 2, 3);
           assertThat(admin(s, "export").text())
               .doesNotContain(Purges.text(1))
               .contains(Purges.text(2));
@@ -267,8 +267,58 @@ class ErasureScenariosTest {
             Arrays.stream(s.east(role))
                 .forEach(node -> s.world.jumpClock(node, Duration.ofDays(13)));
           }
-          s.world.runFor(Duration.ofMinutes(40));
+          skipToRound(s, 4);
+          s.cluster.await(
+              () -> {
+                s.runMillis(5000);
+                return KEPT.containsAll(Purges.search(s.cluster, EAST).keySet());
+              },
+              Duration.ofMinutes(10),
+              () -> "left: " + Purges.search(s.cluster, EAST));
           assertOnlyKept(s, EAST);
+        });
+  }
+
+  /** The nodes sleep until just before each of the gateways' routine rounds, to save time. */
+  private static void skipToRound(Scenario s, int... rounds) {
+    for (int round : rounds) {
+      Arrays.stream(s.cluster.all()).forEach(s.world::pause);
+      s.world.runFor(
+          Duration.ofMinutes(20L * round).minusSeconds(8).minusNanos(s.cluster.diary.nanos()));
+      Arrays.stream(s.cluster.all()).forEach(s.world::resume);
+      s.runMillis(12_000);
+    }
+  }
+
+  /** The archive is edited in place, so it does not go back with the disks. */
+  @Test
+  void pagesAndExportsGoOnAfterAllDisksHaveGoneBackBeforeTheDeletes() {
+    Scenario.play(
+        -8,
+        HEAP,
+        s -> {
+          s.clients.stop();
+          post(s);
+          s.runMillis(3000);
+          List<SimDisk.Snapshot> old =
+              Arrays.stream(s.cluster.all())
+                  .mapToObj(node -> s.world.disk(node).snapshot())
+                  .toList();
+          delete(s);
+          purge(s);
+          List<JsonNode> feed = s.app.feed(EAST, FEED);
+          s.clients.excusing(() -> {
+            s.cluster.kill(s.cluster.all());
+            Arrays.stream(s.cluster.all())
+                .forEach(node -> s.world.disk(node).restore(old.get(node)));
+            s.cluster.start(s.cluster.all());
+          });
+
+          assertThat(s.app.feed(EAST, FEED)).containsAll(feed).hasSizeLessThan(POSTS);
+          assertThat(s.app.get(EAST, FEED + "/1").status()).isEqualTo(410);
+          assertThat(admin(s, "export").text()).contains("erased", Purges.text(POSTS));
+          delete(s);
+          s.inBothOnceFresh(dc -> assertThat(s.app.feed(dc, FEED)).isEqualTo(feed));
         });
   }
 }

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
@@ -23,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
 @Order(SharedCluster.LAST)
 class LogArchiveIT {
   private static final int LOCAL_MB = 16;
+  private static final String SECRET = "a text that is to be erased";
+  private static final String FIRST_SEGMENT = "/raft/00000000000000000001.log";
 
   @TempDir Path temp;
 
@@ -50,6 +54,7 @@ class LogArchiveIT {
           .put("secret_key", S3Server.SECRET_KEY);
       Files.writeString(cluster.dir().resolve("cluster.json"), file.toString());
       cluster.up();
+      ObjectNode early = saveSecret(cluster);
       write(cluster, 24);
       awaitSmallDisks(cluster);
 
@@ -97,7 +102,40 @@ class LogArchiveIT {
       }
       assertThat(cluster.west().save(edits.subList(0, 50)).ok().path("saved").asInt()).isZero();
       awaitSmallDisks(cluster);
+
+      checkPurge(cluster, s3, List.of(early, saveSecret(cluster)));
     }
+  }
+
+  private static ObjectNode saveSecret(Cluster cluster) {
+    long author = Events.newId();
+    ObjectNode post = Events.review(author, SECRET);
+    cluster.east().save(List.of(post, Events.about(post, "edit", author).put("text", SECRET))).ok();
+    return post;
+  }
+
+  private void checkPurge(Cluster cluster, S3Server s3, List<ObjectNode> posts) {
+    Path export = temp.resolve("export.ndjson");
+    Supplier<String> holders =
+        () ->
+            Shell.run("grep", "-rls", SECRET, cluster.dir(), temp.resolve("mount"), export).out()
+                + s3.keys().stream()
+                    .filter(key -> key.contains(FIRST_SEGMENT) && s3.holds(key, SECRET))
+                    .collect(Collectors.joining("\n"));
+    cluster
+        .west()
+        .save(
+            posts.stream()
+                .map(post -> Events.about(post, "delete", post.path("actor").asLong()))
+                .toList())
+        .ok();
+    assertThat(holders.get()).contains("/mount/", ".rows").containsPattern("(?m)^cluster-.*/east-");
+
+    cluster.command("purge", "--wait").succeeded();
+
+    cluster.command("export", "--output", export).succeeded();
+    assertThat(holders.get()).isEmpty();
+    assertThat(cluster.command("import", export).succeeded().out()).startsWith("0 saved");
   }
 
   /** Edits of posts that never come fill the log, and cost the stores little. */

@@ -21,8 +21,10 @@ final class S3Server implements AutoCloseable {
 
   private final Process process;
   private final String endpoint;
+  private final Path download;
 
   S3Server(Path folder) throws IOException {
+    download = folder.resolve("download");
     Path keys =
         Files.writeString(
             Files.createDirectories(folder).resolve("keys.json"),
@@ -87,6 +89,11 @@ final class S3Server implements AutoCloseable {
         .toList();
   }
 
+  boolean holds(String key, String text) {
+    call("GET", "/" + key, download.toString()).succeeded();
+    return !Shell.run("grep", "-l", text, download).out().isEmpty();
+  }
+
   void delete(String key) {
     call("DELETE", "/" + key).succeeded();
   }
@@ -98,6 +105,10 @@ final class S3Server implements AutoCloseable {
   }
 
   private Shell.Result call(String method, String path) {
+    return call(method, path, "-");
+  }
+
+  private Shell.Result call(String method, String path, String output) {
     return Shell.run(
         "curl",
         "--silent",
@@ -113,6 +124,8 @@ final class S3Server implements AutoCloseable {
         ACCESS_KEY + ":" + SECRET_KEY,
         "--header",
         "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+        "--output",
+        output,
         "--request",
         method,
         endpoint + "/" + BUCKET + path);

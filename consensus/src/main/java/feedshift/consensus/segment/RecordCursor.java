@@ -45,7 +45,8 @@ public final class RecordCursor {
     return Bytes.checksum(bytes, start + LENGTH, HEADER_BYTES - LENGTH);
   }
 
-  int headerChecksum() {
+  /** It covers the checksum of the body too. */
+  public int headerChecksum() {
     return Bytes.getInt(buffer, at());
   }
 

@@ -10,6 +10,7 @@ import feedshift.consensus.segment.RecordCursor;
 import feedshift.consensus.segment.Segment;
 import feedshift.consensus.segment.SegmentLog;
 import feedshift.consensus.segment.SparseIndex;
+import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -187,6 +188,8 @@ final class Archiver {
     long first = segment.firstIndex();
     long last = log.lastIndexOf(segment);
     SparseIndex marks = new SparseIndex(first);
+    // Edits keep the headers, so a segment gets the same key however often it is uploaded.
+    long headers = first;
     RecordCursor cursor = new RecordCursor(segment, Segment.HEADER_BYTES);
     for (long index = first; index <= last; index++) {
       if (!cursor.holds(index)) {
@@ -195,6 +198,7 @@ final class Archiver {
         return false;
       }
       marks.offer(index, cursor.offset());
+      headers = Bytes.mix(headers, cursor.headerChecksum());
       cursor.nextRecord();
     }
     Archive.Copy records;
@@ -202,11 +206,12 @@ final class Archiver {
     try (DiskFile file = segment.openAgain()) {
       ArchivedSegment damaged = first <= catalog.lastIndex() ? old.find(first) : null;
       if (damaged != null && damaged.size() == cursor.offset()) {
-        // After an edit the content has another hash, and a new key would leave the old object.
+        // Releases before 0.8.0 made other keys, and a new one would leave the damaged object.
         records = damaged.records();
         archive.replace(records, file::read);
       } else {
-        records = archive.put(catalog.recordsName(first), file::read, cursor.offset());
+        records = new Archive.Copy(catalog.recordsName(first), cursor.offset(), headers);
+        archive.put(records, file::read);
       }
     }
     byte[] index = marks.encode(cursor.offset());

@@ -60,7 +60,9 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
       ByteWriter erased = new ByteWriter();
       EventView event = new EventView();
       for (ByteReader in = new ByteReader(range.events()); in.hasRemaining(); ) {
-        if (event.wrapNext(in).isErased() && !texts.isDead(event, query.to())) {
+        if (event.wrapNext(in).isErased()
+            && !texts.isDead(event, query.to())
+            && texts.isDead(event, end)) {
           throw new Refused(
               Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
         }

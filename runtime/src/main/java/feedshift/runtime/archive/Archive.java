@@ -36,7 +36,7 @@ public final class Archive {
   private static final int COPY_BYTES = 4 << 20;
   private static final Pattern KEY = Pattern.compile("(.+)\\.([0-9a-f]{16})");
 
-  /** An archived file, with the hash of the content that it was first given. */
+  /** An archived file, with the hash that ends its key. */
   public record Copy(String name, long size, long hash) {}
 
   @SuppressWarnings("ThreadLocalUsage") // a simulation has many nodes on one thread
@@ -113,14 +113,19 @@ public final class Archive {
     return copy;
   }
 
+  /** The same under a hash of the caller's, which no content may share that cannot stand for it. */
+  public void put(Copy copy, Source content) {
+    requireOwnThread(copy.name());
+    upload(copy, content, hashOf(content, copy.size()));
+  }
+
   /**
    * Like {@link #put}, but under a copy's present key. The content must serve its readers as well,
    * and the caller must keep it until this returns, since a failure may leave the copy damaged.
    */
   public void replace(Copy copy, Source content) {
-    requireOwnThread(copy.name());
     try {
-      upload(copy, content, hashOf(content, copy.size()));
+      put(copy, content);
     } finally {
       cache.clear();
     }

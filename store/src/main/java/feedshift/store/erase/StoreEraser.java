@@ -86,6 +86,7 @@ public final class StoreEraser {
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
     if (isOrdered) {
       mergeThrough(orders.wanted());
+      rowCopies.forEach(copy -> releaseReplacedFiles(copy, cut));
     }
     return CompletableFuture.supplyAsync(
         () -> {
@@ -100,6 +101,15 @@ public final class StoreEraser {
           }
         },
         host.diskReaders());
+  }
+
+  /** Steps do this as they go, but a copy that gets no events would keep such files for ever. */
+  private void releaseReplacedFiles(Copy copy, long oldestCut) {
+    if (copy.step == null) {
+      copy.letGo(oldestCut);
+      long oldestVersion = copy.oldestStoreVersion();
+      host.workers().execute(() -> copy.store.forgetBefore(oldestVersion));
+    }
   }
 
   private synchronized void keepToPeriod(long[] horizon, long[] clean) {

@@ -125,14 +125,17 @@ class ErasureScenariosTest {
 
   @Test
   void aPurgeEndsOnAClusterThatHasNoTraffic() {
-    Scenario.play(9, HEAP, s -> {
-      s.clients.stop();
-      post(s);
-      s.operator.reach("start", "moved");
-      delete(s);
-      s.inBothOnceFresh(dc -> assertThat(s.app.feed(dc, FEED)).hasSize(POSTS / 2));
-      purge(s);
-    });
+    Scenario.play(
+        9,
+        HEAP,
+        s -> {
+          s.clients.stop();
+          post(s);
+          s.operator.reach("start", "moved");
+          delete(s);
+          s.inBothOnceFresh(dc -> assertThat(s.app.feed(dc, FEED)).hasSize(POSTS / 2));
+          purge(s);
+        });
   }
 
   @Test

@@ -55,6 +55,8 @@ class LogArchiveIT {
       Files.writeString(cluster.dir().resolve("cluster.json"), file.toString());
       cluster.up();
       ObjectNode early = saveSecret(cluster);
+      ObjectNode versioned = Events.review(Events.newId(), "a text that a bucket keeps");
+      cluster.east().save(List.of(versioned)).ok();
       write(cluster, 24);
       awaitSmallDisks(cluster);
 
@@ -104,6 +106,13 @@ class LogArchiveIT {
       awaitSmallDisks(cluster);
 
       checkPurge(cluster, s3, List.of(early, saveSecret(cluster)));
+      s3.keepVersions();
+      cluster
+          .east()
+          .save(List.of(Events.about(versioned, "delete", versioned.path("actor").asLong())))
+          .ok();
+      assertThat(cluster.command("purge", "--wait", "--patience", 2).err())
+          .contains("the purge is not done", "old versions");
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** SeaweedFS on loopback, with one bucket that needs a key. */
 final class S3Server implements AutoCloseable {
@@ -90,8 +91,14 @@ final class S3Server implements AutoCloseable {
   }
 
   boolean holds(String key, String text) {
-    call("GET", "/" + key, download.toString()).succeeded();
+    call("GET", "/" + key, "--output", download.toString()).succeeded();
     return !Shell.run("grep", "-l", text, download).out().isEmpty();
+  }
+
+  void keepVersions() {
+    String setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    call("PUT", "?versioning=", "--header", "Content-Type: application/xml", "--data", setting)
+        .succeeded();
   }
 
   void delete(String key) {
@@ -104,31 +111,27 @@ final class S3Server implements AutoCloseable {
     Shell.run("bash", "-c", "kill -" + (isFrozen ? "STOP " : "CONT ") + process.pid()).succeeded();
   }
 
-  private Shell.Result call(String method, String path) {
-    return call(method, path, "-");
-  }
-
-  private Shell.Result call(String method, String path, String output) {
-    return Shell.run(
-        "curl",
-        "--silent",
-        "--show-error",
-        "--fail",
-        "--noproxy",
-        "*",
-        "--max-time",
-        20,
-        "--aws-sigv4",
-        "aws:amz:" + REGION + ":s3",
-        "--user",
-        ACCESS_KEY + ":" + SECRET_KEY,
-        "--header",
-        "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-        "--output",
-        output,
-        "--request",
-        method,
-        endpoint + "/" + BUCKET + path);
+  private Shell.Result call(String method, String path, String... options) {
+    Stream<Object> command =
+        Stream.of(
+            "curl",
+            "--silent",
+            "--show-error",
+            "--fail",
+            "--noproxy",
+            "*",
+            "--max-time",
+            20,
+            "--aws-sigv4",
+            "aws:amz:" + REGION + ":s3",
+            "--user",
+            ACCESS_KEY + ":" + SECRET_KEY,
+            "--header",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "--request",
+            method,
+            endpoint + "/" + BUCKET + path);
+    return Shell.run(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   @Override

@@ -123,6 +123,13 @@ class ErasureScenariosTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {4003, -4009})
+  void noPurgeAmongRandomFaultsIsDoneWhileATextIsLeft(long seed) {
+    assertThat(Trial.purging(seed).cluster.diary.counts().get("checked: same in the end"))
+        .isPositive();
+  }
+
   @Test
   void aPurgeEndsOnAClusterThatHasNoTraffic() {
     Scenario.play(

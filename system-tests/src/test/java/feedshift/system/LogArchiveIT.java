@@ -124,6 +124,7 @@ class LogArchiveIT {
   }
 
   private void checkPurge(Cluster cluster, S3Server s3, List<ObjectNode> posts) {
+    cluster.moveToRowStore();
     Path export = temp.resolve("export.ndjson");
     Supplier<String> holders =
         () ->

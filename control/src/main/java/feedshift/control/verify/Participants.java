@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
  *       since the others would have half as many reads again.
  *   <li>Before a cutover, a copy that has differed is never left out.
  *   <li>If the list store has lost a shard, row copies that are separate builds vouch for each
- *       other.
+ *       other. So do any, if the list copy is being rebuilt, since that would serve with no witness
+ *       at all.
  *   <li>One row copy is enough to prove a list copy, for a rollback or after a mismatch.
  * </ul>
  */
@@ -133,7 +134,11 @@ final class Participants {
     }
     // Reads fail meanwhile, so there is no patience with a slow copy.
     long first = mayTakeOver ? live(number, shard) : prompt;
-    if (canVouch(number, shard, first)) {
+    long rebuilding = copies & fleet.reporting(number) & ~fleet.built(number);
+    boolean isListRebuilt = (Shard.LIST & fleet.all(number) & ~rebuilding) == 0;
+    if (isListRebuilt
+        ? Long.bitCount(first) >= Verifier.LEAST_ROW_COPIES
+        : canVouch(number, shard, first)) {
       return first;
     }
     long lists = Shard.LIST & fleet.all(number) & ~fleet.away(number, ABANDONED_MILLIS);

@@ -57,7 +57,7 @@ are being verified or exported. The log replicas keep the orders, so control's r
   An emptied node would likewise have doubled its archive. Segments' keys now come from their record headers, which erasure keeps.
 - The first purge on real processes never ended, after 79 simulated ones had. The simulation always had traffic. An idle row copy keeps its last versions and their pooled
   snapshots, and so the files that the merge had replaced. The status was right to say `running`. Each order now makes idle copies let go.
-- SeaweedFS 4.18 lists an object from before versioning as the latest version, beside the one that replaced it. The check for old versions missed it, and now looks for a key that is listed twice.
+- SeaweedFS 4.18 lists an object from before versioning as the latest version, beside the one that replaced it. The check for old versions missed it, and now looks for a key that is listed twice. It also lists such a key again when asked for those after it, so a pass went round for ever.
 - `Rejoin` compared entries by their bytes, and would have cut off an erased entry to take a peer's whole one. It now compares lengths and checksums.
 - A reader of the code noticed that the archive does not go back with the disks. If both sides return to a time before a delete, a feed names a post that is erased and not deleted,
   and its pages would have got 503 for ever. They now leave that entry out.

@@ -62,6 +62,13 @@ are being verified or exported. The log replicas keep the orders, so control's r
 - A reader of the code noticed that the archive does not go back with the disks. If both sides return to a time before a delete, a feed names a post that is erased and not deleted,
   and its pages would have got 503 for ever. They now leave that entry out.
 
+## What was shown
+
+- Real processes: a cluster of 0.7.0 with SeaweedFS in the east and a folder in the west took 7,600 events, 1,600 of them deletes. With one log node left on 0.7.0, a purge named that node, and no archive object
+  changed. After its upgrade, the objects with a deleted text fell from 96 to 0 on each side. A new export had 2,000 erased lines and no deleted text, and a new cluster that imported it gave the same 200 answers.
+- `LogArchiveIT` searches every data folder, both archives' first segments and a new export after a purge.
+- 120 simulated runs purged among random faults, and searched every byte whenever the status said `done`. One failed, as told above, and none found a text.
+
 ## Not built
 
 The event `close`, erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.

@@ -87,7 +87,7 @@ class UpgradeIT {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"0.4.0, 199fe28", "0.5.0, 7803ca8", "0.6.0, 1adee28", "0.6.1, 8ff1d4c"})
+  @CsvSource({"0.4.0, 199fe28", "0.5.0, 7803ca8", "0.6.0, 1adee28", "0.6.1, 8ff1d4c", "0.7.0, 98af50c"})
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {
     try (Deployment cluster = new Deployment(dir, install(commit))) {
@@ -96,9 +96,12 @@ class UpgradeIT {
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
-      Shell.feedshift(
-              "tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
-          .failed(1, "runs release " + release, "Upgrade every node first");
+      boolean knowsWatchTokens = release.equals("0.7.0");
+      if (!knowsWatchTokens) {
+        Shell.feedshift(
+                "tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))
+            .failed(1, "runs release " + release, "Upgrade every node first");
+      }
       for (String step : steps("0.4.0 or 0.5.0")) {
         take(cluster, step);
         town.writeAndCheck(cluster.gateway());

@@ -19,6 +19,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [archive](archive.md) | each replica archives its own segments, and only its own threads wait |
 | [acks](acks.md) | appends are pipelined, and a leader on a starved machine hands over |
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
+| [erasure](erasure.md) | texts are erased in place, in passes that read everything, and archive objects keep their keys |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
 
 ## Control
@@ -34,6 +35,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [waits](waits.md) | `--wait` succeeds on evidence, and ends when control says that it is blocked |
 | [split-shards](split-shards.md) | content has at most eight shards of its own, so a page's calls are bounded |
 | [not-waiting](not-waiting.md) | a move leaves slow copies behind, and separate builds take over from a lost list copy |
+| [lost-list-machine](lost-list-machine.md) | a lost or full list node's shards move first |
 | [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |
 
 ## The stores
@@ -48,12 +50,12 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [list-budget](list-budget.md) | one pool of pages outside the heap, and refusal by live bytes |
 | [row-engine](row-engine.md) | immutable runs, with no write-ahead log. Until 0.7.0 there was no memtable |
 | [live-events](live-events.md) | followers are cached as outlines in a hash index, and live cuts go into a memtable |
-| [move-pipeline](move-pipeline.md) | fewer bytes through the disk, overlapped stages, what the disk allows, and what is left |
+| [move-pipeline](move-pipeline.md) | fewer bytes through the disk, time slots at it, sorting during the fetch, and what is left |
 | [replay-source](replay-source.md) | a backfill scans the raw log, and row nodes relay the result |
-| [replay-or-ship](replay-or-ship.md) | each replica replays for itself, though shipping files takes less CPU |
+| [replay-or-ship](replay-or-ship.md) | a move replays on each replica. A repair copies a sibling's files, and shares that sibling's vote |
 | [packed-changes](packed-changes.md) | changes are summed and packed |
 | [relays](relays.md) | relays keep in step, and a long replay has one circle |
-| [pace](pace.md) | each node paces a move by its own processors and disk, and beside a log or gateway by latency |
+| [pace](pace.md) | each node paces a move by its own processors. Until 0.8.0 it also went by its disk's and the requests' latency |
 | [catching-up](catching-up.md) | stores fetch three cuts ahead, and restarted copies share one replay |
 | [cache-misses](cache-misses.md) | stores touch scattered memory in batches |
 | [row-cache](row-cache.md) | until 0.2.0: whole segments were cached on the heap |
@@ -73,6 +75,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [fresh-abroad](fresh-abroad.md) | reads wait for the other data center's events, unless it is silent |
 | [whole-copies](whole-copies.md) | a page keeps to one small team of row nodes |
 | [rehearsal](rehearsal.md) | why row nodes do not read from themselves, and why there is no AOT cache |
+| [borrowed-reads](borrowed-reads.md) | a new gateway rehearses a busy one's reads |
+| [dev](dev.md) | `dev` runs three real nodes in one process |
 | [gateway-loops](gateway-loops.md) | several loops for HTTP, and one for each kind of call |
 | [refreshes](refreshes.md) | what a `top` holds, so that a refresh loses nothing |
 | [page-budget](page-budget.md) | long reads run one at a time, and their readers pay for a merge |
@@ -110,6 +114,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [cold-start](cold-start.md) | reads in a cluster's first seconds were slow on a starved machine |
 | [final-check](final-check.md) | the promises, checked again on fresh seeds |
 | [load-generator](load-generator.md) | the right answers are regenerated from the seed |
+| [bench-plays-faults](bench-plays-faults.md) | the benchmark plays faults in mid-move, and its final check reads from the stores |
 | [shapes](shapes.md) | workloads that are harder than the standard one, and how 0.1.0 failed on them |
 | [other-calls](other-calls.md) | every other call, at two sizes |
 | [peers](peers.md) | a comparison in which each doubt goes to the peer |

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
@@ -72,7 +73,28 @@ final class Gateways {
             balancer.heard(number, name -> headers.firstValue(name).orElse(null)));
   }
 
-  void readTook(URI gateway, long nanos) {
+  long hedgeDelayNanos() {
+    return nearest.balancer.hedges().delayNanos();
+  }
+
+  /**
+   * A second gateway for a read that is late at the first, while the ration lasts. It is never in
+   * the other data center, which may lack the reader's own writes.
+   */
+  Optional<URI> hedgeFor(URI late) {
+    if (!isNearest(late)) {
+      return Optional.empty();
+    }
+    return ranked(nearest, Traffic.READS, turn.get())
+        .filter(other -> !other.equals(late) && !isShunned(other))
+        .findFirst()
+        .filter(other -> nearest.balancer.hedges().tryTake());
+  }
+
+  void readTook(URI gateway, long nanos, boolean wasHedge) {
+    if (!wasHedge && isNearest(gateway)) {
+      nearest.balancer.hedges().timed(nanos);
+    }
     tell(gateway, (balancer, number) -> balancer.timed(number, nanos));
   }
 

@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -113,10 +115,10 @@ final class Transport {
         }
         try {
           List<Event> sent = events.subList(0, size.fitting(events));
-          request.uri(locate(gateway, path));
-          Answer answer = isRead ? get(gateway, request.build()) : post(gateway, request, sent);
+          Attempt read = isRead ? get(gateway, request, path) : null;
+          Answer answer = read != null ? read.await() : post(gateway, request, sent);
           if (answer.status() != 429 && answer.status() < 500) {
-            gateways.answered(gateway);
+            gateways.answered(read != null ? read.gateway() : gateway);
             return new Outcome(answer, sent.size());
           }
           troubles.add(gateway + ": " + answer.refusal().getMessage());
@@ -181,12 +183,50 @@ final class Transport {
         .thenAccept(response -> gateways.heard(gateway, response.headers()));
   }
 
-  private Answer get(URI gateway, HttpRequest request)
-      throws ExecutionException, InterruptedException, TimeoutException {
+  /**
+   * Asks the gateway, and a second one too if it is late. Gives the second's attempt only if that
+   * succeeds first. The loser runs to its end, since cancelling it would close its connection.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // the attempts' outcomes have any failure
+  private Attempt get(URI gateway, HttpRequest.Builder request, String path)
+      throws InterruptedException {
+    BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+    Attempt first = beginRead(gateway, request, path, false);
+    first.outcome().whenComplete((answer, failure) -> ended.add(first));
+    Attempt prompt = ended.poll(gateways.hedgeDelayNanos(), TimeUnit.NANOSECONDS);
+    if (prompt != null) {
+      return prompt;
+    }
+    gateways
+        .hedgeFor(gateway)
+        .ifPresent(other -> {
+          Attempt second = beginRead(other, request, path, true);
+          second
+              .outcome()
+              .thenAccept(answer -> {
+                if (answer.status() == 200) {
+                  ended.add(second);
+                }
+              });
+        });
+    return ended.take();
+  }
+
+  /** The gateway is judged by the read even if its caller has left with another's answer. */
+  private Attempt beginRead(
+      URI gateway, HttpRequest.Builder request, String path, boolean isHedge) {
     long start = System.nanoTime();
-    Answer answer = attempt(gateway, request);
-    gateways.readTook(gateway, System.nanoTime() - start);
-    return answer;
+    return new Attempt(
+        gateway,
+        begin(gateway, request, path)
+            .outcome()
+            .whenComplete((answer, failure) -> {
+              if (failure == null) {
+                gateways.readTook(gateway, System.nanoTime() - start, isHedge);
+              } else {
+                gateways.failed(gateway);
+              }
+            }));
   }
 
   private Answer post(URI gateway, HttpRequest.Builder request, List<Event> events)
@@ -195,7 +235,8 @@ final class Transport {
     long start = System.nanoTime();
     try {
       Answer answer =
-          attempt(gateway, request.POST(HttpRequest.BodyPublishers.ofByteArray(lines)).build());
+          begin(gateway, request.POST(HttpRequest.BodyPublishers.ofByteArray(lines)), EVENTS_PATH)
+              .await();
       // A refusal can come before the body has arrived, so it says nothing about the link.
       if (answer.status() == 200) {
         size.saved(lines.length, Duration.ofNanos(System.nanoTime() - start));
@@ -216,19 +257,8 @@ final class Transport {
     return body.toByteArray();
   }
 
-  /** The request's own timeout would cover only the headers, and not a body that stalls. */
-  private Answer attempt(URI gateway, HttpRequest request)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    gateways.requestBegan(gateway);
-    var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-    try {
-      HttpResponse<byte[]> response =
-          pending.get(TimeUnit.NANOSECONDS.convert(attemptTimeout), TimeUnit.NANOSECONDS);
-      gateways.heard(gateway, response.headers());
-      return new Answer(response.statusCode(), response.headers(), response.body());
-    } finally {
-      gateways.requestEnded(gateway);
-      pending.cancel(true);
-    }
+  private Attempt begin(URI gateway, HttpRequest.Builder request, String path) {
+    return Attempt.begin(
+        http, gateways, gateway, request.uri(locate(gateway, path)).build(), attemptTimeout);
   }
 }

@@ -1,11 +1,14 @@
 package feedshift.harness;
 
+import feedshift.client.balance.Hedges;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ final class Client {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int MAX_CONNECTIONS = 256;
   private static final long LONGEST_RETRY_WAIT_MS = 200;
+  private static final int NO_GATEWAY = -1;
   private static final long GREETING_MS = 500;
   private static final Request GREETING = Request.get("/healthz", "none", Duration.ofSeconds(10));
 
@@ -44,7 +48,41 @@ final class Client {
 
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
-    int gateway = choose();
+    send(choose(NO_GATEWAY), request, callback);
+  }
+
+  /**
+   * The same for a read that also goes to a second gateway if it is late, as in the Java client.
+   * The second's answer is used only if it succeeds first.
+   *
+   * @param onSpare gets the other answer of a read that was sent twice
+   */
+  void sendHedged(Request request, Hedges hedges, Consumer<Answer> callback, Consumer<Answer> onSpare) {
+    int first = choose(NO_GATEWAY);
+    long sentAt = System.nanoTime();
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    Consumer<Answer> take = answer -> (isAnswered.getAndSet(true) ? onSpare : callback).accept(answer);
+    Runnable hedge =
+        () -> {
+          int second = choose(first);
+          if (second != first && hedges.tryTake()) {
+            send(second, request, answer -> (answer.isOk() ? take : onSpare).accept(answer));
+          }
+        };
+    Future<?> timer = loop.schedule(hedge, hedges.delayNanos(), TimeUnit.NANOSECONDS);
+    send(
+        first,
+        request,
+        answer -> {
+          timer.cancel(false);
+          if (answer.status() > Answer.TIMED_OUT) {
+            hedges.timed(System.nanoTime() - sentAt);
+          }
+          take.accept(answer);
+        });
+  }
+
+  private void send(int gateway, Request request, Consumer<Answer> callback) {
     long sentAt = System.nanoTime();
     pools
         .get(gateway)
@@ -65,13 +103,13 @@ final class Client {
     IntStream.range(0, 2 * pools.size()).forEach(i -> greet(i % pools.size()));
     var _ =
         loop.schedule(
-            () -> IntStream.range(0, connections).forEach(_ -> greet(choose())),
+            () -> IntStream.range(0, connections).forEach(_ -> greet(choose(NO_GATEWAY))),
             GREETING_MS,
             TimeUnit.MILLISECONDS);
   }
 
   /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
-  private int choose() {
+  private int choose(int except) {
     int best = -1;
     long bestCost = Long.MAX_VALUE;
     for (int step = 1; step <= pools.size(); step++) {
@@ -86,7 +124,7 @@ final class Client {
         continue;
       }
       long cost = (long) rank << Integer.SIZE | pool.openRequests();
-      if (cost < bestCost) {
+      if (cost < bestCost && gateway != except) {
         best = gateway;
         bestCost = cost;
       }

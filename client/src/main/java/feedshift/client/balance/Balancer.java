@@ -68,12 +68,18 @@ public final class Balancer {
 
   private final List<Gateway> gateways;
   private final LongSupplier clock;
+  private final Hedges hedges = new Hedges();
   private volatile @Nullable Ranks ranks;
 
   /** The clock counts nanoseconds. */
   public Balancer(int count, LongSupplier clock) {
     gateways = Stream.generate(Gateway::new).limit(count).toList();
     this.clock = clock;
+  }
+
+  /** When a late read goes to a second of these gateways. */
+  public Hedges hedges() {
+    return hedges;
   }
 
   /** Each gateway's rank. */

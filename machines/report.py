@@ -2,11 +2,12 @@
 
 import json
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean
 from typing import Any
 
-from kit import SIDES, Kit
+from kit import SIDES, Kit, Node
 
 BARE_WARM_UP_SECONDS = 3
 WINDOW_SECONDS = 10
@@ -29,11 +30,13 @@ def show(kit: Kit, outs: Path, name: str) -> None:
     result = json.loads(file.read_text())
     print({key: value for key, value in result.items() if isinstance(value, int | float | str)})
     loads = kit.having("load")
+    began = result["start_unix_ms"] / 1000
+    ended = began + max(phase["from_s"] + phase["seconds"] for phase in result["phases"].values())
     for figures in result.get("per_load_machine", []):
-        print(f"  {loads[figures['part']].name}: {figures}")
+        load = loads[figures["part"]]
+        print(f"  {load.name}: {figures}; {stolen(samples_of(outs, load, began, ended))}")
     for gateway, figures in result.get("per_gateway", {}).items():
         print(f"  {gateway}: {figures}")
-    began = result["start_unix_ms"] / 1000
     for phase, figures in result["phases"].items():
         start = began + figures["from_s"]
         print(
@@ -70,12 +73,22 @@ def quantile(seconds: list[Counter[int]], share: float) -> float:
     return float("nan")
 
 
+def samples_of(outs: Path, node: Node, start: float, end: float) -> list[Sample]:
+    lines = (outs / node.host / "samples").read_text().splitlines()
+    return [sample for sample in map(json.loads, lines) if start <= sample["time"] <= end]
+
+
+def stolen(samples: list[Sample]) -> str:
+    """A host is busy for tens of seconds at a time, which a run's mean hides."""
+    periods = [list(pair) for pair in pairwise(samples)]
+    return f"stolen cores (worst 5 s) {rate(periods, 'steal')}" if periods else "no samples"
+
+
 def usage(kit: Kit, outs: Path, start: float, end: float) -> None:
     """Prints each role's mean, and its busiest machine's figure in brackets."""
     groups: dict[tuple[str, str], list[list[Sample]]] = defaultdict(list)
     for node in kit.nodes:
-        lines = (outs / node.host / "samples").read_text().splitlines()
-        samples = [sample for sample in map(json.loads, lines) if start <= sample["time"] <= end]
+        samples = samples_of(outs, node, start, end)
         if len(samples) > 1:
             groups["+".join(node.roles), node.dc].append(samples)
     for (role, dc), machines in sorted(groups.items()):

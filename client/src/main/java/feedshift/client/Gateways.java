@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Decides in which order a call tries the gateways. Thread-safe. */
 final class Gateways {
+  static final int NO_ANSWER = 0;
+
   private static final Duration SHUNNED_FOR = Duration.ofSeconds(10);
 
   /** One data center's gateways. */
@@ -31,6 +34,7 @@ final class Gateways {
 
   private final Side nearest;
   private final Side fallbacks;
+  private final Hedges hedges = new Hedges();
   private final AtomicInteger turn = new AtomicInteger();
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<URI, Integer> openRequests = new ConcurrentHashMap<>();
@@ -42,7 +46,8 @@ final class Gateways {
 
   /**
    * The nearest, then the fallbacks, and last those that failed a moment ago. Within each, the
-   * balancer's rank decides, and then the fewest open requests. Equals take turns.
+   * balancer's rank decides, and then a read's expected time, or for a write the fewest open
+   * requests. Equals take turns.
    */
   List<URI> inOrder(Traffic traffic) {
     int distance = turn.getAndDecrement();
@@ -74,7 +79,7 @@ final class Gateways {
   }
 
   long hedgeDelayNanos() {
-    return nearest.balancer.hedges().delayNanos();
+    return hedges.delayNanos();
   }
 
   /**
@@ -88,14 +93,22 @@ final class Gateways {
     return ranked(nearest, Traffic.READS, turn.get())
         .filter(other -> !other.equals(late) && !isShunned(other))
         .findFirst()
-        .filter(other -> nearest.balancer.hedges().tryTake());
+        .filter(other -> hedges.tryTake());
   }
 
-  void readTook(URI gateway, long nanos, boolean wasHedge) {
-    if (!wasHedge && isNearest(gateway)) {
-      nearest.balancer.hedges().timed(nanos);
-    }
-    tell(gateway, (balancer, number) -> balancer.timed(number, nanos));
+  /** Gives what takes the read's status, or {@link #NO_ANSWER}, once it has ended. */
+  IntConsumer readBegan(URI gateway) {
+    Side side = sideOf(gateway);
+    int number = side.urls.indexOf(gateway);
+    long beganAt = side.balancer.readBegan(number);
+    return status -> {
+      side.balancer.readEnded(number, beganAt, status);
+      if (status == NO_ANSWER) {
+        failed(gateway);
+      } else if (isNearest(gateway)) {
+        hedges.timed(System.nanoTime() - beganAt);
+      }
+    };
   }
 
   void requestBegan(URI gateway) {
@@ -118,8 +131,12 @@ final class Gateways {
   }
 
   private void tell(URI gateway, ObjIntConsumer<Balancer> news) {
-    Side side = isNearest(gateway) ? nearest : fallbacks;
+    Side side = sideOf(gateway);
     news.accept(side.balancer, side.urls.indexOf(gateway));
+  }
+
+  private Side sideOf(URI gateway) {
+    return isNearest(gateway) ? nearest : fallbacks;
   }
 
   private boolean isShunned(URI gateway) {
@@ -134,12 +151,18 @@ final class Gateways {
     numbers.sort(Comparator.comparing(ranks::get));
     Collections.rotate(
         numbers.subList(0, Collections.frequency(ranks, Balancer.Rank.PREFERRED)), distance);
-    // A sort needs counts that stand still.
-    Map<URI, Integer> open = Map.copyOf(openRequests);
+    // A sort needs figures that stand still.
+    long[] costs =
+        IntStream.range(0, side.urls.size())
+            .mapToLong(number ->
+                traffic == Traffic.READS
+                    ? side.balancer.expectedReadNanos(number)
+                    : openRequests.getOrDefault(side.urls.get(number), 0))
+            .toArray();
     return numbers.stream()
         .sorted(
             Comparator.<Integer, Balancer.Rank>comparing(ranks::get)
-                .thenComparingInt(number -> open.getOrDefault(side.urls.get(number), 0)))
+                .thenComparingLong(number -> costs[number]))
         .map(side.urls::get);
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -191,7 +192,7 @@ final class Transport {
   private Attempt get(URI gateway, HttpRequest.Builder request, String path)
       throws InterruptedException {
     BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
-    Attempt first = beginRead(gateway, request, path, false);
+    Attempt first = beginRead(gateway, request, path);
     first.outcome().whenComplete((answer, failure) -> ended.add(first));
     Attempt prompt = ended.poll(gateways.hedgeDelayNanos(), TimeUnit.NANOSECONDS);
     if (prompt != null) {
@@ -200,7 +201,7 @@ final class Transport {
     gateways
         .hedgeFor(gateway)
         .ifPresent(other -> {
-          Attempt second = beginRead(other, request, path, true);
+          Attempt second = beginRead(other, request, path);
           second
               .outcome()
               .thenAccept(answer -> {
@@ -213,20 +214,15 @@ final class Transport {
   }
 
   /** The gateway is judged by the read even if its caller has left with another's answer. */
-  private Attempt beginRead(
-      URI gateway, HttpRequest.Builder request, String path, boolean isHedge) {
-    long start = System.nanoTime();
+  private Attempt beginRead(URI gateway, HttpRequest.Builder request, String path) {
+    Attempt attempt = begin(gateway, request, path);
+    IntConsumer ended = gateways.readBegan(gateway);
     return new Attempt(
         gateway,
-        begin(gateway, request, path)
+        attempt
             .outcome()
-            .whenComplete((answer, failure) -> {
-              if (failure == null) {
-                gateways.readTook(gateway, System.nanoTime() - start, isHedge);
-              } else {
-                gateways.failed(gateway);
-              }
-            }));
+            .whenComplete((answer, failure) ->
+                ended.accept(failure == null ? answer.status() : Gateways.NO_ANSWER)));
   }
 
   private Answer post(URI gateway, HttpRequest.Builder request, List<Event> events)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class HedgedReadTest {
   private static Feedshift.Builder clientOf(ScriptedGateway... gateways) {
-    return Feedshift.builder(List.of(gateways).stream().map(ScriptedGateway::url).toList(), "token")
+    return Feedshift.builder(Stream.of(gateways).map(ScriptedGateway::url).toList(), "token")
         .attemptTimeout(Duration.ofHours(1))
         .retryFor(Duration.ZERO);
   }
@@ -25,24 +26,39 @@ class HedgedReadTest {
     return session.read("/v1/users/1/feed", "", 1);
   }
 
+  /** Makes the reads that earn one hedge, and then scripts the next answers. */
+  private static Session earnHedge(
+      Feedshift.Builder client, ScriptedGateway script, Integer... next) {
+    Session session = client.build().session();
+    for (int i = 0; i < Hedges.READS_PER_HEDGE; i++) {
+      read(session);
+    }
+    script.statuses.addAll(List.of(next));
+    return session;
+  }
+
   @Test
   void aReadThatStallsIsAnsweredByAnotherGateway() throws Exception {
-    try (var stalled = new ScriptedGateway(STALL);
-        var well = new ScriptedGateway()) {
-      Session session = clientOf(stalled, well).build().resume("mine");
+    try (var one = new ScriptedGateway();
+        var other = new ScriptedGateway(one.statuses)) {
+      Session session = earnHedge(clientOf(one, other), one, STALL);
+      String token = session.token();
+      one.seen.clear();
+      other.seen.clear();
       assertThat(read(session).status()).isEqualTo(200);
-      assertThat(well.seen).extracting(ScriptedGateway.Seen::session).containsExactly("mine");
+      assertThat(one.seen).extracting(ScriptedGateway.Seen::session).containsExactly(token);
+      assertThat(other.seen).isEqualTo(one.seen);
       assertThat(session.token()).isEqualTo("after-1");
     }
   }
 
   @Test
   void aHedgeThatIsRefusedLeavesTheReadToItsFirstGateway() throws Exception {
-    try (var stalled = new ScriptedGateway(STALL);
-        var refusing = new ScriptedGateway(401)) {
-      Session session = clientOf(stalled, refusing).build().session();
+    try (var one = new ScriptedGateway();
+        var other = new ScriptedGateway(one.statuses)) {
+      Session session = earnHedge(clientOf(one, other), one, STALL, 401);
       var answer = CompletableFuture.supplyAsync(() -> read(session));
-      while (refusing.seen.isEmpty()) {
+      while (!one.statuses.isEmpty()) {
         Thread.sleep(10);
       }
       assertStillWaits(answer);
@@ -51,9 +67,10 @@ class HedgedReadTest {
 
   @Test
   void noHedgeGoesToTheOtherDataCenter() throws Exception {
-    try (var stalled = new ScriptedGateway(STALL);
+    try (var stalled = new ScriptedGateway();
         var abroad = new ScriptedGateway()) {
-      Session session = clientOf(stalled).fallbacks(List.of(abroad.url())).build().session();
+      Session session =
+          earnHedge(clientOf(stalled).fallbacks(List.of(abroad.url())), stalled, STALL);
       assertStillWaits(CompletableFuture.supplyAsync(() -> read(session)));
       assertThat(abroad.seen).isEmpty();
     }

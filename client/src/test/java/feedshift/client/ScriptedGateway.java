@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,11 +36,16 @@ final class ScriptedGateway implements AutoCloseable {
   /** A longer body never arrives. */
   volatile int longestBody = Integer.MAX_VALUE;
 
-  private final Queue<Integer> statuses;
+  final Queue<Integer> statuses;
   private final HttpServer server;
 
   ScriptedGateway(Integer... statuses) throws IOException {
-    this.statuses = new ArrayDeque<>(List.of(statuses));
+    this(new ConcurrentLinkedQueue<>(List.of(statuses)));
+  }
+
+  /** Gateways may share a script, whichever of them is asked first. */
+  ScriptedGateway(Queue<Integer> statuses) throws IOException {
+    this.statuses = statuses;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
     server.start();

@@ -1,5 +1,7 @@
 package feedshift.harness;
 
+import java.util.function.Consumer;
+
 /** Which of a data center's gateways a {@link Client} prefers. They are known by their places. */
 interface Choice {
   /** Prefers none. */
@@ -24,6 +26,15 @@ interface Choice {
 
   default void heard(int gateway, Answer answer) {}
 
-  /** Takes note of how long a request took. */
-  default void timed(int gateway, long nanos) {}
+  /**
+   * Decides within a rank, where the lowest is the best. Takes this client's open requests there.
+   */
+  default long cost(int gateway, int openRequests) {
+    return openRequests;
+  }
+
+  /** Takes note of a request, and gives what takes its answer. */
+  default Consumer<Answer> began(int gateway) {
+    return _ -> {};
+  }
 }

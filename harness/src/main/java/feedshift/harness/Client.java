@@ -1,27 +1,23 @@
 package feedshift.harness;
 
-import feedshift.client.balance.Hedges;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Gives each of one event loop's requests to the gateway with the fewest open, among those that its
+ * Gives each of one event loop's requests to the gateway with the lowest cost, among those that its
  * {@link Choice} ranks best, as the Java client does.
  */
 final class Client {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int MAX_CONNECTIONS = 256;
   private static final long LONGEST_RETRY_WAIT_MS = 200;
-  private static final int NO_GATEWAY = -1;
   private static final long GREETING_MS = 500;
   private static final Request GREETING = Request.get("/healthz", "none", Duration.ofSeconds(10));
 
@@ -48,49 +44,15 @@ final class Client {
 
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
-    send(choose(NO_GATEWAY), request, callback);
-  }
-
-  /**
-   * The same for a read that also goes to a second gateway if it is late, as in the Java client.
-   * The second's answer is used only if it succeeds first.
-   *
-   * @param onSpare gets the other answer of a read that was sent twice
-   */
-  void sendHedged(Request request, Hedges hedges, Consumer<Answer> callback, Consumer<Answer> onSpare) {
-    int first = choose(NO_GATEWAY);
-    long sentAt = System.nanoTime();
-    AtomicBoolean isAnswered = new AtomicBoolean();
-    Consumer<Answer> take = answer -> (isAnswered.getAndSet(true) ? onSpare : callback).accept(answer);
-    Runnable hedge =
-        () -> {
-          int second = choose(first);
-          if (second != first && hedges.tryTake()) {
-            send(second, request, answer -> (answer.isOk() ? take : onSpare).accept(answer));
-          }
-        };
-    Future<?> timer = loop.schedule(hedge, hedges.delayNanos(), TimeUnit.NANOSECONDS);
-    send(
-        first,
-        request,
-        answer -> {
-          timer.cancel(false);
-          if (answer.status() > Answer.TIMED_OUT) {
-            hedges.timed(System.nanoTime() - sentAt);
-          }
-          take.accept(answer);
-        });
-  }
-
-  private void send(int gateway, Request request, Consumer<Answer> callback) {
-    long sentAt = System.nanoTime();
+    int gateway = choose();
+    Consumer<Answer> ended = choice.began(gateway);
     pools
         .get(gateway)
         .send(
             request,
             answer -> {
               choice.heard(gateway, answer);
-              choice.timed(gateway, System.nanoTime() - sentAt);
+              ended.accept(answer);
               callback.accept(answer);
             });
   }
@@ -103,14 +65,15 @@ final class Client {
     IntStream.range(0, 2 * pools.size()).forEach(i -> greet(i % pools.size()));
     var _ =
         loop.schedule(
-            () -> IntStream.range(0, connections).forEach(_ -> greet(choose(NO_GATEWAY))),
+            () -> IntStream.range(0, connections).forEach(_ -> greet(choose())),
             GREETING_MS,
             TimeUnit.MILLISECONDS);
   }
 
   /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
-  private int choose(int except) {
+  private int choose() {
     int best = -1;
+    int bestRank = Integer.MAX_VALUE;
     long bestCost = Long.MAX_VALUE;
     for (int step = 1; step <= pools.size(); step++) {
       int gateway = (turn + step) % pools.size();
@@ -123,8 +86,9 @@ final class Client {
         choice.foundDown(gateway);
         continue;
       }
-      long cost = (long) rank << Integer.SIZE | pool.openRequests();
-      if (cost < bestCost && gateway != except) {
+      long cost = choice.cost(gateway, pool.openRequests());
+      if (rank < bestRank || (rank == bestRank && cost < bestCost)) {
+        bestRank = rank;
         best = gateway;
         bestCost = cost;
       }

@@ -3,6 +3,7 @@ package feedshift.harness;
 import feedshift.client.balance.Balancer;
 import feedshift.harness.Measurements.Metric;
 import java.util.Collections;
+import java.util.function.Consumer;
 
 /**
  * The Java client's choice of gateways, for one kind of live traffic. A machine's lanes share it.
@@ -39,13 +40,24 @@ record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
   }
 
   @Override
-  public void timed(int gateway, long nanos) {
-    boolean isRead = traffic == Balancer.Traffic.READS;
-    if (isRead) {
-      balancer().timed(gateway, nanos);
-    }
-    rig.measurements()
-        .record(isRead ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE, dc, gateway, nanos);
+  public long cost(int gateway, int openRequests) {
+    return isForReads() ? balancer().expectedReadNanos(gateway) : openRequests;
+  }
+
+  @Override
+  public Consumer<Answer> began(int gateway) {
+    long beganAt = isForReads() ? balancer().readBegan(gateway) : System.nanoTime();
+    return answer -> {
+      if (isForReads()) {
+        balancer().readEnded(gateway, beganAt, answer.status());
+      }
+      Metric metric = isForReads() ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE;
+      rig.measurements().record(metric, dc, gateway, System.nanoTime() - beganAt);
+    };
+  }
+
+  private boolean isForReads() {
+    return traffic == Balancer.Traffic.READS;
   }
 
   private Balancer balancer() {

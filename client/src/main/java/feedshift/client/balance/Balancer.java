@@ -48,6 +48,7 @@ public final class Balancer {
 
   private static final class Gateway {
     final Tail tail = new Tail();
+    final ReadCost cost;
     @Nullable String serves;
     boolean asksToBeAvoided;
     boolean isDown;
@@ -59,6 +60,10 @@ public final class Balancer {
     long restNanos;
     long restEndsAt;
 
+    Gateway(long now) {
+      cost = new ReadCost(now);
+    }
+
     boolean takes(Traffic traffic) {
       return serves == null || serves.equals(traffic.word);
     }
@@ -68,18 +73,12 @@ public final class Balancer {
 
   private final List<Gateway> gateways;
   private final LongSupplier clock;
-  private final Hedges hedges = new Hedges();
   private volatile @Nullable Ranks ranks;
 
   /** The clock counts nanoseconds. */
   public Balancer(int count, LongSupplier clock) {
-    gateways = Stream.generate(Gateway::new).limit(count).toList();
+    gateways = Stream.generate(() -> new Gateway(clock.getAsLong())).limit(count).toList();
     this.clock = clock;
-  }
-
-  /** When a late read goes to a second of these gateways. */
-  public Hedges hedges() {
-    return hedges;
   }
 
   /** Each gateway's rank. */
@@ -100,9 +99,24 @@ public final class Balancer {
     gateway.heardAt = clock.getAsLong();
   }
 
-  /** Takes note of how long a read took. */
-  public synchronized void timed(int number, long nanos) {
-    gateways.get(number).tail.add(nanos);
+  /** Among gateways of one rank, a read goes to the one for which this is lowest. */
+  public synchronized long expectedReadNanos(int number) {
+    return gateways.get(number).cost.nanos(clock.getAsLong());
+  }
+
+  /** Takes note of a read. Pass the result to {@link #readEnded}, however the read ends. */
+  public synchronized long readBegan(int number) {
+    long now = clock.getAsLong();
+    gateways.get(number).cost.began(now);
+    return now;
+  }
+
+  /** Takes the answer's HTTP status, or a number under 100 if there was no answer. */
+  public synchronized void readEnded(int number, long beganAt, int status) {
+    long now = clock.getAsLong();
+    Gateway gateway = gateways.get(number);
+    gateway.cost.ended(beganAt, now, status >= 100 && status < 500 && status != 429);
+    gateway.tail.add(now - beganAt);
   }
 
   /** Callers keep away from a gateway that is down. Here it only counts among those left out. */

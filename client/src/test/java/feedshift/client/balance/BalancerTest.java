@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.client.balance.Balancer.Rank;
 import feedshift.client.balance.Balancer.Traffic;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +21,10 @@ class BalancerTest {
   private static final int GATEWAYS = 6;
   private static final long MILLI = 1_000_000;
 
+  private record OpenRead(int gateway, long beganAt, long endsAt, int status) {}
+
+  private final Queue<OpenRead> open =
+      new PriorityQueue<>(Comparator.comparingLong(OpenRead::endsAt));
   private final SplittableRandom random = new SplittableRandom(1);
   private long now;
   private final Balancer balancer = new Balancer(GATEWAYS, () -> now);
@@ -95,6 +103,51 @@ class BalancerTest {
     return 8 + random.nextExponential() * 2;
   }
 
+  @Test
+  void aGatewayInAStallGetsFewReadsAndItsShareAgainAfterwards() {
+    readByCost(1000, any -> usual(), any -> 200);
+    long end = now + 40 * MILLI;
+    int[] reads = readByCost(40, it -> usual() + (it == 2 ? (end - now) / 1e6 : 0), any -> 200);
+    assertThat(reads[2]).as("of a share of 13").isLessThanOrEqualTo(2);
+    readByCost(1000, any -> usual(), any -> 200);
+    assertThat(readByCost(1000, any -> usual(), any -> 200)[2]).isGreaterThan(280);
+  }
+
+  @Test
+  void aGatewayThatIsTwiceAsSlowGetsFarLessThanHalfAsManyReads() {
+    IntToDoubleFunction times = it -> (it == 2 ? 2 : 1) * usual();
+    readByCost(1000, times, any -> 200);
+    int[] reads = readByCost(5000, times, any -> 200);
+    assertThat(reads[2]).isBetween(1, reads[1] / 5);
+  }
+
+  @Test
+  void aGatewayThatRefusesAtOnceDoesNotDrawTheReads() {
+    int[] reads = readByCost(5000, it -> it == 2 ? 0.1 : usual(), it -> it == 2 ? 503 : 200);
+    assertThat(reads[2]).isLessThan(50);
+  }
+
+  /** Gives 2,000 reads a second to the gateways that promise the least time, and counts them. */
+  private int[] readByCost(int millis, IntToDoubleFunction millisAt, IntUnaryOperator statusAt) {
+    int[] counts = new int[GATEWAYS];
+    for (int i = 0; i < 2 * millis; i++) {
+      now += MILLI / 2;
+      while (!open.isEmpty() && open.element().endsAt() <= now) {
+        OpenRead read = open.remove();
+        balancer.readEnded(read.gateway(), read.beganAt(), read.status());
+      }
+      int best =
+          IntStream.range(0, GATEWAYS)
+              .boxed()
+              .min(Comparator.comparingLong(balancer::expectedReadNanos))
+              .orElseThrow();
+      counts[best]++;
+      long endsAt = now + (long) (millisAt.applyAsDouble(best) * MILLI);
+      open.add(new OpenRead(best, balancer.readBegan(best), endsAt, statusAt.applyAsInt(best)));
+    }
+    return counts;
+  }
+
   private void hear(int gateway, Map<String, String> headers) {
     balancer.heard(gateway, headers::get);
     now += 100 * MILLI;
@@ -108,7 +161,11 @@ class BalancerTest {
       List<Integer> choices = preferred(READS);
       int gateway = choices.get(i % choices.size());
       counts[gateway]++;
-      balancer.timed(gateway, (long) (millisAt.applyAsDouble(gateway) * MILLI));
+      long took = (long) (millisAt.applyAsDouble(gateway) * MILLI);
+      now -= took;
+      long beganAt = balancer.readBegan(gateway);
+      now += took;
+      balancer.readEnded(gateway, beganAt, 200);
     }
     return counts;
   }

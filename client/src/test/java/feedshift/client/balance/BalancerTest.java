@@ -107,8 +107,10 @@ class BalancerTest {
   void aGatewayInAStallGetsFewReadsAndItsShareAgainAfterwards() {
     readByCost(1000, any -> usual(), any -> 200);
     long end = now + 40 * MILLI;
-    int[] reads = readByCost(40, it -> usual() + (it == 2 ? (end - now) / 1e6 : 0), any -> 200);
-    assertThat(reads[2]).as("of a share of 13").isLessThanOrEqualTo(2);
+    IntToDoubleFunction stall = it -> usual() + (it == 2 ? (end - now) / 1e6 : 0);
+    // Nothing can show a stall before a read is overdue, which takes about 10 ms.
+    readByCost(20, stall, any -> 200);
+    assertThat(readByCost(20, stall, any -> 200)[2]).isZero();
     readByCost(1000, any -> usual(), any -> 200);
     assertThat(readByCost(1000, any -> usual(), any -> 200)[2]).isGreaterThan(280);
   }

@@ -14,7 +14,7 @@ These trials on separate machines came first. They are medians of seconds, in ms
 | that without the write gateways, and three calls tied | 33 | 49 |
 | a stand-in for the hot set; then with ties | 26; 25 | 29; 27, and the repeats' range fell from 25-41 to 26-28 |
 
-**What is built here has not run on separate machines yet.** The figures below are from one machine, where starving means freezing a process for a part of every 50 ms.
+**[A later trial](runs/what-a-page-waits-for.md) timed each part on separate machines.** Standing aside paid, and the tie of own writes did not, so it is gone. The figures below are from one machine, where starving means freezing a process for a part of every 50 ms.
 
 ## Who decides that a gateway is starved
 

@@ -45,6 +45,11 @@ public final class RecordCursor {
     return Bytes.checksum(bytes, start + LENGTH, HEADER_BYTES - LENGTH);
   }
 
+  /** It covers the checksum of the body too. */
+  public int headerChecksum() {
+    return Bytes.getInt(buffer, at());
+  }
+
   public long offset() {
     return offset;
   }

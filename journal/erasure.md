@@ -69,6 +69,20 @@ are being verified or exported. The log replicas keep the orders, so control's r
 - `LogArchiveIT` searches every data folder, both archives' first segments and a new export after a purge.
 - 120 simulated runs purged among random faults, and searched every byte whenever the status said `done`. One failed, as told above, and none found a text.
 
+## What a pass costs
+
+One partition held 500,000 events in one segment of 25.6 MB: 5% posts, 0.6% edits and 0.4% deletes, as in the benchmark. These are the erasing thread's own counters
+on three log nodes, with no traffic. The bytes read include those from the page cache.
+
+| purge | CPU, ms | read, MB | written, MB |
+| --- | --- | --- | --- |
+| the first, with cold code | 290 to 320 | 95 | 25.6 |
+| with nothing to erase | 80 to 90 | 35 | 0 |
+| after 500 more deletes | 200 | 94 | 25.6 |
+
+By the code, a rewritten segment takes four syncs, and the newest one a fifth on the writing thread. Between passes there is no I/O but for the orders.
+Not measured: the latency of writes during a pass, a post directory that is not in memory, and a row node's merges.
+
 ## Not built
 
 The event `close`, erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.

@@ -87,3 +87,35 @@ Each of the generator's 24 loops counted its own open requests, about five among
 The list store gains nothing, since its tail is the row: a p99 of 12 to 24 ms against the row store's 9, with 1.8 ms less of injected latency. A feed has one list copy, and its machines lost up to 2.3 cores.
 
 The Java client keeps a hedge, at the p99 and no sooner than 30 ms. It does nothing for busy hosts, but a frozen gateway held a read for 10 s. The generator does not hedge.
+
+## The second cluster: smaller machines are worse
+
+One-core control machines had lost the least to their hosts, so I guessed that many small load and list machines would help. **That was wrong.** Each side had 16 load machines of three sizes with equal shares, list machines of two sizes, and control on two cores.
+Its hosts were busier: log machines lost 0.38 cores, against 0.17. These are all calls of about 11 minutes, under all settings.
+
+| p99, by the machine's cores | 4 | 2 | 1 |
+| --- | --- | --- | --- |
+| a load machine's pages, on the row store | 28 | 39 | over 200 |
+| the same on the list store | 43 | 67 | 146 |
+| a list machine's rows | 28 | 36 | |
+
+Over all load machines, every window of 10 s missed the 30 ms. **Even those of four cores had worst windows of 48 ms on the row store, and 76 on the list store.** No answer was found wrong during the traffic, but neither cluster ran the final check.
+Two one-core generators failed reads as the traffic began, with all their connections busy. I did not count those.
+
+Each setting had 33 or 34 slots. The small load machines drown the pages' p99, so these go by the medians and the gateways' own times.
+
+| setting | result |
+| --- | --- |
+| the new choice of gateways, against the old | The median falls by 0.4 and 0.7 ms |
+| own writes are tied again | That call's p99 is 17 and 10 ms, against 16 and 11 |
+| the cut is not tied | Its p99 is 12 and 11, against 11 and 11. With two cores for control the tie gains nothing, and it stays for control on one |
+| 2% of reads gather everything, tied or not | No gain from the tie |
+| fetches of the cut 1 ms apart | The cut comes up to 0.5 ms sooner, and the page does not |
+
+Control kept 0.75 of its two cores busy, and the cut was the longest stage of about 1% of slow pages.
+
+## Next
+
+1. **The list store's one copy of a feed is the largest part that is ours.** A second copy would let gateways pass a starved list machine over, as they do on the row store, for twice the memory. A shorter move also leaves fewer windows on it.
+2. Give each side a dozen load machines of four cores, so that each is lightly loaded.
+3. Repeat the ties of rows and gathers on the full history, where they read from disks. Pages with the hot set off were not timed.

@@ -17,7 +17,7 @@ So writes must share packets and entries, and wait for their turn. The design be
 | place | in 0.6.1 | now |
 | --- | --- | --- |
 | from the HTTP loop to the shared one, and back | a timer each way, of up to 1 ms | the way there is the round, and the way back has no timer |
-| the gateway's appends | one in flight for each partition. The slowest of ten partitions had nearly a whole earlier append to wait out | rounds, with up to four appends in flight |
+| the gateway's appends | one in flight for each partition. The slowest of ten partitions had nearly a whole earlier append to wait out | rounds, with up to 64 appends in flight. The trials below had four |
 | the leader's entries | 6 ms apart, and two in flight | 3 ms apart, and six in flight while they are small |
 | Raft | MicroRaft sends a follower one batch at a time, so an entry waited for the one before, also for the mirror's | up to 16 batches or 2 MiB in flight |
 | a follower's sync | one for each batch | the batches that have queued are joined, and share one |
@@ -111,8 +111,38 @@ In the second run the east's generator saw a p99 of 40 ms in its median 5 s, ove
 
 - A starved gateway that takes writes is now the largest part. [Starved machines](starved-machines.md) has the clients' side of that.
 - A partition whose three replicas are all starved has nowhere to go. A log node holds three neighbouring partitions, so two starved neighbours already slow one of them.
-- A hand-over takes a vote, a new term's entry and the gateways' search, one after another. The old leader could name its successor in its refusals.
+- A hand-over takes a commit, two ballots and a new term's entry, one after another.
 - The two turns could be one, if gateways timed their rounds by the leaders' entries. That would save up to 3 ms.
+
+## At full scale
+
+In [0.7.0's run](runs/first-trial-of-the-hot-set.md), the slowest 1% of writes on the row store spent 34 to 39 ms in the gateway's queue, 26 to 29 in the commit, 14 on the network and 5 in the leader's queue.
+Log machines lost 0.35 to 0.42 of their three cores on average, and the worst one 1.3 to 1.5. They were only half busy. So I take the waits for delays in waking a core, and not for a lack of cores.
+
+From the code, one write crosses the network six times and changes threads six times: twice each at the gateway, the leader and a follower. It waits for two timers and one sync.
+A log node had 9,100 messages a second. The parts below are computed from the rates, with three gateways for writes, and are a little too high in sum.
+
+| a log node's second | messages | syncs |
+| --- | --- | --- |
+| calls for a reader's own writes | 5,450 | |
+| Raft, for three groups with entries 3 ms apart | 2,700 | 1,000 |
+| appends | 1,560 | |
+
+| suspect | is it so? |
+| --- | --- |
+| a request waits for the slowest of many partitions | Yes, of about ten. That follows from partitioning by actor |
+| a sync and a packet for each group, and not each node | Yes. But a node leads one group, so its entries have no others to share a packet with. One file for three groups would share a sync only when two meet |
+| a commit waits for the leader's disk | Not by Raft's rule. The leader sends first, and two followers suffice. But it syncs on its loop, so acceptances can wait behind that |
+| a write waits for earlier appends | **Yes, and needlessly.** Four rounds last 15 ms. With a slower leader, a write first waited for a free place, and then for its own append. It also waited whenever the oldest append was 20 ms old, though answers kept coming |
+| gateways search for a new leader | **Yes, and needlessly.** During a hand-over nobody named a leader, so they tried each replica in turn, with pauses that doubled up to 20 ms |
+
+Now 64 appends may be in flight, and silence counts from the leader's last answer. For 250 ms after a hand-over's election begins, all three replicas name the successor, and a gateway stays with a node that names itself.
+
+I did not build these:
+
+- **Serving a Raft connection on its group's loop,** which would save a follower's two changes of thread.
+- **Syncing beside the leader's loop.** An entry could then be acknowledged before the leader's disk has it, and the marks of what a log has served would have to allow for that.
+- **Segments that are filled with zeros in advance.** A log node wrote 25 MB/s to take in 4.6, merges included, and each sync also writes the file's new length.
 
 ## Order, and being saved once
 
@@ -120,7 +150,7 @@ Pipelining needs no sequence numbers. A request's events for one partition stay 
 The leader judges each append against the entries in flight, as it did with two. A write that is sent again and meets duplicates still gets 503.
 `PipelinedWritesTest` keeps several appends in flight through power losses, pauses, partitions and lost messages, and then reads each actor's events back from both data centers.
 
-A link that stalls now holds up four appends in place of one. So no more are sent once the oldest has been silent for 20 ms, and light traffic loses only one write to it, as before.
+A link that stalls now holds up several appends in place of one. So no more are sent once the leader has been silent for 20 ms, and light traffic loses only one write to it, as before.
 
 ## Wrong guesses
 

@@ -31,9 +31,12 @@ class AckWaitsTest {
   private final List<Double> millis = new ArrayList<>();
   private long nextId;
 
-  /** The last case is a busy host, on which a commit takes longer than both turns together. */
+  /**
+   * The last two cases are busy hosts, on which a commit takes longer than both turns together. In
+   * the very last, an append outlasts the silence after which a link counts as stalled.
+   */
   @ParameterizedTest
-  @CsvSource({"6, 1500, 1000", "2, 1500, 1000", "6, 5000, 2000"})
+  @CsvSource({"6, 1500, 1000", "2, 1500, 1000", "6, 5000, 2000", "3, 10000, 2000"})
   void aWriteWaitsForNoEarlierAppend(int gateways, long roundTripMicros, long syncMicros) {
     Cluster cluster = start(gateways, roundTripMicros, syncMicros);
     App app = new App(cluster);

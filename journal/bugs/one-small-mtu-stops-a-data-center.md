@@ -19,6 +19,8 @@ Each replica sends 9 KiB to one of its peers twice a second, and gets them back 
 I first meant to watch the age of the oldest uncommitted entry. That would miss control, whose entries are small while calls to it fail. And a follower has no commits of its own to watch,
 so the preferred leader would have taken the lead back every 35 s.
 
+My first version gave each call 2 s. `SlowMembersTest` then saw a needless hand-over on a link with a delay of 2.5 s, so late answers now count.
+
 The rule for [starved hosts](../acks.md#starved-leaders) stays. Timing these calls could replace it, but two samples a second of a long-tailed delay are far noisier than the stolen time,
 and a leader's busier loop would count against it. I did not try that.
 

@@ -11,7 +11,9 @@ import java.time.Duration;
  */
 public final class PathWatch {
   private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** A late answer counts too, since a path that is only slow is not blocked. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** More than a jumbo frame holds, so that it fills a packet on any network. */
   private static final RaftApi.Padding PADDING = new RaftApi.Padding(new byte[9216]);

@@ -4,6 +4,7 @@ Usage: SCRIPT bin/feedshift [control] [no-tls]. Needs root, for network namespac
 The port of control's leader gets an MTU of 1400 while all machines keep 1500. The test uses a gateway on a sound machine.
 The control run kills that machine's node instead.
 """
+
 import itertools
 import sys
 import time

@@ -138,6 +138,8 @@ A log node had 9,100 messages a second. The parts below are computed from the ra
 
 Now 64 appends may be in flight, and silence counts from the leader's last answer. For 250 ms after a hand-over's election begins, all three replicas name the successor, and a gateway stays with a node that names itself.
 
+In `AckWaitsTest` with a round trip of 10 ms, the first change alone takes p50 and p99 from 38.0 and 50.3 ms to 29.7 and 34.0. At 5 ms it gains 1 ms, and at 1.5 nothing. The hand-over's gain was not timed.
+
 I did not build these:
 
 - **Serving a Raft connection on its group's loop,** which would save a follower's two changes of thread.

@@ -42,4 +42,7 @@ The second row stops a data center when one node is dead and another restarts. T
 The token is safe only if no peer still has it once the replica has made another promise. So exactly one peer may hold it, and only in memory, since that peer's disk may go back too.
 Every rejoin must make that peer forget it, which holds if any survey spends it. A token that arrives late, after such a survey, must be refused, so the peer has to issue it. A lost answer then costs only the shortcut.
 
-This does not help a side that loses power with one machine staying off. Nothing there can show that neither disk is old.
+Meanwhile `nodes list` names the silent member of a group in which another waits. And once reads have been out for seconds, `/readyz/writes` passes while half of the partitions take writes.
+It does not pass at once, or for a single partition, since a gateway that is itself cut off would then keep writes that the others could save.
+
+The token does not help a side that loses power with one machine staying off. Nothing there can show that neither disk is old.

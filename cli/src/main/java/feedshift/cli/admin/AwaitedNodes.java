@@ -1,0 +1,36 @@
+package feedshift.cli.admin;
+
+import feedshift.cli.admin.Inventory.Entry;
+import feedshift.cli.cluster.Probe.Health;
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Names the silent nodes for whose answer a restarted Raft replica waits. */
+final class AwaitedNodes {
+  private AwaitedNodes() {}
+
+  static List<String> advice(ClusterConfig config, Dc dc, List<Entry> entries) {
+    Layout layout = new Layout(config);
+    if (layout.nodes(dc, Role.LOG).length == 0) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.of(layout.nodes(dc, Role.CONTROL)),
+            IntStream.range(0, layout.partitions()).mapToObj(p -> layout.logReplicas(dc, p)))
+        .map(members -> IntStream.of(members).mapToObj(layout::node).toList())
+        .map(members -> entries.stream().filter(entry -> members.contains(entry.node())).toList())
+        .filter(group -> group.stream().anyMatch(entry -> entry.health() == Health.WAITING))
+        .flatMap(List::stream)
+        .filter(entry -> entry.health() == Health.SILENT)
+        .map(entry ->
+            "A restarted node waits for %1$s, which is silent. Start it. If its machine is gone, run: feedshift nodes replace %1$s --host NEW_HOST"
+                .formatted(entry.node().name()))
+        .distinct()
+        .toList();
+  }
+}

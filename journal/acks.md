@@ -136,7 +136,8 @@ A log node had 9,100 messages a second. The parts below are computed from the ra
 | a write waits for earlier appends | **Yes, and needlessly.** Four rounds last 15 ms. With a slower leader, a write first waited for a free place, and then for its own append. It also waited whenever the oldest append was 20 ms old, though answers kept coming |
 | gateways search for a new leader | **Yes, and needlessly.** During a hand-over nobody named a leader, so they tried each replica in turn, with pauses that doubled up to 20 ms |
 
-Now 64 appends may be in flight, and silence counts from the leader's last answer. For 250 ms after a hand-over's election begins, all three replicas name the successor, and a gateway stays with a node that names itself.
+Now 64 appends may be in flight, and silence counts from the leader's last answer. My first version stopped there, and `StalledLinkTest` showed that a stalled link then held up ten writes in place of four.
+So at most four appends follow the last answer. For 250 ms after a hand-over's election begins, all three replicas name the successor, and a gateway stays with a node that names itself.
 
 In `AckWaitsTest` with a round trip of 10 ms, the first change alone takes p50 and p99 from 38.0 and 50.3 ms to 29.7 and 34.0. At 5 ms it gains 1 ms, and at 1.5 nothing. The hand-over's gain was not timed.
 

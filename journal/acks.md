@@ -139,7 +139,18 @@ A log node had 9,100 messages a second. The parts below are computed from the ra
 Now 64 appends may be in flight, and silence counts from the leader's last answer. My first version stopped there, and `StalledLinkTest` showed that a stalled link then held up ten writes in place of four.
 So at most four appends follow the last answer. For 250 ms after a hand-over's election begins, all three replicas name the successor, and a gateway stays with a node that names itself.
 
-In `AckWaitsTest` with a round trip of 10 ms, the first change alone takes p50 and p99 from 38.0 and 50.3 ms to 29.7 and 34.0. At 5 ms it gains 1 ms, and at 1.5 nothing. The hand-over's gain was not timed.
+In `AckWaitsTest` with a round trip of 10 ms, the first change alone takes p50 and p99 from 38.0 and 50.3 ms to 29.7 and 33.7. At 5 ms it gains 1 ms, and at 1.5 nothing. The hand-over's gain was not timed.
+
+On separate machines at the full rates, the first version took turns with two other settings, for 34 slots each. These are the generators' times.
+
+| ack p50 and p99 in ms | east | west |
+| --- | --- | --- |
+| four appends in flight, as in 0.7.0 | 33.4, 116 | 21.8, 83 |
+| 64 in flight | 29.5, 86 | 21.4, 70 |
+| that, and no gap between entries, which costs a log node 0.1 cores | 30.6, 101 | 22.2, 84 |
+
+Starved load machines of one core set these p99s. Settings that do not touch writes ranged from 84 to 113 and from 70 to 100. So only the east's median shows a clear gain, and **the 25 ms are still missed.**
+In an earlier run, 0.7.0 had a p99 of 32 to 48 ms, and of 27 to 32 with no calls for own writes at all.
 
 I did not build these:
 

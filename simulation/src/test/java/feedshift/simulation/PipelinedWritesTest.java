@@ -4,6 +4,8 @@ import static feedshift.core.config.Dc.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Role;
+import feedshift.harness.history.Exchange;
+import feedshift.harness.history.Fault.Reach;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +48,8 @@ class PipelinedWritesTest {
           LongStream.range(0, WRITERS).forEach(writer -> write(s, Scenario.CROWD + writer));
           for (int fault = 0; fault < FAULTS; fault++) {
             s.runMillis(150);
-            breakAndMend(s, (int) ((seed + fault) % FAULTS));
+            int kind = (int) ((seed + fault) % FAULTS);
+            s.clients.excusing(Reach.MINORITY, () -> breakAndMend(s, kind));
           }
           isStopped = true;
           s.world.runUntil(() -> writing == 0, Duration.ofSeconds(60));
@@ -73,7 +76,20 @@ class PipelinedWritesTest {
               assertThat(s.app.counter(dc, "/v1/users/" + actor, "likes")).isEqualTo(count);
             });
           });
+          s.clients.history().exchanges().forEach(PipelinedWritesTest::checkServed);
         });
+  }
+
+  /** The faults excuse only a write that its lost leader may have saved. */
+  private static void checkServed(Exchange exchange) {
+    if (exchange.call().needsAdminToken()) {
+      return;
+    }
+    if (exchange.reply().isUnknown()) {
+      assertThat(exchange.reply().summary()).contains("its leader changed");
+    } else if (!exchange.call().isWrite()) {
+      assertThat(exchange.end() - exchange.start()).isLessThanOrEqualTo(Exchange.SECOND);
+    }
   }
 
   private static void slowTheLog(Scenario s) {

@@ -76,7 +76,7 @@ class PipelinedWritesTest {
               assertThat(s.app.counter(dc, "/v1/users/" + actor, "likes")).isEqualTo(count);
             });
           });
-          s.clients.history().exchanges().forEach(PipelinedWritesTest::checkServed);
+          s.clients.exchanges().forEach(PipelinedWritesTest::checkServed);
         });
   }
 
@@ -86,7 +86,7 @@ class PipelinedWritesTest {
       return;
     }
     if (exchange.reply().isUnknown()) {
-      assertThat(exchange.reply().summary()).contains("its leader changed");
+      assertThat(exchange.reply().body()).contains("its leader changed");
     } else if (!exchange.call().isWrite()) {
       assertThat(exchange.end() - exchange.start()).isLessThanOrEqualTo(Exchange.SECOND);
     }

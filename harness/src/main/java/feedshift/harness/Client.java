@@ -11,7 +11,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Gives each of one event loop's requests to the gateway with the fewest open, among those that its
+ * Gives each of one event loop's requests to the gateway with the lowest cost, among those that its
  * {@link Choice} ranks best, as the Java client does.
  */
 final class Client {
@@ -45,14 +45,14 @@ final class Client {
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
     int gateway = choose();
-    long sentAt = System.nanoTime();
+    Consumer<Answer> ended = choice.began(gateway);
     pools
         .get(gateway)
         .send(
             request,
             answer -> {
               choice.heard(gateway, answer);
-              choice.timed(gateway, System.nanoTime() - sentAt);
+              ended.accept(answer);
               callback.accept(answer);
             });
   }
@@ -73,6 +73,7 @@ final class Client {
   /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
   private int choose() {
     int best = -1;
+    int bestRank = Integer.MAX_VALUE;
     long bestCost = Long.MAX_VALUE;
     for (int step = 1; step <= pools.size(); step++) {
       int gateway = (turn + step) % pools.size();
@@ -85,8 +86,9 @@ final class Client {
         choice.foundDown(gateway);
         continue;
       }
-      long cost = (long) rank << Integer.SIZE | pool.openRequests();
-      if (cost < bestCost) {
+      long cost = choice.cost(gateway, pool.openRequests());
+      if (rank < bestRank || (rank == bestRank && cost < bestCost)) {
+        bestRank = rank;
         best = gateway;
         bestCost = cost;
       }

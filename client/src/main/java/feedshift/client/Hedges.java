@@ -41,7 +41,7 @@ final class Hedges {
   /** Takes note of how long a gateway took over a read, whether or not another was quicker. */
   synchronized void timed(long nanos) {
     delay *= 1 + QUANTILE_STEP * (nanos > delay ? QUANTILE : QUANTILE - 1);
-    delay = Math.max(LEAST_DELAY, Math.min(delay, MOST_DELAY));
+    delay = Math.max((double) LEAST_DELAY, Math.min(delay, (double) MOST_DELAY));
     savedReads = Math.min(savedReads + 1, MOST_SAVED_READS);
   }
 }

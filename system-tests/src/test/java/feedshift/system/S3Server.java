@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** SeaweedFS on loopback, with one bucket that needs a key. */
 final class S3Server implements AutoCloseable {
@@ -21,8 +22,10 @@ final class S3Server implements AutoCloseable {
 
   private final Process process;
   private final String endpoint;
+  private final Path download;
 
   S3Server(Path folder) throws IOException {
+    download = folder.resolve("download");
     Path keys =
         Files.writeString(
             Files.createDirectories(folder).resolve("keys.json"),
@@ -87,6 +90,17 @@ final class S3Server implements AutoCloseable {
         .toList();
   }
 
+  boolean holds(String key, String text) {
+    call("GET", "/" + key, "--output", download.toString()).succeeded();
+    return !Shell.run("grep", "-l", text, download).out().isEmpty();
+  }
+
+  void keepVersions() {
+    String setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    call("PUT", "?versioning=", "--header", "Content-Type: application/xml", "--data", setting)
+        .succeeded();
+  }
+
   void delete(String key) {
     call("DELETE", "/" + key).succeeded();
   }
@@ -97,25 +111,27 @@ final class S3Server implements AutoCloseable {
     Shell.run("bash", "-c", "kill -" + (isFrozen ? "STOP " : "CONT ") + process.pid()).succeeded();
   }
 
-  private Shell.Result call(String method, String path) {
-    return Shell.run(
-        "curl",
-        "--silent",
-        "--show-error",
-        "--fail",
-        "--noproxy",
-        "*",
-        "--max-time",
-        20,
-        "--aws-sigv4",
-        "aws:amz:" + REGION + ":s3",
-        "--user",
-        ACCESS_KEY + ":" + SECRET_KEY,
-        "--header",
-        "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-        "--request",
-        method,
-        endpoint + "/" + BUCKET + path);
+  private Shell.Result call(String method, String path, String... options) {
+    Stream<Object> command =
+        Stream.of(
+            "curl",
+            "--silent",
+            "--show-error",
+            "--fail",
+            "--noproxy",
+            "*",
+            "--max-time",
+            20,
+            "--aws-sigv4",
+            "aws:amz:" + REGION + ":s3",
+            "--user",
+            ACCESS_KEY + ":" + SECRET_KEY,
+            "--header",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "--request",
+            method,
+            endpoint + "/" + BUCKET + path);
+    return Shell.run(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   @Override

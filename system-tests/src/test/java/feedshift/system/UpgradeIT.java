@@ -87,7 +87,13 @@ class UpgradeIT {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"0.4.0, 199fe28", "0.5.0, 7803ca8", "0.6.0, 1adee28", "0.6.1, 8ff1d4c", "0.7.0, 98af50c"})
+  @CsvSource({
+    "0.4.0, 199fe28",
+    "0.5.0, 7803ca8",
+    "0.6.0, 1adee28",
+    "0.6.1, 8ff1d4c",
+    "0.7.0, 98af50c"
+  })
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {
     try (Deployment cluster = new Deployment(dir, install(commit))) {

@@ -11,6 +11,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | --- | --- |
 | [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
+| [replica-states](replica-states.md) | when a replica may trust its disk, and a design for going on with two of three, which is not built |
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [lineage-and-refill](lineage-and-refill.md) | data carries its identity, a short data center stops, and the other refills it |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
@@ -124,6 +125,11 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
+| [runs/full-run-of-0.8.0](runs/full-run-of-0.8.0.md) | 0.8.0 at full scale, with a partition and a repair |
+| [runs/box-runs-of-0.8.0](runs/box-runs-of-0.8.0.md) | its runs on one machine, beside 0.7.0 |
+| [runs/faults-of-0.8.0](runs/faults-of-0.8.0.md) | an independent test of its changes under faults |
+| [runs/what-a-page-waits-for](runs/what-a-page-waits-for.md) | each part of a page timed alone at the full rates, and why there are no leases |
+| [runs/where-a-move-spends-its-cores](runs/where-a-move-spends-its-cores.md) | profiles of a move and a load on separate machines |
 | [runs/box-runs-of-0.7.0](runs/box-runs-of-0.7.0.md) | three runs of 0.7.0 on one machine, beside 0.6.1 |
 | [runs/first-trial-of-the-hot-set](runs/first-trial-of-the-hot-set.md) | the first run of 0.7.0's design at full scale |
 | [runs-of-0.6.1](runs-of-0.6.1.md) | every run of 0.6.1 on one machine, beside 0.6.0 |

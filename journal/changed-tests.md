@@ -109,3 +109,22 @@ An independent check, by a model, read every change to an existing test, checker
 The random clients write spells of 32 KB texts, and each fills a segment of 4 KiB. Sampled 100 times in each of 16 seeds, 0 to 16% of the moments had more than four, and the excess was gone within 200 ms after the writes stopped.
 The test now requires that every segment beyond the newest three has left 2 s later, and that at most four lack a long text. Its seeds, timing and workload are unchanged. On three seeds the old rule failed at 33 of 300 moments, and the new one at none.
 A first new rule counted a segment's age from its creation, and made the post directory's saves look late. Making those earlier did not cure it, and was dropped.
+
+## Release 0.8.0
+
+A model that had not written these changes judged each from its diff.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the checker | gives a partition that is recorded as overloaded the contract's longer catch-up | as strict, since no earlier test records one |
+| `SlowCatchUpTest` | a catch-up that gains must go on serving | as strict |
+| `NarrowLinkTest`, `ShippingTest` | one case of each waits for its set-up, where it raced with it | as strict |
+| `ReadsIT`, `UpgradeIT`, `FullListStoreIT` | the first also runs on `dev`, and the others start earlier | as strict |
+| `ExportCheck` | takes an erased line for its original, and demands the post's delete in the same chain of exports | as strict |
+| `StoredClusterTest` | finds the same byte of a manifest from its start | as strict |
+| simulated runs | seeds of ten digits or more also purge | as strict |
+| `ParticipantsTest` | two cases freeze the list node, where they restarted it empty | as strict for a silent node, and [looser on purpose](lost-list-machine.md#the-wait-for-a-witness) for one that is rebuilt. A first version dropped the wait for both, and was refused |
+| `StoreCopiesTest` | its tests of ties use the cut's call | as strict, less one test of deleted code |
+| `ReadPathTest` | a frozen log replica may again slow four pages, as in 0.6.1 | **looser on purpose,** since the third call for own writes is gone |
+| `LatencyPaceTest`, `DiskPaceTest` | deleted with their classes | **looser.** No test now bounds a move's harm to acknowledgements |
+| `DiskTurnsTest` | tests time slots | **looser.** Its case of paced work beside constant merges has no successor |

@@ -1,0 +1,19 @@
+# Runs of 0.8.0 on one machine
+
+Two commits took turns on a fresh 32-core machine, with `bench --scale box` and `standard` traffic. The rows are in the order of the runs. No run had a wrong answer.
+
+## The move's changes by themselves
+
+Commit c1795184 has the disk's time slots, the sort during the fetch, and the followers' shared fetch. It has none of the changes to pages or writes. The seed was 8101, with a baseline of 25 s and 10 s after the move.
+
+| code | move, s | ack p99: baseline, move | their ratio | page p99, worst 10 s | CPU time withheld by the host, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 180.8 | 10.1, 13.8 | 1.36 | 9.3 | 161 |
+| c1795184 | 76.7 | 10.0, 15.6 | 1.56 | 9.9 | 6 |
+| 0.7.0 | 99.7 | 10.9, 13.3 | 1.22 | 8.4 | 3 |
+| c1795184 | 72.3 | 10.6, 20.6 | 1.95 | 8.9 | 3 |
+| 0.7.0 | 130.9 | 11.1, 13.2 | 1.19 | 7.6 | 10 |
+| c1795184 | 72.1 | 10.2, 16.0 | 1.57 | 8.4 | 4 |
+
+**This is still a trade.** The median move is 45% shorter and its time no longer varies, but an acknowledgement's p99 is 2 to 7 ms longer meanwhile, and the ratio now misses its floor in every run.
+The slots stay, since acknowledgements remain under 25 ms, the operator's limit can slow a move, and they replace three feedback rules.

@@ -127,4 +127,4 @@ A model that had not written these changes judged each from its diff.
 | `StoreCopiesTest` | its tests of ties use the cut's call | as strict, less one test of deleted code |
 | `ReadPathTest` | a frozen log replica may again slow four pages, as in 0.6.1 | **looser on purpose,** since the third call for own writes is gone |
 | `LatencyPaceTest`, `DiskPaceTest` | deleted with their classes | **looser.** No test now bounds a move's harm to acknowledgements |
-| `DiskTurnsTest` | tests time slots | **looser.** Its case of paced work beside constant merges has no successor |
+| `DiskTurnsTest` | tests time slots | it had lost its case of paced work beside constant merges, which is back unchanged |

@@ -39,9 +39,14 @@ final class Rivals implements Closeable {
     void restore(List<InputEvent> batch) throws InterruptedException;
   }
 
+  /** Takes a refused event whose identity no accepted event has. */
+  interface OnUnmatched {
+    void take(InputEvent event) throws IOException;
+  }
+
   private final boolean goesOn;
   private final Spool accepted = new Spool();
-  private final Spool held = new Spool();
+  private Spool held = new Spool();
   private long acceptedCount;
   private long heldCount;
 
@@ -80,31 +85,41 @@ final class Rivals implements Closeable {
     }
   }
 
-  /** After the last batch: restores the rivals, and gives the other held events to the callback. */
-  synchronized void settle(Restorer restorer, Consumer<InputEvent> onConflict)
+  /** Restores the rivals whose other halves were accepted so far, and goes on holding the rest. */
+  synchronized void restoreKnown(Restorer restorer) throws IOException, InterruptedException {
+    settle(restorer, this::hold);
+  }
+
+  /** Restores the rivals, and gives the other held events to the callback. */
+  synchronized void settle(Restorer restorer, OnUnmatched onUnmatched)
       throws IOException, InterruptedException {
-    if (heldCount == 0) {
+    long left = heldCount;
+    if (left == 0) {
       return;
     }
-    DataInputStream in = held.fromStart();
-    while (heldCount > 0) {
-      List<InputEvent> round = new ArrayList<>();
-      for (long bytes = 0; heldCount > 0 && bytes < ROUND_BYTES; heldCount--) {
-        round.add(InputEvent.readFrom(in));
-        bytes += round.getLast().json().length + HEAP_PER_EVENT;
+    try (Spool taken = held) {
+      held = new Spool();
+      heldCount = 0;
+      DataInputStream in = taken.fromStart();
+      while (left > 0) {
+        List<InputEvent> round = new ArrayList<>();
+        for (long bytes = 0; left > 0 && bytes < ROUND_BYTES; left--) {
+          round.add(InputEvent.readFrom(in));
+          bytes += round.getLast().json().length + HEAP_PER_EVENT;
+        }
+        settle(round, restorer, onUnmatched);
       }
-      settle(round, restorer, onConflict);
     }
   }
 
-  private void settle(List<InputEvent> round, Restorer restorer, Consumer<InputEvent> onConflict)
+  private void settle(List<InputEvent> round, Restorer restorer, OnUnmatched onUnmatched)
       throws IOException, InterruptedException {
     Set<Identity> unmatched = goesOn ? Set.of() : notAccepted(round);
     List<InputEvent> batch = new ArrayList<>();
     long bytes = 0;
     for (InputEvent event : round) {
       if (unmatched.contains(identityOf(event))) {
-        onConflict.accept(event);
+        onUnmatched.take(event);
         continue;
       }
       batch.add(event);

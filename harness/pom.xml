@@ -9,6 +9,11 @@
   <artifactId>feedshift-harness</artifactId>
   <description>Load generator, reference model and history checker</description>
   <dependencies>
+    <dependency>
+      <groupId>feedshift</groupId>
+      <artifactId>feedshift-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Only for its choice of gateways, which the load must make in the same way. -->
     <dependency>
       <groupId>feedshift</groupId>

@@ -44,7 +44,39 @@ final class Client {
 
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
-    int gateway = choose();
+    send(choose(), request, callback);
+  }
+
+  void sendHedged(Request request, Consumer<Answer> callback) {
+    long after = feedshift.runtime.Lab.get("hedge", 0);
+    if (after == 0) {
+      send(request, callback);
+      return;
+    }
+    int first = choose();
+    boolean[] over = {false};
+    Consumer<Answer> once =
+        answer -> {
+          if (!over[0]) {
+            over[0] = true;
+            callback.accept(answer);
+          }
+        };
+    var timer =
+        loop.schedule(
+            () -> {
+              feedshift.runtime.Lab.time("hedged", 0);
+              send(choose(first), request, once);
+            },
+            after,
+            TimeUnit.MILLISECONDS);
+    send(first, request, answer -> {
+      timer.cancel(false);
+      once.accept(answer);
+    });
+  }
+
+  private void send(int gateway, Request request, Consumer<Answer> callback) {
     long sentAt = System.nanoTime();
     pools
         .get(gateway)
@@ -72,6 +104,10 @@ final class Client {
 
   /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
   private int choose() {
+    return choose(-1);
+  }
+
+  private int choose(int not) {
     int best = -1;
     long bestCost = Long.MAX_VALUE;
     for (int step = 1; step <= pools.size(); step++) {
@@ -86,7 +122,7 @@ final class Client {
         continue;
       }
       long cost = (long) rank << Integer.SIZE | pool.openRequests();
-      if (cost < bestCost) {
+      if (cost < bestCost && gateway != not) {
         best = gateway;
         bestCost = cost;
       }

@@ -11,6 +11,9 @@ record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
   @Override
   @SuppressWarnings("EnumOrdinal") // the ranks are in order
   public int rank(int gateway) {
+    Balancer.ignoresAvoid = feedshift.runtime.Lab.on("no_aside");
+    Balancer.ignoresTail = feedshift.runtime.Lab.on("no_rest");
+    Balancer.mostReaders = (int) feedshift.runtime.Lab.get("gws", 99);
     return balancer().ranks(traffic).get(gateway).ordinal();
   }
 

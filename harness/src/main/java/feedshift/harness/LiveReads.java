@@ -119,13 +119,17 @@ final class LiveReads {
   private void readPage(long due, Bookmark from, @Nullable OwnWrite own) {
     List<String> query = new ArrayList<>();
     List<Measurements.Metric> metrics = new ArrayList<>(List.of(Measurements.Metric.PAGE));
-    int limit = isApp && random.nextInt(10) == 0 ? Page.MAX_LIMIT : Page.DEFAULT_LIMIT;
+    int limit = isApp && random.nextInt(10) == 0 ? Page.MAX_LIMIT : own == null && feedshift.runtime.Lab.on("short") ? 5 : Page.DEFAULT_LIMIT;
+    if (limit == 5) {
+      query.add("limit=5");
+    }
     if (limit == Page.MAX_LIMIT) {
       query.add("limit=" + limit);
       metrics.add(Measurements.Metric.LONG_PAGE);
     }
     if (own != null) {
       metrics.add(Measurements.Metric.REFRESH);
+      query.add("limit=50");
     }
     if (!from.cursor().isEmpty()) {
       query.add("cursor=" + URLEncoder.encode(from.cursor(), StandardCharsets.UTF_8));
@@ -149,11 +153,15 @@ final class LiveReads {
               .measurements()
               .record(Measurements.Metric.SHARD_PAGE, lane.dc(), source.shard(), finished - due);
           if (!"hot-set".equals(answer.headers().get("Feedshift-Content"))) {
+            feedshift.runtime.Lab.time("gathered", finished - due);
             lane.record(Measurements.Metric.GATHERED_PAGE, due, finished - due);
           }
           long aroundCutover = epochs.observe(source, due, finished);
           if (aroundCutover > 0) {
             lane.record(Measurements.Metric.AROUND_CUTOVER, finished, aroundCutover);
+          }
+          if (own != null) {
+            feedshift.runtime.Lab.time("ownpage", finished - due);
           }
           checkPage(answer, from, limit, own);
           floors.checkHomePage(page, workload.userId(from.user()), began, finished);
@@ -234,7 +242,7 @@ final class LiveReads {
           }
           unanswered.decrementAndGet();
         };
-    client.send(
+    client.sendHedged(
         request,
         answer -> {
           if (answer.status() == Answer.BROKEN) {

@@ -117,6 +117,7 @@ final class LiveWrites {
 
   private void acknowledged(long due, long from, long to) {
     long now = lane.now();
+    feedshift.runtime.Lab.time("ack", now - due);
     lane.record(Measurements.Metric.ACK, due, now - due);
     lane.rig()
         .measurements()

@@ -72,6 +72,15 @@ final class Reasons {
     ms.put(OUTSIDE, Math.max(0, (finished - sent) / 1e6 - explained));
     String longest =
         ms.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow().getKey();
+    if (!isWrite) {
+      feedshift.runtime.Lab.time("page", answer.isOk() ? finished - due : Long.MAX_VALUE);
+      feedshift.runtime.Lab.time("late", sent - due);
+      feedshift.runtime.Lab.time("inside", (long) (explained * 1e6));
+      feedshift.runtime.Lab.time("outside", finished - sent - (long) (explained * 1e6));
+      if (finished - due > 25_000_000) {
+        feedshift.runtime.Lab.time("s_" + longest, 0);
+      }
+    }
     int band = answer.isOk() ? band((finished - due) / 1e6) : FAILED_BAND;
     add(new Sums(new Key(isWrite, dc, Measurements.second(due), band), ms, Map.of(longest, 1L)));
   }

@@ -143,6 +143,11 @@ final class Traffic implements AutoCloseable {
             reads.sendNext();
           }
         }
+        if (feedshift.runtime.Lab.on("no_pacer") && !stopped) {
+          long wait = Math.min(writes.nextDue(), reads.nextDue()) - now();
+          var _ = lane.loop().schedule(() -> sendDue(pacer), wait, java.util.concurrent.TimeUnit.NANOSECONDS);
+          return;
+        }
         nextDue = Math.min(writes.nextDue(), reads.nextDue());
         LockSupport.unpark(pacer);
       } catch (RuntimeException e) {

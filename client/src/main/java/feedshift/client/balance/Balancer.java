@@ -68,6 +68,9 @@ public final class Balancer {
 
   private final List<Gateway> gateways;
   private final LongSupplier clock;
+  public static boolean ignoresAvoid;
+  public static boolean ignoresTail;
+  public static int mostReaders = 99;
   private volatile @Nullable Ranks ranks;
 
   /** The clock counts nanoseconds. */
@@ -157,13 +160,13 @@ public final class Balancer {
 
   /** A write's time depends on its size and on the throttle, so only reads are judged by it. */
   private List<Rank> rank(Traffic traffic) {
-    List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).toList();
+    List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).limit(traffic == Traffic.READS ? mostReaders : 99).toList();
     long up = pool.stream().filter(it -> !it.isDown).count();
     int needed = Math.max(1, pool.size() - Math.max(1, pool.size() / 3));
     List<Gateway> passedOver =
         pool.stream()
             .filter(it -> !it.isDown)
-            .filter(it -> it.asksToBeAvoided || (traffic == Traffic.READS && it.restsFor > 0))
+            .filter(it -> (it.asksToBeAvoided && !ignoresAvoid) || (traffic == Traffic.READS && it.restsFor > 0 && !ignoresTail))
             .sorted(
                 Comparator.<Gateway, Boolean>comparing(it -> it.asksToBeAvoided)
                     .thenComparingLong(it -> it.restsFor)
@@ -173,7 +176,7 @@ public final class Balancer {
     return IntStream.range(0, gateways.size())
         .mapToObj(gateways::get)
         .map(it -> {
-          if (it.takes(traffic) || up < needed) {
+          if (pool.contains(it) || up < needed) {
             return passedOver.contains(it) ? Rank.PASSED_OVER : Rank.PREFERRED;
           }
           return Rank.MEANT_FOR_OTHERS;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerTiming {
   public static final String HEADER = "Server-Timing";
 
-  private static final long SLOW_NANOS = 10_000_000;
+  private static final long SLOW_NANOS = 100_000;
   private static final long LEAST_SHOWN_NANOS = 50_000;
 
   private ServerTiming() {}

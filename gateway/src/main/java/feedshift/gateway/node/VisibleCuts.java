@@ -92,11 +92,11 @@ public final class VisibleCuts {
   }
 
   private void planFetch() {
-    if (fetchPlanned || fetches >= MAX_FETCHES || nextFetch.isEmpty()) {
+    if (fetchPlanned || fetches >= feedshift.runtime.Lab.get("fetches", MAX_FETCHES) || nextFetch.isEmpty()) {
       return;
     }
     fetchPlanned = true;
-    Duration wait = FETCH_GAP.minusNanos(node.host().nanoTime() - lastFetchNanos);
+    Duration wait = Duration.ofNanos(1000 * feedshift.runtime.Lab.get("gap_us", 2000)).minusNanos(node.host().nanoTime() - lastFetchNanos);
     if (fetches > 0 && wait.isPositive()) {
       loop.schedule(wait, this::plannedFetch);
     } else {

@@ -128,7 +128,7 @@ public final class Paging {
   /** Whether the entries of {@link #stretch} fall short, so that the long stretch must be read. */
   public boolean needsMore(long[] read) {
     int count = FeedEntries.count(read);
-    if (count < usualCount()) {
+    if (count < usualCount() || (after == null && !feedshift.runtime.Lab.on("long_rows"))) {
       return false;
     }
     return after == null

@@ -169,7 +169,12 @@ public final class Read {
     pauseMillis = Math.min(2 * pauseMillis + 2, MAX_PAUSE_MILLIS);
   }
 
+  boolean isAfterOwnWrite() {
+    return exchange.request().uri().endsWith("limit=50");
+  }
+
   void detour(String step) {
+    feedshift.runtime.Lab.time("d_" + step, 0);
     reads.node.metrics().readDetours.labelValues(step).inc();
   }
 

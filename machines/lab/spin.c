@@ -1,0 +1,1 @@
+int main(){for(;;)__builtin_ia32_pause();}

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import steal
 from kit import SIDES, Kit, Node
 
 USER = "feedshift"
@@ -18,6 +19,8 @@ HOME = Path("/var/lib/feedshift")
 RELEASE = Path("/opt/feedshift")
 PID_FILES = Path("/run/feedshift-bench")
 COORDINATOR_PORT = 9500
+
+MOST_STOLEN_CORES = 0.5
 
 BARE_PORTS = {"list": 7300, "row": 7310}
 BARE_SECONDS = 33
@@ -59,6 +62,16 @@ def wipe(part: Part) -> None:
     """Stops the nodes and deletes their data."""
     stop(part)
     shutil.rmtree(HOME, ignore_errors=True)
+
+
+def vet(part: Part) -> None:
+    """Fails on a load machine that is starved, since its stalls would count as the cluster's."""
+    for node in part.loads():
+        stolen = steal.stolen_cores()
+        finding = f"{node.name} on {node.host} loses {stolen:.2f} cores to its host"
+        if stolen > MOST_STOLEN_CORES:
+            sys.exit(f"{finding}: replace it")
+        print(finding)
 
 
 def bare(part: Part) -> None:
@@ -201,5 +214,5 @@ def birth(pid: int) -> str:
 
 
 STEPS: dict[str, Callable[[Part], None]] = {
-    step.__name__: step for step in (tune, wipe, bare, start, bench, stop, leave)
+    step.__name__: step for step in (tune, wipe, vet, bare, start, bench, stop, leave)
 }

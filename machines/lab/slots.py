@@ -9,6 +9,8 @@ for n,h in hosts.items():
     for l in gzip.open(f,'rt'):
         t,s,k,*r=l.split(); t=int(t)
         if not lo<=t<hi: continue
+        if os.environ.get('OS'): s=__import__('scheduling').mode(t)
+        if n in os.environ.get('SKIP','').split(): continue
         if k=='machine':
             r=list(map(int,r)); v=[r[1]*10/r[0],r[2]*10/r[0],r[3]/r[0],r[4]/r[0]/1e3] if r[0] else None
             if v: M[h[1],s,h[3]].append(v); NM[n,s].append(v)

@@ -25,6 +25,9 @@ final class Client {
   private final List<GatewayPool> pools;
   private final Choice choice;
   private int turn;
+  private static final java.util.Map<java.net.URI, feedshift.client.balance.Load> LOADS = new java.util.concurrent.ConcurrentHashMap<>();
+  private final List<feedshift.client.balance.Load> loads;
+  private static final feedshift.client.balance.Hedges HEDGES = new feedshift.client.balance.Hedges();
 
   Client(EventLoop loop, ClusterFile cluster, int dc) {
     this(loop, cluster, dc, Choice.ANY);
@@ -39,6 +42,7 @@ final class Client {
         cluster.gateways(dc).stream()
             .map(url -> new GatewayPool(loop, url, Share.DC_NAMES.get(dc), each))
             .toList();
+    loads = cluster.gateways(dc).stream().map(url -> LOADS.computeIfAbsent(url, _ -> new feedshift.client.balance.Load())).toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 
@@ -53,6 +57,9 @@ final class Client {
       send(request, callback);
       return;
     }
+    long sentAt = System.nanoTime();
+    boolean isAdaptive = after > 50;
+    feedshift.client.balance.Hedges.QUANTILE = after / 100.0;
     int first = choose();
     boolean[] over = {false};
     Consumer<Answer> once =
@@ -65,24 +72,32 @@ final class Client {
     var timer =
         loop.schedule(
             () -> {
+              if (isAdaptive && !HEDGES.tryTake()) {
+                return;
+              }
               feedshift.runtime.Lab.time("hedged", 0);
               send(choose(first), request, once);
             },
-            after,
-            TimeUnit.MILLISECONDS);
+            isAdaptive ? HEDGES.delayNanos() : after * 1_000_000,
+            TimeUnit.NANOSECONDS);
     send(first, request, answer -> {
       timer.cancel(false);
+      if (isAdaptive) {
+        HEDGES.timed(System.nanoTime() - sentAt);
+      }
       once.accept(answer);
     });
   }
 
   private void send(int gateway, Request request, Consumer<Answer> callback) {
     long sentAt = System.nanoTime();
+    loads.get(gateway).began(sentAt);
     pools
         .get(gateway)
         .send(
             request,
             answer -> {
+              loads.get(gateway).ended(sentAt, System.nanoTime());
               choice.heard(gateway, answer);
               choice.timed(gateway, System.nanoTime() - sentAt);
               callback.accept(answer);
@@ -121,7 +136,7 @@ final class Client {
         choice.foundDown(gateway);
         continue;
       }
-      long cost = (long) rank << Integer.SIZE | pool.openRequests();
+      long cost = (long) rank << Integer.SIZE | (feedshift.runtime.Lab.on("pick") && choice != Choice.ANY ? loads.get(gateway).cost(feedshift.runtime.Lab.get("pick", 0), System.nanoTime()) : pool.openRequests());
       if (cost < bestCost && gateway != not) {
         best = gateway;
         bestCost = cost;

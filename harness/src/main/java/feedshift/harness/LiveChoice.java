@@ -12,6 +12,7 @@ record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
   @SuppressWarnings("EnumOrdinal") // the ranks are in order
   public int rank(int gateway) {
     Balancer.ignoresAvoid = feedshift.runtime.Lab.on("no_aside");
+    Balancer.outNinths = (int) feedshift.runtime.Lab.get("out", 3);
     Balancer.ignoresTail = feedshift.runtime.Lab.on("no_rest");
     Balancer.mostReaders = (int) feedshift.runtime.Lab.get("gws", 99);
     return balancer().ranks(traffic).get(gateway).ordinal();

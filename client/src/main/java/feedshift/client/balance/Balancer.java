@@ -70,6 +70,7 @@ public final class Balancer {
   private final LongSupplier clock;
   public static boolean ignoresAvoid;
   public static boolean ignoresTail;
+  public static int outNinths = 3;
   public static int mostReaders = 99;
   private volatile @Nullable Ranks ranks;
 
@@ -162,7 +163,7 @@ public final class Balancer {
   private List<Rank> rank(Traffic traffic) {
     List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).limit(traffic == Traffic.READS ? mostReaders : 99).toList();
     long up = pool.stream().filter(it -> !it.isDown).count();
-    int needed = Math.max(1, pool.size() - Math.max(1, pool.size() / 3));
+    int needed = Math.max(1, pool.size() - Math.max(1, pool.size() * outNinths / 9));
     List<Gateway> passedOver =
         pool.stream()
             .filter(it -> !it.isDown)

@@ -199,7 +199,7 @@ public final class Standing {
               .mapToInt(Health::percent)
               .sorted()
               .toArray();
-      return ahead.length >= poolSize - Math.max(1, poolSize / 3)
+      return ahead.length >= poolSize - Math.max(1, poolSize * feedshift.runtime.Lab.get("out", 3) / 9)
           && (isAside || 2 * ahead[(ahead.length - 1) / 2] < worst);
     }
 

@@ -46,7 +46,7 @@ final class Departures {
     long now = clock.getAsLong();
     String thread = Thread.currentThread().getName();
     boolean isForReads = thread.startsWith("reads") || (thread.startsWith("gateway") && !thread.startsWith("gateway-s"));
-    long NANOS_PER_PACKET = 1000 * (isForReads ? feedshift.runtime.Lab.get("pace_us", 120) : 120);
+    long NANOS_PER_PACKET = 1000 * (isForReads ? feedshift.runtime.Lab.get("pace_us", 0) : 120);
     // The debt is capped, so that one wide scatter holds the next up only briefly.
     paidAt =
         Math.min(

@@ -31,6 +31,10 @@ public final class StoreLatency implements AutoCloseable {
     }
   }
 
+  public long nanos() {
+    return micros * 1000;
+  }
+
   public boolean isInjected() {
     return micros > 0;
   }

@@ -11,7 +11,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Gives each of one event loop's requests to the gateway with the fewest open, among those that its
+ * Gives each of one event loop's requests to the gateway with the lowest cost, among those that its
  * {@link Choice} ranks best, as the Java client does.
  */
 final class Client {
@@ -25,9 +25,6 @@ final class Client {
   private final List<GatewayPool> pools;
   private final Choice choice;
   private int turn;
-  private static final java.util.Map<java.net.URI, feedshift.client.balance.Load> LOADS = new java.util.concurrent.ConcurrentHashMap<>();
-  private final List<feedshift.client.balance.Load> loads;
-  private static final feedshift.client.balance.Hedges HEDGES = new feedshift.client.balance.Hedges();
 
   Client(EventLoop loop, ClusterFile cluster, int dc) {
     this(loop, cluster, dc, Choice.ANY);
@@ -42,64 +39,20 @@ final class Client {
         cluster.gateways(dc).stream()
             .map(url -> new GatewayPool(loop, url, Share.DC_NAMES.get(dc), each))
             .toList();
-    loads = cluster.gateways(dc).stream().map(url -> LOADS.computeIfAbsent(url, _ -> new feedshift.client.balance.Load())).toList();
     turn = new SplittableRandom().nextInt(pools.size());
   }
 
   /** Only on the loop. The answer's body is good only during the callback. */
   void send(Request request, Consumer<Answer> callback) {
-    send(choose(), request, callback);
-  }
-
-  void sendHedged(Request request, Consumer<Answer> callback) {
-    long after = feedshift.runtime.Lab.get("hedge", 0);
-    if (after == 0) {
-      send(request, callback);
-      return;
-    }
-    long sentAt = System.nanoTime();
-    boolean isAdaptive = after > 50;
-    feedshift.client.balance.Hedges.QUANTILE = after / 100.0;
-    int first = choose();
-    boolean[] over = {false};
-    Consumer<Answer> once =
-        answer -> {
-          if (!over[0]) {
-            over[0] = true;
-            callback.accept(answer);
-          }
-        };
-    var timer =
-        loop.schedule(
-            () -> {
-              if (isAdaptive && !HEDGES.tryTake()) {
-                return;
-              }
-              feedshift.runtime.Lab.time("hedged", 0);
-              send(choose(first), request, once);
-            },
-            isAdaptive ? HEDGES.delayNanos() : after * 1_000_000,
-            TimeUnit.NANOSECONDS);
-    send(first, request, answer -> {
-      timer.cancel(false);
-      if (isAdaptive) {
-        HEDGES.timed(System.nanoTime() - sentAt);
-      }
-      once.accept(answer);
-    });
-  }
-
-  private void send(int gateway, Request request, Consumer<Answer> callback) {
-    long sentAt = System.nanoTime();
-    loads.get(gateway).began(sentAt);
+    int gateway = choose();
+    Consumer<Answer> ended = choice.began(gateway);
     pools
         .get(gateway)
         .send(
             request,
             answer -> {
-              loads.get(gateway).ended(sentAt, System.nanoTime());
               choice.heard(gateway, answer);
-              choice.timed(gateway, System.nanoTime() - sentAt);
+              ended.accept(answer);
               callback.accept(answer);
             });
   }
@@ -119,11 +72,8 @@ final class Client {
 
   /** Equals take turns. The search starts behind the last one chosen, so that all get as many. */
   private int choose() {
-    return choose(-1);
-  }
-
-  private int choose(int not) {
     int best = -1;
+    int bestRank = Integer.MAX_VALUE;
     long bestCost = Long.MAX_VALUE;
     for (int step = 1; step <= pools.size(); step++) {
       int gateway = (turn + step) % pools.size();
@@ -136,8 +86,9 @@ final class Client {
         choice.foundDown(gateway);
         continue;
       }
-      long cost = (long) rank << Integer.SIZE | (feedshift.runtime.Lab.on("pick") && choice != Choice.ANY ? loads.get(gateway).cost(feedshift.runtime.Lab.get("pick", 0), System.nanoTime()) : pool.openRequests());
-      if (cost < bestCost && gateway != not) {
+      long cost = choice.cost(gateway, pool.openRequests());
+      if (rank < bestRank || (rank == bestRank && cost < bestCost)) {
+        bestRank = rank;
         best = gateway;
         bestCost = cost;
       }

@@ -234,6 +234,9 @@ final class LiveReads {
           if (metrics.contains(Measurements.Metric.PAGE)) {
             lane.rig().reasons().record(lane.dc(), due, began, finished, answer);
           }
+          if (answer.isBehind()) {
+            lane.record(Measurements.Metric.BEHIND, finished, finished % 1_000_000_000);
+          }
           if (!answer.isOk()) {
             findings.mishap(Findings.Count.FAILED_READS, lane.dc(), request, answer);
           }
@@ -242,7 +245,7 @@ final class LiveReads {
           }
           unanswered.decrementAndGet();
         };
-    client.sendHedged(
+    client.send(
         request,
         answer -> {
           if (answer.status() == Answer.BROKEN) {

@@ -48,6 +48,7 @@ public final class Balancer {
 
   private static final class Gateway {
     final Tail tail = new Tail();
+    final ReadCost cost;
     @Nullable String serves;
     boolean asksToBeAvoided;
     boolean isDown;
@@ -59,6 +60,10 @@ public final class Balancer {
     long restNanos;
     long restEndsAt;
 
+    Gateway(long now) {
+      cost = new ReadCost(now);
+    }
+
     boolean takes(Traffic traffic) {
       return serves == null || serves.equals(traffic.word);
     }
@@ -68,15 +73,11 @@ public final class Balancer {
 
   private final List<Gateway> gateways;
   private final LongSupplier clock;
-  public static boolean ignoresAvoid;
-  public static boolean ignoresTail;
-  public static int outNinths = 3;
-  public static int mostReaders = 99;
   private volatile @Nullable Ranks ranks;
 
   /** The clock counts nanoseconds. */
   public Balancer(int count, LongSupplier clock) {
-    gateways = Stream.generate(Gateway::new).limit(count).toList();
+    gateways = Stream.generate(() -> new Gateway(clock.getAsLong())).limit(count).toList();
     this.clock = clock;
   }
 
@@ -98,9 +99,24 @@ public final class Balancer {
     gateway.heardAt = clock.getAsLong();
   }
 
-  /** Takes note of how long a read took. */
-  public synchronized void timed(int number, long nanos) {
-    gateways.get(number).tail.add(nanos);
+  /** Among gateways of one rank, a read goes to the one for which this is lowest. */
+  public synchronized long expectedReadNanos(int number) {
+    return gateways.get(number).cost.nanos(clock.getAsLong());
+  }
+
+  /** Takes note of a read. Pass the result to {@link #readEnded}, however the read ends. */
+  public synchronized long readBegan(int number) {
+    long now = clock.getAsLong();
+    gateways.get(number).cost.began(now);
+    return now;
+  }
+
+  /** Takes the answer's HTTP status, or a number under 100 if there was no answer. */
+  public synchronized void readEnded(int number, long beganAt, int status) {
+    long now = clock.getAsLong();
+    Gateway gateway = gateways.get(number);
+    gateway.cost.ended(beganAt, now, status >= 100 && status < 500 && status != 429);
+    gateway.tail.add(now - beganAt);
   }
 
   /** Callers keep away from a gateway that is down. Here it only counts among those left out. */
@@ -161,13 +177,13 @@ public final class Balancer {
 
   /** A write's time depends on its size and on the throttle, so only reads are judged by it. */
   private List<Rank> rank(Traffic traffic) {
-    List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).limit(traffic == Traffic.READS ? mostReaders : 99).toList();
+    List<Gateway> pool = gateways.stream().filter(it -> it.takes(traffic)).toList();
     long up = pool.stream().filter(it -> !it.isDown).count();
-    int needed = Math.max(1, pool.size() - Math.max(1, pool.size() * outNinths / 9));
+    int needed = Math.max(1, pool.size() - Math.max(1, pool.size() / 3));
     List<Gateway> passedOver =
         pool.stream()
             .filter(it -> !it.isDown)
-            .filter(it -> (it.asksToBeAvoided && !ignoresAvoid) || (traffic == Traffic.READS && it.restsFor > 0 && !ignoresTail))
+            .filter(it -> it.asksToBeAvoided || (traffic == Traffic.READS && it.restsFor > 0))
             .sorted(
                 Comparator.<Gateway, Boolean>comparing(it -> it.asksToBeAvoided)
                     .thenComparingLong(it -> it.restsFor)
@@ -177,7 +193,7 @@ public final class Balancer {
     return IntStream.range(0, gateways.size())
         .mapToObj(gateways::get)
         .map(it -> {
-          if (pool.contains(it) || up < needed) {
+          if (it.takes(traffic) || up < needed) {
             return passedOver.contains(it) ? Rank.PASSED_OVER : Rank.PREFERRED;
           }
           return Rank.MEANT_FOR_OTHERS;

@@ -31,10 +31,6 @@ public final class StoreLatency implements AutoCloseable {
     }
   }
 
-  public long nanos() {
-    return micros * 1000;
-  }
-
   public boolean isInjected() {
     return micros > 0;
   }

@@ -119,9 +119,7 @@ final class Controller {
 
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
-    if (report.live() != null) {
-      flow.heardLive(report.live());
-    }
+
     watch.add(report);
     trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
@@ -404,9 +402,9 @@ final class Controller {
         listUsage(),
         ledger.limitPercent(),
         timeLeft.seconds(),
-        flow.batchCutback(),
-        flow.liveNanos(),
-        flow.usualLiveNanos());
+        flow.isEitherSideBehind() ? 1 : 0,
+        0,
+        0);
   }
 
   private ControlApi.ListUsage listUsage() {

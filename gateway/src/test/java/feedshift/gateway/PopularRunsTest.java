@@ -24,7 +24,7 @@ class PopularRunsTest {
     sim.write(lines(followers, i -> event(1000 + i, 1, "follow", "'user':" + AUTHOR)));
     sim.cluster.show();
     sim.world.runFor(Duration.ofSeconds(2));
-    sim.cluster.bulkNanosPerUnit = nanosPerUnit;
+    sim.cluster.storeNanos = _ ->  nanosPerUnit;
 
     var posts = sim.start("POST", "/v1/events", lines(300, id -> checkin(AUTHOR, id)));
     sim.world.runFor(Duration.ofMillis(40));

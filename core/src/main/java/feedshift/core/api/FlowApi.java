@@ -89,9 +89,9 @@ public final class FlowApi {
     return PEAK_WEIGHT_PER_NODE * Math.max(1, nodesPerCopy);
   }
 
-  /** About how long a saved event takes to be reported to control and committed in a cut. */
+  /** About how long a saved event takes to be reported to control and taken into a cut. */
   public static long transitMillis(Layout layout) {
-    return 3L * layout.config().cutIntervalMs() / 2;
+    return layout.config().cutIntervalMs();
   }
 
   /** A gateway that has bulk writes reports on them, and learns how fast they may go. */

@@ -48,7 +48,10 @@ public final class WriteThrottle {
   /** What one partition's mirror can be relied on to carry in a catch-up: 8 MB a second. */
   private static final long MIRROR_BYTES_PER_MILLI = 8000;
 
-  /** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
+  /** Stores are sized for this many times the peak. A trickle of small slices measures far less. */
+private static final double PEAKS_IN_A_CATCH_UP = 6;
+
+/** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
   private static final double UNEVENNESS = 6;
 
   /** A request is answered before its client gives up, and the client sends it again. */
@@ -182,7 +185,7 @@ public final class WriteThrottle {
     bulk.window.heard(pace.lagMillis(), now());
     double rate = Double.POSITIVE_INFINITY;
     if (pace.share() < 1) {
-      double stores = (double) bulk.window.size(pace.windowMillis()) / pace.windowMillis();
+      double stores = Math.max(bulk.window.weightPerMilli(), PEAKS_IN_A_CATCH_UP * peakRate);
       rate = pace.share() * Math.min(stores, mirrorBytesPerMilli * weightPerByte);
     }
     bulk.tick(now(), pace.windowMillis(), rate);

@@ -276,8 +276,10 @@ final class Controller {
             || Arrays.stream(shards)
                 .anyMatch(
                     shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
-    if (needed || Arrays.equals(positions, newest.positions())) { flow.leftNothingOut(); }
-return IntStream.range(0, needed ? positions.length : 0)
+    if (needed || Arrays.equals(positions, newest.positions())) {
+      flow.leftNothingOut();
+    }
+    return IntStream.range(0, needed ? positions.length : 0)
         .mapToObj(stream -> positions[stream] - newest.positions()[stream])
         .toList();
   }

@@ -36,9 +36,10 @@ final class Lane {
   /**
    * A write that wants its turn.
    *
+   * @param kind see {@link Window#kindOf}
    * @param send sends about the given weight, or all if it cannot be cut, and returns what it sent
    */
-  record Write(Caller caller, long deadline, LongUnaryOperator send, Runnable refuse) {}
+  record Write(Caller caller, int kind, long deadline, LongUnaryOperator send, Runnable refuse) {}
 
   final Window window;
   private final FairQueue<Caller, Write> queue = new FairQueue<>();
@@ -58,9 +59,9 @@ final class Lane {
 
   void add(Write write) {
     if (queue.isEmpty() && hasRoom()) {
-      queue.charge(write.caller, send(write, slice()));
+      queue.charge(write.caller, send(write, slice(write)));
     } else if (queue.isUnderShare(write.caller, ALLOWANCE)) {
-      queue.charge(write.caller, send(write, slice() / 2));
+      queue.charge(write.caller, send(write, slice(write) / 2));
     } else {
       queue.add(write.caller, write);
     }
@@ -82,8 +83,8 @@ final class Lane {
   }
 
   /** The log has answered, and what it has not saved is given back. */
-  void settled(Caller caller, long sentWeight, long savedWeight, long now) {
-    window.settled(sentWeight, savedWeight, now);
+  void settled(Caller caller, int kind, long sentWeight, long savedWeight, long now) {
+    window.settled(kind, sentWeight, savedWeight, now);
     if (savedWeight < sentWeight) {
       owed -= (double) (sentWeight - savedWeight);
       queue.charge(caller, savedWeight - sentWeight);
@@ -93,7 +94,7 @@ final class Lane {
 
   private void giveTurns() {
     while (!queue.isEmpty() && hasRoom()) {
-      queue.serveNext(write -> send(write, slice()));
+      queue.serveNext(write -> send(write, slice(write)));
     }
   }
 
@@ -106,13 +107,13 @@ final class Lane {
     return window.hasRoom(limit) && (owed <= 0 || Double.isInfinite(rate));
   }
 
-  private long slice() {
-    return window.size(limit) / SLICES_PER_WINDOW;
+  private long slice(Write write) {
+    return window.size(write.kind, limit) / SLICES_PER_WINDOW;
   }
 
   private long send(Write write, long most) {
     long weight = write.send.applyAsLong(most);
-    window.sent(weight);
+    window.sent(write.kind, weight);
     owed += (double) weight;
     return weight;
   }

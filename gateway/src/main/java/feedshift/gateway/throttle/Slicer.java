@@ -2,6 +2,7 @@ package feedshift.gateway.throttle;
 
 import feedshift.core.api.FlowApi.Load;
 import feedshift.core.event.EventView;
+import feedshift.core.flow.Window;
 import feedshift.gateway.parse.EventBatch;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
@@ -17,6 +18,9 @@ final class Slicer {
   /** Some consecutive events of the request. */
   record Slice(List<EventBatch.Part> parts, int events, int bytes, long weight) {}
 
+  /** See {@link Window#kindOf}. */
+  final int kind;
+
   private final EventBatch batch;
   private final FanOutSampler.Weights weights;
 
@@ -29,6 +33,12 @@ final class Slicer {
   Slicer(EventBatch batch, FanOutSampler.Weights weights) {
     this.batch = batch;
     this.weights = weights;
+    double fanOut =
+        batch.types().stream()
+            .mapToDouble(type -> weights.perLoad()[Load.of(type).ordinal()])
+            .max()
+            .orElse(1);
+    kind = Window.kindOf((long) (fanOut * batch.assumedNanos()), batch.size());
     partOf = new int[batch.size()];
     unread = new ByteReader[batch.parts().size()];
     for (int index = 0; index < unread.length; index++) {

@@ -39,6 +39,9 @@ public final class WriteThrottle {
     void refuse();
   }
 
+  /** Live writes are a steady mix, so they count as one kind of work. */
+  private static final int LIVE = 0;
+
   /** How long control's word on the lag counts. Its absence must not stop writes. */
   private static final long HEEDED = 1000;
 
@@ -49,9 +52,9 @@ public final class WriteThrottle {
   private static final long MIRROR_BYTES_PER_MILLI = 8000;
 
   /** Stores are sized for this many times the peak. A trickle of small slices measures far less. */
-private static final double PEAKS_IN_A_CATCH_UP = 6;
+  private static final double PEAKS_IN_A_CATCH_UP = 6;
 
-/** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
+  /** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
   private static final double UNEVENNESS = 6;
 
   /** A request is answered before its client gives up, and the client sends it again. */
@@ -112,7 +115,11 @@ private static final double PEAKS_IN_A_CATCH_UP = 6;
     } else {
       live.add(
           new Lane.Write(
-              caller, now + LONGEST_WAIT, _ -> sendLive(caller, batch, request), request::refuse));
+              caller,
+              LIVE,
+              now + LONGEST_WAIT,
+              _ -> sendLive(caller, batch, request),
+              request::refuse));
     }
   }
 
@@ -141,7 +148,7 @@ private static final double PEAKS_IN_A_CATCH_UP = 6;
     request.save(
         batch.parts(),
         saved -> {
-          live.settled(caller, weight, weight * saved / batch.size(), now());
+          live.settled(caller, LIVE, weight, weight * saved / batch.size(), now());
           request.finish();
         });
     return weight;
@@ -226,7 +233,7 @@ private static final double PEAKS_IN_A_CATCH_UP = 6;
         request.refuse();
       } else {
         long deadline = Math.min(now() + LONGEST_WAIT, startedAt + LONGEST_REQUEST);
-        bulk.add(new Lane.Write(caller, deadline, this::send, request::refuse));
+        bulk.add(new Lane.Write(caller, slicer.kind, deadline, this::send, request::refuse));
       }
     }
 
@@ -238,7 +245,12 @@ private static final double PEAKS_IN_A_CATCH_UP = 6;
           slice.parts(),
           saved -> {
             repeated = saved == 0 ? repeated + slice.weight() : 0;
-            bulk.settled(caller, slice.weight(), slice.weight() * saved / slice.events(), now());
+            bulk.settled(
+                caller,
+                slicer.kind,
+                slice.weight(),
+                slice.weight() * saved / slice.events(),
+                now());
             next();
           });
       return slice.weight();

@@ -4,6 +4,7 @@ import feedshift.core.api.FlowApi;
 import feedshift.core.flow.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -43,6 +44,7 @@ final class Lane {
 
   final Window window;
   private final FairQueue<Caller, Write> queue = new FairQueue<>();
+  private final BooleanSupplier hasLogRoom;
   private long limit;
   private double rate = Double.POSITIVE_INFINITY;
 
@@ -51,7 +53,8 @@ final class Lane {
 
   private long tickedAt;
 
-  Lane(Window window, long limit, long now) {
+  Lane(Window window, long limit, BooleanSupplier hasLogRoom, long now) {
+    this.hasLogRoom = hasLogRoom;
     this.window = window;
     this.limit = limit;
     tickedAt = now;
@@ -104,7 +107,9 @@ final class Lane {
   }
 
   private boolean hasRoom() {
-    return window.hasRoom(limit) && (owed <= 0 || Double.isInfinite(rate));
+    return hasLogRoom.getAsBoolean()
+        && window.hasRoom(limit)
+        && (owed <= 0 || Double.isInfinite(rate));
   }
 
   private long slice(Write write) {

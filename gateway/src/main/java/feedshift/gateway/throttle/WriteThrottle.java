@@ -48,6 +48,9 @@ public final class WriteThrottle {
   /** An import starts with 250 posts, in case its events cost far more than their weight says. */
   private static final long LEAST_BULK_WEIGHT = 250 * FlowApi.Load.POST.assumedNanos;
 
+  /** Live writes wait behind these in the log. */
+  private static final int MOST_BYTES_IN_FLIGHT = 4 << 20;
+
   /** What one partition's mirror can be relied on to carry in a catch-up: 8 MB a second. */
   private static final long MIRROR_BYTES_PER_MILLI = 8000;
 
@@ -79,6 +82,7 @@ public final class WriteThrottle {
   /** That of the latest bulk write. It turns the mirror's speed into weight. */
   private double weightPerByte;
 
+  private long bulkBytesInFlight;
   private long bulkBusyAt;
   private boolean isPolling;
 
@@ -98,8 +102,13 @@ public final class WriteThrottle {
     peakRate = peak / 1000.0;
     long transit = FlowApi.transitMillis(layout);
     // Two seconds of the peak always fit, so the burst after an election waits for no price.
-    live = new Lane(new Window(2 * peak, transit), liveLimit, now());
-    bulk = new Lane(new Window(LEAST_BULK_WEIGHT, transit), 0, now());
+    live = new Lane(new Window(2 * peak, transit), liveLimit, () -> true, now());
+    bulk =
+        new Lane(
+            new Window(LEAST_BULK_WEIGHT, transit),
+            0,
+            () -> bulkBytesInFlight < MOST_BYTES_IN_FLIGHT,
+            now());
     bulkBusyAt = now() - BULK_IDLE;
   }
 
@@ -241,9 +250,11 @@ public final class WriteThrottle {
       // Slices of duplicates double, so a request that is sent again soon gets further.
       Slicer.Slice slice = slicer.next(Math.max(Math.max(most, LEAST_BULK_WEIGHT), repeated));
       weightPerByte = (double) slice.weight() / slice.bytes();
+      bulkBytesInFlight += slice.bytes();
       request.save(
           slice.parts(),
           saved -> {
+            bulkBytesInFlight -= slice.bytes();
             repeated = saved == 0 ? repeated + slice.weight() : 0;
             bulk.settled(
                 caller,

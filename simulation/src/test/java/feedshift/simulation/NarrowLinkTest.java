@@ -180,6 +180,8 @@ class NarrowLinkTest {
     start(2, 60);
     saveReviews(150, 32_000);
     saveReviews(150, 32_000);
+    // The replay reaches to the visible cut, which must hold them all.
+    world.runFor(Duration.ofSeconds(1));
     int list = cluster.nodes(EAST, Role.LIST)[0];
     cluster.kill(list);
     limitInbound(list, 4);

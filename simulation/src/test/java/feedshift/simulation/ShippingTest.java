@@ -195,11 +195,13 @@ class ShippingTest {
             run.wipe();
             run.awaitCopies();
             run.s.world.powerLoss(run.borrower);
-            run.s.cluster.start(run.borrower, run.siblings[0]);
+            run.s.cluster.start(run.borrower);
+            run.s.runMillis(3000);
+            assertThat(run.disk(run.borrower).files())
+                .filteredOn(file -> file.endsWith("origins"))
+                .hasSize(SHARDS);
+            run.s.cluster.start(run.siblings[0]);
           });
-          assertThat(run.disk(run.borrower).files())
-              .filteredOn(file -> file.endsWith("origins"))
-              .hasSize(SHARDS);
           run.awaitRepair();
           assertThat(run.disk(run.borrower).files()).noneMatch(file -> file.endsWith("origins"));
         });

@@ -46,3 +46,20 @@ eighth of each other share now. I saw that while reading seed 6100279, the one f
 16 KiB heap replayed at little over the traffic's rate, and was not ready in 30 s. No answer was wrong. That replay was
 of one copy from nothing, so sharing did not slow it, and the seed passes now only because its run takes another course.
 The next 2,400 seeds, from 6200000, passed, and so did `chaos --seed 6101 --minutes 3`, with 14 faults and 67,845 answers.
+
+## A longer catch-up goes on serving
+
+At full rates a minute's partition took 18 s to catch up. Gateways allowed 9, and then refused reads in both data centers, so 17,840 failed. The repaired link had caused the outage.
+
+The two sides now count as parted until the catch-up ends, provided that it gains half a second each second. There were three ways to judge that:
+
+| option | verdict |
+| --- | --- |
+| only a later deadline, of twice the partition | A side that gains nothing would serve old answers for minutes |
+| the other side sends the time of each cut | It is exact, but needs new fields in two messages and in control's checkpoint |
+| the gateway spreads the partition's events evenly over it, and uses its own samples after that | Taken, as `CatchUp`. It is exact for a steady load, and needs no message |
+
+The rate is an average since the heal, because cuts come in lumps. A standstill of 3 s still gives 503.
+
+Two gaps remain. A gateway that starts after the heal has not seen the partition, so it refuses reads until the catch-up ends. And a side that took writes as fast as
+its stores could apply them leaves an equal side no room to gain half a second each second.

@@ -128,3 +128,5 @@ A model that had not written these changes judged each from its diff.
 | `ReadPathTest` | a frozen log replica may again slow four pages, as in 0.6.1 | **looser on purpose,** since the third call for own writes is gone |
 | `LatencyPaceTest`, `DiskPaceTest` | deleted with their classes | **looser.** No test now bounds a move's harm to acknowledgements |
 | `DiskTurnsTest` | tests time slots | it had lost its case of paced work beside constant merges, which is back unchanged |
+| `PipelinedWritesTest` | records its faults, which it never did. One seed had failed on a write's 503 at its leader's power loss | **looser in one way:** that 503 now passes during a fault and for 3 s after, as the promises allow. Any other failed call still fails it |
+| `UpgradeIT` | gains a case for 0.7.0, which does not refuse a `watch` token | as strict |

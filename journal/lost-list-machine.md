@@ -31,6 +31,8 @@ The east had five list nodes, three row nodes, 20 shards and 10M entries, with n
 The cost is a second pass over the log for the other shards, or over its unsaved part if the loss comes later. A later loss gains less, since builds under way end first.
 **At full scale the outage is still not a matter of seconds.** The fetch took 74 s there, and no order shortens it. That size has not been run. With one list node, as in a local cluster, all shards are lost and there is nothing to put first.
 
+**A hurry that begins with the move did harm at full scale.** Copies that are paused from the start fetch nothing, so [the log was fetched twice](runs/full-run-of-0.8.0.md#the-second-round), and the hurried shards moved no sooner than all had without it.
+
 ## The wait for a witness
 
 Row copies that have read the same log replicas [wait for the list copy](not-waiting.md#a-lost-list-copy). I first removed that wait altogether, since chunks now carry the log's checksums.

@@ -17,3 +17,18 @@ Commit c1795184 has the disk's time slots, the sort during the fetch, and the fo
 
 **This is still a trade.** The median move is 45% shorter and its time no longer varies, but an acknowledgement's p99 is 2 to 7 ms longer meanwhile, and the ratio now misses its floor in every run.
 The slots stay, since acknowledgements remain under 25 ms, the operator's limit can slow a move, and they replace three feedback rules.
+
+## All of the changes
+
+The seed was 8202, with a baseline of 30 s and 20 s after the move. No call failed.
+
+| code | move, s | ack p99: baseline, move | their ratio | page p99: whole run, worst 10 s | load, s | CPU time withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 208.6 | 13.6, 15.7 | 1.16 | 7.8, 10.4 | 82 | 80 |
+| ce351964 | 73.6 | 13.1, 17.9 | 1.37 | 8.1, 10.7 | 66 | 6 |
+| 0.7.0 | 157.5 | 12.5, 14.7 | 1.17 | 7.8, 10.3 | 65 | 7 |
+| ce351964 | 73.7 | 12.4, 17.5 | 1.41 | 8.9, **58.1** | 68 | 6 |
+| 0.7.0 | 123.2 | 14.5, 15.4 | 1.06 | 8.4, 28.7 | 66 | 5 |
+| ce351964 | 86.1 | 31.0, 33.0 | 1.07 | 10.6, 15.8 | 74 | 450 |
+
+The window of 58 ms came on a quiet host, and I have not found its cause.

@@ -57,3 +57,8 @@ So far only `CatchUpsTest` records such a fault.
 - Hot sets through disks that are put back, and a refill after a purge.
 - Erasure in an archive. The earlier runs had one, but did not check that a segment reached it. Disks from before a delete could meet its erased post there.
 - The other faults of `chaos`, above all `drain`, `restart_in_turn` and `lose_dc`, which also take over new processes.
+
+## The scripts of fixed bugs
+
+Beside CI's share, 62 more scripts ran on 0.7.0, on an overloaded machine. Of those, 59 passed and two were cut off for time.
+`frozen_survivor_halts_the_refilled_side` failed in its set-up, since the survivor had saved all the events that it was to lose. It passed on a later build, so its set-up races. It was not changed.

@@ -10,7 +10,7 @@ live events. It takes the cluster of the last full run, with three more gateways
 ## The answer
 
 **The hot set works at full size, and the 30 ms are still missed.** It kept within three cuts of the load at each of three looks, 99.1% of pages needed no gather, and no answer of 19.0M was wrong.
-The median page on the row store fell from 21 to 15 ms, and the p99 did not fall. [The manual](../../docs/performance.md#full-scale) has the method and the main figures. The run was made once, at 0e33dd3, on 354 cores for 27 minutes.
+The median page on the row store fell from 21 to 15 ms, and the p99 did not fall. The run was made once, at 0e33dd3, on 354 cores for 27 minutes.
 
 | medians of seconds in the east, in ms: page p50, p99; ack p50, p99 | 0.6.1, on other machines | this run | this run, the west |
 | --- | --- | --- | --- |
@@ -19,6 +19,33 @@ The median page on the row store fell from 21 to 15 ms, and the p99 did not fall
 | on the row store | 21, 41; 46, 92 | 15, 40; 29, 59 | 14, 39; 22, 52 |
 
 The changes ran only together, so this shows none of their gains by itself. In the move, acks took 1.74 times their baseline's p99, where 0.6.1's took 1.3 times a slower one.
+
+## The method and the main figures
+
+It was `bench --scale full --seed 801347 --baseline-s 60 --after-s 90` at 0e33dd3, a little before release 0.7.0's last fixes, through [`machines/run`](../../docs/benchmark.md#separate-machines): 2.16B entries, 300,000 events and 20,000 pages a second.
+Nodes had `deploy`'s defaults but for `--write-gateways 3`, TLS between them and [tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. [full-0.7.0.json](full-0.7.0.json) is its last line, and [full-0.7.0.svg](full-0.7.0.svg) its plot.
+
+The 314 cores were small shared virtual machines with 4 GiB a core, in two sites 60 ms apart, taken as they came. Each site had 11 log and 15 row nodes of 3 cores, 10 list nodes and 9 gateways of 4, and 3 control nodes of 1.
+Ten more machines sent the load. The hosts were busy: a machine of 3 or 4 cores that served or sent lost 0.2 to 0.7 cores to its host on average, and some lost over one. Bare messages were not timed.
+
+| | baseline | move | `finish` | after | floor |
+| --- | --- | --- | --- | --- | --- |
+| page p99, worst 10 s | **60** | **72** | **37** | **70** | 30 |
+| page p50, p99 and p99.9 | 11, 40, 72 | 11, 36, 62 | 13, 34, 47 | 15, 46, 76 | |
+| pages that needed no gather | 99.2% | 99.1% | 99.1% | 99.1% | 95% |
+| p50 and p99 of the other pages | 16, 95 | 16, 48 | 20, 45 | 24, 98 | |
+| ack p99 | **60** | **104** | **61** | **83** | 25, and 1.25 times the baseline's |
+
+In the three worst windows, the slow pages spent the largest part of their time outside the gateways, where the load machines' own waits count too.
+
+| | | floor |
+| --- | --- | --- |
+| wrong answers and refused writes | 0, in 19.0M checked answers | 0 |
+| failed reads | **1,294** in the warm-up's first 10 s, beside a starved list node that still trailed after the load, and none later | 0 |
+| the move | **252 s** | 120 s |
+| longest delay of a read by a cutover | 96 ms | 1 s |
+| longest time until an event shows | 1.5 s | 3 s |
+| loading the history | **659 s** | 480 s |
 
 ## Where a slow page's time went
 

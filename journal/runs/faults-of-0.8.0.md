@@ -62,3 +62,5 @@ So far only `CatchUpsTest` records such a fault.
 
 Beside CI's share, 62 more scripts ran on 0.7.0, on an overloaded machine. Of those, 59 passed and two were cut off for time.
 `frozen_survivor_halts_the_refilled_side` failed in its set-up, since the survivor had saved all the events that it was to lose. It passed on a later build, so its set-up races. It was not changed.
+
+On the release's last code, 606bfbc4, CI's 39 scripts and 47 others passed. Eight more were cut off for time, and the rest did not run.

@@ -31,4 +31,19 @@ The seed was 8202, with a baseline of 30 s and 20 s after the move. No call fail
 | 0.7.0 | 123.2 | 14.5, 15.4 | 1.06 | 8.4, 28.7 | 66 | 5 |
 | ce351964 | 86.1 | 31.0, 33.0 | 1.07 | 10.6, 15.8 | 74 | 450 |
 
-The window of 58 ms came on a quiet host, and I have not found its cause.
+The window of 58 ms came on a quiet host, in the first 10 s of the move. Its slow pages spent 69 ms outside the gateway, and I have not found the cause.
+
+## A killed gateway and a killed log leader
+
+These runs had `--faults kill-gateway:5,kill-log:5` and the seed 8303. Only the later commit has the changes to writes and to the choice of a gateway. No read failed, and no write failed in the west. A write counts once for each try.
+
+| code | gateway: failed writes, longest write in ms | log leader: the same | page p99, worst 10 s | CPU time withheld by the host, s |
+| --- | --- | --- | --- | --- |
+| 464732f4 | 259, 203 | 56, 942 | 17.3 | 104 |
+| ce351964 | 246, 221 | 96, 1,114 | 17.3 | 13 |
+| 464732f4 | 310, 287 | 120, 1,020 | 11.2 | 4 |
+| ce351964 | 257, 270 | 121, 1,028 | 13.2 | 6 |
+| 464732f4 | 288, 248 | 12, 1,180 | 30.2 | 21 |
+| ce351964 | 304, 224 | 136, 1,004 | 71.2 | 108 |
+
+Writes resume within the floor of 1.5 s, and the later commit shows no gain.

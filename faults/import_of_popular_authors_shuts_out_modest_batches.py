@@ -1,6 +1,6 @@
 """In a partition, an import of popular authors' posts, sorted by author, makes another caller's modest batches get 429.
 
-A slice of such a run takes up to 2 s of the pace, and any other 0.1 s. BulkWriter shares out turns and not time, so the
+A slice of such a run is far heavier than any other. If a gateway shares out turns and not time, the
 smallest write gets far less than half of the time. Right: each batch of 1,500 check-ins gets 200.
 control: the same posts, with the authors taking turns.
 """

@@ -47,12 +47,16 @@ def flood(callers, follows=100, *, is_parted):
             code, _, headers = c.get("/v1/restaurants/7/counters", WEST)
             return code == 200 and not headers.get("Feedshift-Behind")
 
-        until(is_fresh, 120, 1)
+        until(is_fresh, 180, 0.1)
         took = time.time() - healed
         users.stop()
+    # Live writes above the peak have no 10 s. Their catch-up must gain half a second each second.
+    limit = 2 * (healed - began) if is_parted else 10
+    failed = failures(users.reads, began) + failures(users.writes, began)
     stale = [r for r in failures(users.reads, began) if "3 seconds ago" in r[3]]
     outage = stale[-1][0] + stale[-1][1] - stale[0][0] if stale else 0
     verdict(
-        took <= 11 and not stale,
-        "the west caught up in %.0f s, and refused reads as stale for %.0f s; its reads: %s" % (took, outage, tally(users.reads, began)),
+        took <= limit and not failed,
+        "the west caught up in %.0f s, and refused reads as stale for %.0f s; its reads: %s; its writes: %s"
+        % (took, outage, tally(users.reads, began), tally(users.writes, began)),
     )

@@ -1,6 +1,6 @@
 """Small writes as fast as a side can take them leave the other more than 10 s of work after a partition, and its reads then get 503.
 
-Requests of 12 follows are too small to be slowed. Right: the west has caught up 10 s after the heal, and refuses no read.
+Each request has 12 follows. Right: the west gains half a second each second after the heal, and fails no call.
 With `control` the link stays up.
 """
 

@@ -1,12 +1,64 @@
 # One flow control
 
-## The problem
+## Why it was replaced
+
+The first design, which is described at the end, had grown to 2,049 lines and 86 constants, and caused most of the README's known issues. It probed for prices,
+and it tried to catch up in 10 s after any load. That meant slowing live writes in a partition, and so guessing which of them were usual. Each wrong guess got another rule.
+Its code is at 98af50ca: `WorkCosts`, `BulkWriter`, `LiveBatches`, `BatchAllowance` and `UsualTraffic`.
+
+Now that [a long catch-up goes on serving](catching-up.md#a-longer-catch-up-goes-on-serving), live writes need not be slowed in a partition, and nothing has to know a usual rate.
+
+## The design
+
+- **One price.** The stores' lag says when a piece of work was applied. The weight applied, over the time in which any was waiting, is their speed.
+- **One window.** `Window` lets a source have so many milliseconds of unapplied work at that speed. Bulk writes, live writes and the mirror each have one, and the smaller limit gives way first.
+- **One fair queue.** When a window is full, callers take turns by weight. One that is under its share does not wait.
+- **Two rates.** Bulk writes get an eighth of the stores' speed in a partition. While the link is up and either side trails the other, live writes keep to the peak for the cluster's size.
+
+A caller is an address and a size of batch. A token alone would not do, since most apps have one.
+
+## Options that were not taken
+
+These were reasoned out, and not built.
+
+| option | why not |
+| --- | --- |
+| stores report their working time | It misses a slow fetch, and a store uses more threads as it falls behind, so its busy share says little |
+| control hands out credits to all gateways | Every live write would depend on a recent call to control. A gateway's own window needs only the status that it already has |
+| slow live writes to whatever the other side applies | A starved side would cap the healthy one, to which its users have just failed over |
+| a price from the window's own load, as a measure of spare time | Under light load something is always waiting, so the stores look fully busy |
+
+## What failed
+
+The model in `FlowControlTest` kept its limit of 2 s from an acknowledgement until both sides have applied the event.
+
+| version | a steady import | an import that changes its kind | one that turns dearer than its weight | cases that fail |
+| --- | --- | --- | --- | --- |
+| work counts as applied once it is older than the lag and the gap between cuts | up to 15 s | 6.7 s | passes | 11 of 25 |
+| by the time of the cut before the oldest unapplied one, and not before the other side could have objected | passes | 7.2 s | 4.3 s | 8 |
+| each kind fills only what it has lately used, and a cut just made never counts as applied | passes | passes | passes | 0 |
+
+Work that is taken for applied too soon makes the stores look fast, which makes the next slice larger, and that runs away. The lag in the stores' reports has the same flaw,
+since a store reports when its step ends. So windows also go by the slowest shard's lag as of now.
+
+A window collapses on stores that trail past its limit with no help from it. In `SlowCatchUpTest` the backlog then went one cut at a time, and had shown 19 of 30 posts when it should have ended. Such stores now get the least window whole.
+
+A price measured on a trickle is far too high. In a partition, a `Batcher` with 3,000 posts a second saved only 5,097 in 5 s, on four cores that also ran a build. So a partition's eighth is taken of at least six times the sized peak.
+Long texts are bound by the mirror and not by the stores, so it is also taken of at most 8 MB a second for each partition.
+
+## What is left
+
+It has about 1,190 lines without its messages, where the aim was 1,024. A live fetch over a narrow link is sent twice if it outlasts its timeout, which larger slices make likelier.
+
+## The first design
+
+### The problem
 
 Release 0.1.0 acted on store lag in the log's leader, in the cut planner and in the backfill's throttle, counting bytes, events and
 milliseconds. An import of check-ins by users with 100 followers each was saved in 2 s and stalled both data centers for over 10. Its pace had
 been learned on the follows before it, and lag showed the difference only once the events were acknowledged.
 
-## The design
+### The design
 
 Control prices three kinds of event in the stores' time, and lowers a price only while work of that kind is held back and the stores
 keep up. An unused price returns to its cautious start. Gateways slice and pace bulk writes, so the log has no flow control and
@@ -15,7 +67,7 @@ a live write never queues behind a held one. Log leaders report what mirrored ev
 Stores report nothing new for this. Counting their entries would miss the cost of a cold disk or a slow core, and lag
 has both.
 
-## What failed
+### What failed
 
 We tuned it on a model of two data centers, which is now `FlowControlTest`. The figures are the longest time from an
 event's acknowledgement until it is applied on both sides, and the share of the stores' time that the import gets.
@@ -41,12 +93,12 @@ user's 151 writes got 429. The machine's load average was above 120 in both runs
 A price is still an average. An import that turns at full speed from authors without followers to authors with many overshot,
 until gateways began to [weigh each request](bugs/import-that-turns-dear-delays-others.md).
 
-## A full list store
+### A full list store
 
 On a real cluster the first version stopped an import at 77% of the list node's heap, not 70%: half a second of writes
 was on its way. Bulk writes now slow when a second's growth would fill the node. The limit itself is in [the list store's entry](list-store.md#one-limit).
 
-## The backfill
+### The backfill
 
 The old rule needed two bad periods of 250 ms running, each with several slow acknowledgements. A disk that stalls once a second never meets
 the first condition, and light traffic never the second. Slow acknowledgements beyond one in a hundred now add up to a debt, and the

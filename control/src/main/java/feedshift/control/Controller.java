@@ -122,9 +122,7 @@ final class Controller {
 
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
-    if (report.live() != null) {
-      flow.heardLive(report.live());
-    }
+
     watch.add(report);
     trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
@@ -284,6 +282,9 @@ final class Controller {
             || Arrays.stream(shards)
                 .anyMatch(
                     shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
+    if (needed || Arrays.equals(positions, newest.positions())) {
+      flow.leftNothingOut();
+    }
     return IntStream.range(0, needed ? positions.length : 0)
         .mapToObj(stream -> positions[stream] - newest.positions()[stream])
         .toList();
@@ -417,9 +418,9 @@ final class Controller {
         listUsage(),
         ledger.limitPercent(),
         timeLeft.seconds(),
-        flow.batchCutback(),
-        flow.liveNanos(),
-        flow.usualLiveNanos());
+        flow.isEitherSideBehind() ? 1 : 0,
+        0,
+        0);
   }
 
   private ControlApi.ListUsage listUsage() {

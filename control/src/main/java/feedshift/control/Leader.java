@@ -73,6 +73,7 @@ final class Leader {
   private boolean decisionDue;
   private boolean raiseDue;
   private boolean resigned;
+  private boolean wasTrailing;
   private final Set<String> warnings = new HashSet<>();
   private long warnedAt;
 
@@ -262,7 +263,9 @@ final class Leader {
         forNextRecord.stream().map(Waiter::command).filter(Objects::nonNull).toList();
     Decision decision =
         controller.decide(commands, held == null ? -1 : held.number(), now(), host.wallMillis());
-    if (flow.trailing() > 0) {
+    // The other side must also hear that the lag has ended.
+    if (flow.trailing() > 0 || wasTrailing) {
+      wasTrailing = flow.trailing() > 0;
       tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing(), flow.isMoving()));
     }
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {

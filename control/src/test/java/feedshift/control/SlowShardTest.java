@@ -26,7 +26,7 @@ class SlowShardTest {
   }
 
   private long importsNanosPerPost() {
-    var report = new FlowApi.BulkReport(0, new long[FlowApi.Load.COUNT], true);
+    var report = new FlowApi.BulkReport(0, true);
     return bench.controller.flow().paceBulk(report).nanosPerUnit()[0];
   }
 }

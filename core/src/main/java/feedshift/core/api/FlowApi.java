@@ -1,7 +1,11 @@
 package feedshift.core.api;
 
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
 import feedshift.core.event.EventType;
 import feedshift.runtime.Method;
+import java.util.Arrays;
 
 /** How control's flow control hears of work, and how it hands out the stores' time. */
 public final class FlowApi {
@@ -23,11 +27,18 @@ public final class FlowApi {
     private static final int BYTES_PER_UNIT = 1024;
     private static final int MOST_BYTES_WITHOUT_TEXT = 64;
 
-    /** The stores' time that one unit is assumed to take, until its real cost is learned. */
+    /** One unit's weight: a cautious guess at the stores' time for it. */
     public final long assumedNanos;
 
     Load(long assumedNanos) {
       this.assumedNanos = assumedNanos;
+    }
+
+    /** The weight of so many units of each kind. */
+    public static long weightOf(long[] units) {
+      return Arrays.stream(values())
+          .mapToLong(load -> units[load.ordinal()] * load.assumedNanos)
+          .sum();
     }
 
     public static Load of(EventType type) {
@@ -54,47 +65,80 @@ public final class FlowApi {
   /** A write that is assumed to take the stores longer than this is bulk: 100 posts, say. */
   public static final long LARGEST_LIVE_NANOS = 10_000_000;
 
-  /** The work of five posts. Such writes are the last to be held back. */
+  /** The work of five posts, which gateways before 0.8.0 let through while the stores trail. */
   public static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
 
   /**
-   * The share of the stores' time for heavy callers in a partition. The other side must catch up
+   * The share of the stores' time for bulk writes in a partition. The other side must catch up
    * within ten seconds for each minute of it.
    */
-  public static final double PARTED_SHARE = 0.15;
+  public static final double PARTED_SHARE = 0.125;
+
+  /** How much of the stores' time the live writes that are not applied yet may take. */
+  public static final long LIVE_WINDOW_MILLIS = 800;
+
+  /** The weight of 5,000 posts or 125,000 likes. */
+  private static final long PEAK_WEIGHT_PER_NODE = 500_000_000;
+
+  /**
+   * The weight of a second of a side's own live writes that is ordinary for its size. It is about
+   * one and a half times the standard workload's, on the machines that are planned for that.
+   */
+  public static long peakWeight(Layout layout, Dc dc) {
+    int nodesPerCopy = layout.nodes(dc, Role.ROW).length / layout.config().rowCopies();
+    return PEAK_WEIGHT_PER_NODE * Math.max(1, nodesPerCopy);
+  }
+
+  /** About how long a saved event takes to be reported to control and taken into a cut. */
+  public static long transitMillis(Layout layout) {
+    return layout.config().cutIntervalMs();
+  }
 
   /** A gateway that has bulk writes reports on them, and learns how fast they may go. */
   public static final Method<BulkReport, BulkPace> BULK =
       Method.of(50, "bulk", BulkReport.class, BulkPace.class);
 
   /**
-   * A gateway's bulk writes since its last report.
+   * A gateway that has bulk writes. Only releases before 0.8.0 use {@code units} and {@code
+   * weights}.
    *
-   * @param units what it has let through
-   * @param wasHeld whether they had to wait for the pace
-   * @param weights the most units that one of its next events counts for, or none
+   * @param wasHeld whether they wait for their turn
    */
   public record BulkReport(int gateway, long[] units, boolean wasHeld, long[] weights) {
-    public BulkReport(int gateway, long[] units, boolean wasHeld) {
-      this(gateway, units, wasHeld, new long[0]);
+    public BulkReport(int gateway, boolean wasHeld) {
+      this(gateway, new long[Load.COUNT], wasHeld, new long[0]);
     }
   }
 
-  /** How long the gateway is to wait after each unit that it lets through. */
-  public record BulkPace(long[] nanosPerUnit) {}
-
   /**
-   * The stores' time that a second's live writes are assumed to take.
+   * How fast a gateway's bulk writes may go.
    *
-   * @param nanos for those that this gateway has just taken
-   * @param sidesUsualNanos for the usual ones of all gateways, or 0 while batches have no limit
+   * @param nanosPerUnit how long a gateway before 0.8.0 is to wait after each unit
+   * @param lagMillis all that was in a cut so long ago has been applied, in both data centers
+   * @param windowMillis how much of the stores' time its unapplied bulk writes may take. It is 0
+   *     from a release before 0.8.0
+   * @param share the part of the stores' time that they may take, which is below 1 in a partition
    */
+  public record BulkPace(long[] nanosPerUnit, long lagMillis, long windowMillis, double share) {
+    private static final double SHARE_OF_A_FULL_WINDOW = 0.02;
+
+    public static BulkPace of(long lagMillis, long windowMillis, double share) {
+      double speed = lagMillis > windowMillis ? SHARE_OF_A_FULL_WINDOW : share;
+      long[] nanosPerUnit =
+          Arrays.stream(Load.values())
+              .mapToLong(load -> (long) (load.assumedNanos / speed))
+              .toArray();
+      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share);
+    }
+  }
+
+  /** Only releases before 0.8.0 send or read this. It keeps its place in their messages. */
   public record LiveReport(int gateway, long nanos, long sidesUsualNanos) {}
 
   /**
    * Which writes gateways may take.
    *
-   * @param largestLiveNanos a live write that is assumed to take longer than this must wait
+   * @param largestLiveNanos at a gateway before 0.8.0, a heavier live write must wait
    * @param noRoom why all events but deletes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room

@@ -1,35 +1,28 @@
-package feedshift.gateway.write;
+package feedshift.gateway.throttle;
 
 import feedshift.core.api.FlowApi.Load;
 import feedshift.core.event.EventView;
+import feedshift.core.flow.Window;
 import feedshift.gateway.parse.EventBatch;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A large request, which goes to the log in slices that keep its order. */
-final class BulkWrite {
+/** Cuts a bulk write into slices that keep its order. */
+final class Slicer {
   /** A live write may have to wait for one slice to be synced, so a slice is not large. */
   private static final int SLICE_BYTES = 1 << 20;
 
-  /** Other bulk writes wait behind a slice, so at a slow pace an author's run is cut after all. */
-  private static final long LONGEST_RUN_NANOS = Duration.ofSeconds(2).toNanos();
+  /** Some consecutive events of the request. */
+  record Slice(List<EventBatch.Part> parts, int events, int bytes, long weight) {}
 
-  /** Some of the request's events, their units of each {@link Load}, and their weighted cost. */
-  record Slice(List<EventBatch.Part> parts, long[] units, long nanos) {}
+  /** See {@link Window#kindOf}. */
+  final int kind;
 
-  final EventBatch batch;
-  final String address;
-  final Receipt receipt;
-  final Runnable onDone;
-  final FanOutSampler.Weights weights;
-  final long startNanos;
-
-  /** When its last slice was saved, or it arrived. */
-  long waitingSinceNanos;
+  private final EventBatch batch;
+  private final FanOutSampler.Weights weights;
 
   /** For each event, the index of its part. */
   private final int[] partOf;
@@ -37,20 +30,15 @@ final class BulkWrite {
   private final ByteReader[] unread;
   private int next;
 
-  BulkWrite(
-      EventBatch batch,
-      String address,
-      FanOutSampler.Weights weights,
-      Receipt receipt,
-      Runnable onDone,
-      long now) {
-    this.weights = weights;
+  Slicer(EventBatch batch, FanOutSampler.Weights weights) {
     this.batch = batch;
-    this.address = address;
-    this.receipt = receipt;
-    this.onDone = onDone;
-    startNanos = now;
-    waitingSinceNanos = now;
+    this.weights = weights;
+    double fanOut =
+        batch.types().stream()
+            .mapToDouble(type -> weights.perLoad()[Load.of(type).ordinal()])
+            .max()
+            .orElse(1);
+    kind = Window.kindOf((long) (fanOut * batch.assumedNanos()), batch.size());
     partOf = new int[batch.size()];
     unread = new ByteReader[batch.parts().size()];
     for (int index = 0; index < unread.length; index++) {
@@ -62,28 +50,26 @@ final class BulkWrite {
     }
   }
 
-  int eventsLeft() {
-    return partOf.length - next;
+  boolean isDone() {
+    return next == partOf.length;
   }
 
   /**
-   * Takes the next events: at least one, and as many as cost the given time. A popular author's run
-   * of posts stays together, since stores limit it with references only if it comes in one step. In
-   * small parts it would take several times the work and the memory.
+   * Takes the next events: at least one, and as many as have the given weight. A popular author's
+   * run of posts stays together, since stores limit it with references only if it comes in one
+   * step. In small parts it would take several times the work and the memory.
    */
-  Slice nextSlice(long[] nanosPerUnit, long nanos) {
+  Slice next(long most) {
     EventBatch.Part[] parts = new EventBatch.Part[unread.length];
     List<EventBatch.Part> used = new ArrayList<>();
-    long[] units = new long[Load.COUNT];
+    int first = next;
+    int bytes = 0;
     EventView event = new EventView();
-    long cost = 0;
+    long weight = 0;
     long author = 0;
     int run = 0;
-    for (int bytes = 0; bytes < SLICE_BYTES && next < partOf.length; next++) {
-      if (cost >= nanos
-          && (cost >= LONGEST_RUN_NANOS
-              || run >= FanOutSampler.MOST_ENTRIES
-              || !isPopularPostNext(author))) {
+    for (; bytes < SLICE_BYTES && !isDone(); next++) {
+      if (weight >= most && (run >= FanOutSampler.MOST_ENTRIES || !isPopularPostNext(author))) {
         break;
       }
       int index = partOf[next];
@@ -95,15 +81,15 @@ final class BulkWrite {
       event.wrapNext(unread[index]);
       parts[index].events().putSized(event.array(), event.offset(), event.length());
       parts[index].positions().add(next);
-      int load = Load.of(event.type()).ordinal();
-      int count = Load.of(event.type()).units(event.length());
-      units[load] += count;
-      cost += count * (long) (nanosPerUnit[load] * weights.perLoad()[load]);
+      Load load = Load.of(event.type());
+      weight +=
+          load.units(event.length())
+              * (long) (load.assumedNanos * weights.perLoad()[load.ordinal()]);
       run = event.actor() == author ? run + 1 : 1;
       author = event.actor();
       bytes += event.length();
     }
-    return new Slice(used, units, cost);
+    return new Slice(used, next - first, bytes, weight);
   }
 
   private boolean isPopularPostNext(long author) {

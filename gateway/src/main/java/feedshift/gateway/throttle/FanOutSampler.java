@@ -1,4 +1,4 @@
-package feedshift.gateway.write;
+package feedshift.gateway.throttle;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.FlowApi.Load;
@@ -35,7 +35,7 @@ final class FanOutSampler {
   private static final int SAMPLES = 32;
 
   /** Writing so many entries costs about as much as the rest of an event. */
-  private static final double ENTRIES_PER_UNIT = 32;
+  private static final double ENTRIES_PER_UNIT = 8;
 
   /** Beyond about this, stores write references. */
   static final int MOST_ENTRIES = 256;

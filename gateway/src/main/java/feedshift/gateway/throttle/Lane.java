@@ -1,0 +1,125 @@
+package feedshift.gateway.throttle;
+
+import feedshift.core.api.FlowApi;
+import feedshift.core.flow.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Lets one kind of write into the log while its {@link Window} has room and it keeps to its rate.
+ * Past that, callers take turns, and one that is under its share does not wait. Times are in
+ * milliseconds.
+ */
+final class Lane {
+
+  /**
+   * What a caller may take beyond its share, so that a light one sits out a stall of the stores.
+   */
+  private static final long ALLOWANCE = 2 * FlowApi.LARGEST_LIVE_NANOS;
+
+  /** A rate that is not used is kept for this long, since writes and ticks come unevenly. */
+  private static final long BURST = 200;
+
+  private static final int SLICES_PER_WINDOW = 3;
+
+  /**
+   * A caller, as far as a gateway can tell. Its writes have a line for each doubling of their size,
+   * so an app's single events do not wait behind its own batches.
+   */
+  record Caller(String address, int magnitude) {
+    static Caller of(String address, int events) {
+      return new Caller(address, Integer.highestOneBit(events));
+    }
+  }
+
+  /**
+   * A write that wants its turn.
+   *
+   * @param kind see {@link Window#kindOf}
+   * @param send sends about the given weight, or all if it cannot be cut, and returns what it sent
+   */
+  record Write(Caller caller, int kind, long deadline, LongUnaryOperator send, Runnable refuse) {}
+
+  final Window window;
+  private final FairQueue<Caller, Write> queue = new FairQueue<>();
+  private final BooleanSupplier hasLogRoom;
+  private long limit;
+  private double rate = Double.POSITIVE_INFINITY;
+
+  /** The weight that has been sent beyond the rate. */
+  private double owed;
+
+  private long tickedAt;
+
+  Lane(Window window, long limit, BooleanSupplier hasLogRoom, long now) {
+    this.hasLogRoom = hasLogRoom;
+    this.window = window;
+    this.limit = limit;
+    tickedAt = now;
+  }
+
+  void add(Write write) {
+    if (queue.isEmpty() && hasRoom()) {
+      queue.charge(write.caller, send(write, slice(write)));
+    } else if (queue.isUnderShare(write.caller, ALLOWANCE)) {
+      queue.charge(write.caller, send(write, slice(write) / 2));
+    } else {
+      queue.add(write.caller, write);
+    }
+  }
+
+  /** Takes the window's limit and the weight allowed in a millisecond, which may be infinite. */
+  void tick(long now, long limit, double rate) {
+    owed = Double.isInfinite(rate) ? 0 : Math.max(-rate * BURST, owed - rate * (now - tickedAt));
+    this.limit = limit;
+    this.rate = rate;
+    tickedAt = now;
+    giveTurns();
+    List<Write> overdue = new ArrayList<>();
+    queue.removeIf(write -> now > write.deadline && overdue.add(write));
+    overdue.forEach(write -> write.refuse.run());
+    if (!isHeld()) {
+      queue.forgive();
+    }
+  }
+
+  /** The log has answered, and what it has not saved is given back. */
+  void settled(Caller caller, int kind, long sentWeight, long savedWeight, long now) {
+    window.settled(kind, sentWeight, savedWeight, now);
+    if (savedWeight < sentWeight) {
+      owed -= (double) (sentWeight - savedWeight);
+      queue.charge(caller, savedWeight - sentWeight);
+    }
+    giveTurns();
+  }
+
+  private void giveTurns() {
+    while (!queue.isEmpty() && hasRoom()) {
+      queue.serveNext(write -> send(write, slice(write)));
+    }
+  }
+
+  /** Whether a heavy caller's next write would have to wait. */
+  boolean isHeld() {
+    return !queue.isEmpty() || !hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return hasLogRoom.getAsBoolean()
+        && window.hasRoom(limit)
+        && (owed <= 0 || Double.isInfinite(rate));
+  }
+
+  private long slice(Write write) {
+    return window.size(write.kind, limit) / SLICES_PER_WINDOW;
+  }
+
+  private long send(Write write, long most) {
+    long weight = write.send.applyAsLong(most);
+    window.sent(write.kind, weight);
+    owed += (double) weight;
+    return weight;
+  }
+}

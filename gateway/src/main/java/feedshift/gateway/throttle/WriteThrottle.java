@@ -1,0 +1,270 @@
+package feedshift.gateway.throttle;
+
+import feedshift.core.api.Cut;
+import feedshift.core.api.FlowApi;
+import feedshift.core.api.FlowApi.BulkPace;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import feedshift.core.flow.Window;
+import feedshift.gateway.parse.EventBatch;
+import feedshift.gateway.status.StatusBoard;
+import feedshift.gateway.throttle.Lane.Caller;
+import feedshift.runtime.Host;
+import feedshift.runtime.LeaderFinder;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a gateway's writes into the log no faster than the stores of both data centers apply them.
+ * Use it on one loop. Times are in milliseconds.
+ */
+public final class WriteThrottle {
+
+  /** One request's way to the log and back to its caller. */
+  public interface Request {
+    /** Saves some of its events. A later task reports how many of them were new. */
+    void save(List<EventBatch.Part> parts, IntConsumer onSettled);
+
+    boolean hasFailed();
+
+    /** Answers with what has become of its events. */
+    void finish();
+
+    /** Answers that the rest must be sent again. */
+    void refuse();
+  }
+
+  /** Live writes are a steady mix, so they count as one kind of work. */
+  private static final int LIVE = 0;
+
+  /** How long control's word on the lag counts. Its absence must not stop writes. */
+  private static final long HEEDED = 1000;
+
+  /** An import starts with 250 posts, in case its events cost far more than their weight says. */
+  private static final long LEAST_BULK_WEIGHT = 250 * FlowApi.Load.POST.assumedNanos;
+
+  /** Live writes wait behind these in the log. */
+  private static final int MOST_BYTES_IN_FLIGHT = 4 << 20;
+
+  /** What one partition's mirror can be relied on to carry in a catch-up: 8 MB a second. */
+  private static final long MIRROR_BYTES_PER_MILLI = 8000;
+
+  /** Stores are sized for this many times the peak. A trickle of small slices measures far less. */
+  private static final double PEAKS_IN_A_CATCH_UP = 6;
+
+  /** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
+  private static final double UNEVENNESS = 6;
+
+  /** A request is answered before its client gives up, and the client sends it again. */
+  private static final long LONGEST_WAIT = 6000;
+
+  private static final long LONGEST_REQUEST = 8000;
+  private static final long BULK_IDLE = 2000;
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
+
+  private final Host host;
+  private final Loop loop;
+  private final StatusBoard status;
+  private final FanOutSampler fanOut;
+  private final LeaderFinder control;
+  private final long slack;
+  private final long liveLimit;
+  private final double peakRate;
+  private final long mirrorBytesPerMilli;
+  private final Lane live;
+  private final Lane bulk;
+
+  /** That of the latest bulk write. It turns the mirror's speed into weight. */
+  private double weightPerByte;
+
+  private long bulkBytesInFlight;
+  private long bulkBusyAt;
+  private boolean isPolling;
+
+  public WriteThrottle(
+      Host host, Loop loop, Layout layout, StatusBoard status, Supplier<Cut> safeCut) {
+    this.host = host;
+    this.loop = loop;
+    this.status = status;
+    Dc dc = layout.node(host.node()).dc();
+    fanOut = new FanOutSampler(loop, layout, status::routes, safeCut);
+    control = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
+    slack = layout.slackMillis();
+    liveLimit = FlowApi.LIVE_WINDOW_MILLIS + 2 * slack;
+    mirrorBytesPerMilli = MIRROR_BYTES_PER_MILLI * layout.partitions();
+    double part = Math.min(1, UNEVENNESS / layout.nodes(dc, Role.GATEWAY).length);
+    long peak = (long) (part * FlowApi.peakWeight(layout, dc));
+    peakRate = peak / 1000.0;
+    long transit = FlowApi.transitMillis(layout);
+    // Two seconds of the peak always fit, so the burst after an election waits for no price.
+    live = new Lane(new Window(2 * peak, transit), liveLimit, () -> true, now());
+    bulk =
+        new Lane(
+            new Window(LEAST_BULK_WEIGHT, transit),
+            0,
+            () -> bulkBytesInFlight < MOST_BYTES_IN_FLIGHT,
+            now());
+    bulkBusyAt = now() - BULK_IDLE;
+  }
+
+  /** Saves the batch, now or later, and then finishes or refuses the request. */
+  public void admit(EventBatch batch, String address, Request request) {
+    Caller caller = Caller.of(address, batch.size());
+    long now = now();
+    if (batch.isBulk()) {
+      bulkBusyAt = now;
+      poll(true);
+      fanOut.weigh(
+          batch, weights -> new BulkWrite(caller, new Slicer(batch, weights), request, now).next());
+    } else {
+      live.add(
+          new Lane.Write(
+              caller,
+              LIVE,
+              now + LONGEST_WAIT,
+              _ -> sendLive(caller, batch, request),
+              request::refuse));
+    }
+  }
+
+  /** Call every 50 ms. */
+  public void tick() {
+    long now = now();
+    StatusBoard.Seen word = recentStatus();
+    if (word == null) {
+      live.window.heard(0, now);
+    } else {
+      live.window.heard(word.status().lagMillis(), Math.floorDiv(word.atNanos(), 1_000_000));
+    }
+    boolean isSideBehind = word != null && word.status().batchCutback() > 0;
+    live.tick(now, liveLimit, isSideBehind ? peakRate : Double.POSITIVE_INFINITY);
+
+    bulkBusyAt = bulk.isHeld() || !bulk.window.isEmpty() ? now : bulkBusyAt;
+    if (now - bulkBusyAt < BULK_IDLE) {
+      poll(true);
+    } else {
+      bulk.window.forgetPrice();
+    }
+  }
+
+  private long sendLive(Caller caller, EventBatch batch, Request request) {
+    long weight = batch.assumedNanos();
+    request.save(
+        batch.parts(),
+        saved -> {
+          live.settled(caller, LIVE, weight, weight * saved / batch.size(), now());
+          request.finish();
+        });
+    return weight;
+  }
+
+  /** Bulk writes fill their window, so they need the lag more often than the status brings it. */
+  private void poll(boolean mayRedirect) {
+    if (isPolling) {
+      return;
+    }
+    isPolling = true;
+    int leader = control.leader();
+    loop.call(
+        leader,
+        FlowApi.BULK,
+        new FlowApi.BulkReport(host.node(), bulk.isHeld()),
+        POLL_TIMEOUT.plusMillis(slack),
+        pace -> {
+          isPolling = false;
+          paceBulk(pace.windowMillis() > 0 ? pace : cautiousPace());
+        },
+        refusal -> {
+          isPolling = false;
+          control.refusedBy(leader, refusal);
+          if (mayRedirect) {
+            poll(false);
+          } else {
+            paceBulk(cautiousPace());
+          }
+        });
+  }
+
+  /** Without control's word, the other side may be away. */
+  private BulkPace cautiousPace() {
+    StatusBoard.Seen word = recentStatus();
+    return BulkPace.of(
+        word == null ? 0 : word.status().lagMillis(), liveLimit / 2, FlowApi.PARTED_SHARE);
+  }
+
+  private void paceBulk(BulkPace pace) {
+    bulk.window.heard(pace.lagMillis(), now());
+    double rate = Double.POSITIVE_INFINITY;
+    if (pace.share() < 1) {
+      double stores = Math.max(bulk.window.weightPerMilli(), PEAKS_IN_A_CATCH_UP * peakRate);
+      rate = pace.share() * Math.min(stores, mirrorBytesPerMilli * weightPerByte);
+    }
+    bulk.tick(now(), pace.windowMillis(), rate);
+  }
+
+  private StatusBoard.@Nullable Seen recentStatus() {
+    StatusBoard.Seen seen = status.latest();
+    return seen == null || (host.nanoTime() - seen.atNanos()) / 1_000_000 > HEEDED + slack
+        ? null
+        : seen;
+  }
+
+  private long now() {
+    return Math.floorDiv(host.nanoTime(), 1_000_000);
+  }
+
+  /** A bulk write takes a turn for each slice, and has one under way, which keeps its order. */
+  private final class BulkWrite {
+    private final Caller caller;
+    private final Slicer slicer;
+    private final Request request;
+    private final long startedAt;
+
+    /** The weight of the duplicates since its last new event. */
+    private long repeated;
+
+    BulkWrite(Caller caller, Slicer slicer, Request request, long startedAt) {
+      this.caller = caller;
+      this.slicer = slicer;
+      this.request = request;
+      this.startedAt = startedAt;
+    }
+
+    void next() {
+      if (slicer.isDone() || request.hasFailed()) {
+        request.finish();
+      } else if (now() - startedAt > LONGEST_REQUEST) {
+        request.refuse();
+      } else {
+        long deadline = Math.min(now() + LONGEST_WAIT, startedAt + LONGEST_REQUEST);
+        bulk.add(new Lane.Write(caller, slicer.kind, deadline, this::send, request::refuse));
+      }
+    }
+
+    private long send(long most) {
+      // Slices of duplicates double, so a request that is sent again soon gets further.
+      Slicer.Slice slice = slicer.next(Math.max(Math.max(most, LEAST_BULK_WEIGHT), repeated));
+      weightPerByte = (double) slice.weight() / slice.bytes();
+      bulkBytesInFlight += slice.bytes();
+      request.save(
+          slice.parts(),
+          saved -> {
+            bulkBytesInFlight -= slice.bytes();
+            repeated = saved == 0 ? repeated + slice.weight() : 0;
+            bulk.settled(
+                caller,
+                slicer.kind,
+                slice.weight(),
+                slice.weight() * saved / slice.events(),
+                now());
+            next();
+          });
+      return slice.weight();
+    }
+  }
+}

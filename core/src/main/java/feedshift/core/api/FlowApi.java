@@ -65,7 +65,7 @@ public final class FlowApi {
   /** A write that is assumed to take the stores longer than this is bulk: 100 posts, say. */
   public static final long LARGEST_LIVE_NANOS = 10_000_000;
 
-  /** The work of five posts, which gateways before 0.8.0 let through while the stores trail. */
+  /** The work of five posts, which gateways before 0.9.0 let through while the stores trail. */
   public static final long SMALL_WRITE_NANOS = 5 * Load.POST.assumedNanos;
 
   /**
@@ -99,7 +99,7 @@ public final class FlowApi {
       Method.of(50, "bulk", BulkReport.class, BulkPace.class);
 
   /**
-   * A gateway that has bulk writes. Only releases before 0.8.0 use {@code units} and {@code
+   * A gateway that has bulk writes. Only releases before 0.9.0 use {@code units} and {@code
    * weights}.
    *
    * @param wasHeld whether they wait for their turn
@@ -113,10 +113,10 @@ public final class FlowApi {
   /**
    * How fast a gateway's bulk writes may go.
    *
-   * @param nanosPerUnit how long a gateway before 0.8.0 is to wait after each unit
+   * @param nanosPerUnit how long a gateway before 0.9.0 is to wait after each unit
    * @param lagMillis all that was in a cut so long ago has been applied, in both data centers
    * @param windowMillis how much of the stores' time its unapplied bulk writes may take. It is 0
-   *     from a release before 0.8.0
+   *     from a release before 0.9.0
    * @param share the part of the stores' time that they may take, which is below 1 in a partition
    */
   public record BulkPace(long[] nanosPerUnit, long lagMillis, long windowMillis, double share) {
@@ -132,13 +132,13 @@ public final class FlowApi {
     }
   }
 
-  /** Only releases before 0.8.0 send or read this. It keeps its place in their messages. */
+  /** Only releases before 0.9.0 send or read this. It keeps its place in their messages. */
   public record LiveReport(int gateway, long nanos, long sidesUsualNanos) {}
 
   /**
    * Which writes gateways may take.
    *
-   * @param largestLiveNanos at a gateway before 0.8.0, a heavier live write must wait
+   * @param largestLiveNanos at a gateway before 0.9.0, a heavier live write must wait
    * @param noRoom why all events but deletes and unfollows must be refused, or empty
    * @param refusesDeletes whether those must be refused too
    * @param isRoomUnknown a new leader has yet to hear the list nodes, so the last word on room

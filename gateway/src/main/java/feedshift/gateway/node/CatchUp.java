@@ -1,5 +1,6 @@
 package feedshift.gateway.node;
 
+import feedshift.core.api.CatchUpTimes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
@@ -20,6 +21,8 @@ final class CatchUp {
   /** The seconds of the other side's writes that each second must show. */
   private static final double LEAST_SPEED = 1.5;
 
+  private static final long MILLI = 1_000_000;
+
   /** The other side had saved so many events by that time. */
   private record Mark(long at, long events) {}
 
@@ -27,6 +30,9 @@ final class CatchUp {
   private final long partedAt;
   private final ArrayDeque<Mark> ahead = new ArrayDeque<>();
   private Mark passed;
+
+  /** The last event that is shown, which lies between the passed mark and the next. */
+  private Mark reached;
 
   /**
    * @param partedAt when this side last had all of the other's events
@@ -36,6 +42,20 @@ final class CatchUp {
     this.partedAt = partedAt;
     this.healedAt = healedAt;
     passed = new Mark(partedAt, shown);
+    reached = passed;
+  }
+
+  /** Goes on from another gateway's account. */
+  CatchUp(CatchUpTimes times) {
+    partedAt = times.partedAt() * MILLI;
+    healedAt = times.healedAt() * MILLI;
+    passed = new Mark(times.savedAt() * MILLI, times.shown());
+    reached = passed;
+  }
+
+  CatchUpTimes times(long servesUntil) {
+    return new CatchUpTimes(
+        partedAt / MILLI, healedAt / MILLI, reached.events(), reached.at() / MILLI, servesUntil / MILLI);
   }
 
   /** Takes a sample of how many events the other side has saved. */
@@ -48,12 +68,13 @@ final class CatchUp {
     while (!ahead.isEmpty() && ahead.getFirst().events() <= shown) {
       passed = ahead.remove();
     }
-    long reached = passed.at();
+    long savedAt = passed.at();
     if (!ahead.isEmpty()) {
       Mark next = ahead.getFirst();
       double part = (double) (shown - passed.events()) / (next.events() - passed.events());
-      reached += (long) (part * (next.at() - passed.at()));
+      savedAt += (long) (part * (next.at() - passed.at()));
     }
-    return healedAt + Math.max(ALLOWED, START_UP + (long) ((reached - partedAt) / LEAST_SPEED));
+    reached = new Mark(savedAt, shown);
+    return healedAt + Math.max(ALLOWED, START_UP + (long) ((savedAt - partedAt) / LEAST_SPEED));
   }
 }

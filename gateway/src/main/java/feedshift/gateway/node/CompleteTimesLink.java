@@ -1,5 +1,6 @@
 package feedshift.gateway.node;
 
+import feedshift.core.api.CatchUpTimes;
 import feedshift.core.api.CompleteTimes;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.DcApi;
@@ -20,7 +21,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a gateway's {@link CompleteTimes} with each control replica, where a gateway that starts
+ * Leaves a gateway's {@link CompleteTimes} and {@link CatchUpTimes} with each control replica, where a gateway that starts
  * later finds them. Every doubt about how long a message took makes a time older.
  */
 final class CompleteTimesLink {
@@ -28,25 +29,33 @@ final class CompleteTimesLink {
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final int MAJORITY = Layout.RAFT_REPLICAS / 2 + 1;
 
+  /** The gateway's own knowledge. Its times are by this node's clock. */
+  interface Owner {
+    @Nullable CompleteTimes completeTimes();
+
+    @Nullable CatchUpTimes catchUpTimes();
+
+    void heard(CompleteTimes known);
+
+    void heard(CatchUpTimes known);
+  }
+
   /** A replica's last answer, with its arrival and its times by this node's clock. */
-  private record Word(long stamp, long arrivedMillis, @Nullable CompleteTimes times) {}
+  private record Word(long stamp, long arrivedMillis, @Nullable CompleteTimes times, @Nullable CatchUpTimes catchUp) {}
 
   private final GatewayNode node;
   private final Loop loop;
-  private final Supplier<@Nullable CompleteTimes> own;
-  private final Consumer<CompleteTimes> onHeard;
+  private final Owner owner;
   private final Map<Integer, Word> words = new TreeMap<>();
   private volatile boolean hasHeardMajority;
 
   CompleteTimesLink(
       GatewayNode node,
       Loop loop,
-      Supplier<@Nullable CompleteTimes> own,
-      Consumer<CompleteTimes> onHeard) {
+      Owner owner) {
     this.node = node;
     this.loop = loop;
-    this.own = own;
-    this.onHeard = onHeard;
+    this.owner = owner;
   }
 
   /** Call once, on the loop. */
@@ -67,21 +76,22 @@ final class CompleteTimesLink {
 
   private void compareWith(int replica, boolean hasJustGivenCut) {
     Word last = words.get(replica);
-    CompleteTimes times = own.get();
+    CompleteTimes times = owner.completeTimes();
+    CatchUpTimes catchUp = owner.catchUpTimes();
     long askedMillis = millis();
 
     loop.call(
         replica,
         DcApi.COMPLETE_AT,
-        last == null || times == null
+        last == null
             ? new CompleteAt(0)
-            : new CompleteAt(0, last.stamp, times.before(last.arrivedMillis)),
+            : new CompleteAt(0, last.stamp, times == null ? null : times.before(last.arrivedMillis), catchUp == null ? null : catchUp.before(last.arrivedMillis)),
         PERIOD,
         answer -> {
           CompleteTimes ages = answer.ages();
           words.put(
               replica,
-              new Word(answer.stamp(), millis(), ages == null ? null : ages.before(askedMillis)));
+              new Word(answer.stamp(), millis(), ages == null ? null : ages.before(askedMillis), answer.catchUp() == null ? null : answer.catchUp().before(askedMillis)));
           heard();
           loop.schedule(PERIOD, () -> compareWith(replica));
         },
@@ -90,7 +100,7 @@ final class CompleteTimesLink {
             retry(replica);
           } else if (hasJustGivenCut) {
             // It is not merely starting, so it runs release 0.2.0, which lacks this call.
-            words.put(replica, new Word(0, millis(), null));
+            words.put(replica, new Word(0, millis(), null, null));
             heard();
             retry(replica);
           } else {
@@ -116,11 +126,16 @@ final class CompleteTimesLink {
     List<CompleteTimes> known =
         words.values().stream().map(Word::times).filter(Objects::nonNull).toList();
     if (!known.isEmpty()) {
-      onHeard.accept(
+      owner.heard(
           new CompleteTimes(
               median(known, CompleteTimes::abroad).abroad(),
               median(known, times -> times.ticks()[0]).ticks()));
     }
+    words.values().stream()
+        .map(Word::catchUp)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(CatchUpTimes::servesUntil))
+        .ifPresent(owner::heard);
     hasHeardMajority = true;
   }
 

@@ -18,12 +18,12 @@ class PopularRunsTest {
   private final SimulatedGateway sim = new SimulatedGateway(1);
 
   @ParameterizedTest
-  @CsvSource({"300, 500000, 256", "300, 2000000, 256", "224, 2000000, 9"})
-  void aSliceHoldsAPopularAuthorsWholeRun(int followers, long nanosPerUnit, int firstSlice) {
+  @CsvSource({"300, 4500000, 256", "300, 18000000, 112", "224, 16000000, 7"})
+  void aSliceHoldsAPopularAuthorsRunIfThatCostsUnderTwoSeconds(int followers, long nanosPerPost, int firstSlice) {
     sim.write(lines(followers, i -> event(1000 + i, 1, "follow", "'user':" + AUTHOR)));
     sim.cluster.show();
     sim.world.runFor(Duration.ofSeconds(2));
-    sim.cluster.storeNanos = _ -> nanosPerUnit;
+    sim.cluster.paceBulkAt(nanosPerPost / (1 + Math.min(followers, 256) / 8));
 
     var posts = sim.start("POST", "/v1/events", lines(300, id -> checkin(AUTHOR, id)));
     sim.world.runFor(Duration.ofMillis(40));

@@ -74,6 +74,9 @@ public final class FlowApi {
    */
   public static final double PARTED_SHARE = 0.125;
 
+  /** The stores are sized to apply so many times the {@link #peakWeight} in a catch-up. */
+  public static final double PEAKS_IN_A_CATCH_UP = 6;
+
   /** How much of the stores' time the live writes that are not applied yet may take. */
   public static final long LIVE_WINDOW_MILLIS = 800;
 

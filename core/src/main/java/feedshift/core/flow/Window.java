@@ -21,6 +21,9 @@ public final class Window {
   /** The price is an average over about this much of the stores' working time. */
   private static final double MEMORY_MILLIS = 300;
 
+  /** Stores whose lag takes this part of the limit have no time to spare. */
+  private static final double BUSY = 0.75;
+
   private static final int KINDS = 12;
 
   /** Work that is in a cut from the given time on. */
@@ -34,6 +37,7 @@ public final class Window {
   private long appliedAt = Long.MIN_VALUE;
   private final double[] recentWeights = new double[KINDS];
   private double recentMillis;
+  private double recentLag;
 
   /**
    * @param leastWeight what fits whatever the price
@@ -70,9 +74,16 @@ public final class Window {
     return Math.max(leastWeight, lag > limitMillis ? 0 : (long) measured);
   }
 
-  /** The inverse of the price, or 0 until some work has been applied. */
-  public double weightPerMilli() {
-    return Arrays.stream(recentWeights).sum() / Math.max(1, recentMillis);
+  /** The weight of one piece, if the window is to hold so many. */
+  public long piece(int kind, long limitMillis, int pieces) {
+    return Math.max(leastWeight, size(kind, limitMillis) / pieces);
+  }
+
+  /** The weight applied in a millisecond, or infinity unless this source keeps the stores busy. */
+  public double fullSpeed(long limitMillis) {
+    return recentLag > BUSY * limitMillis
+        ? Arrays.stream(recentWeights).sum() / recentMillis
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Counts work that is on its way to the log. */
@@ -99,6 +110,7 @@ public final class Window {
     double kept = StrictMath.exp(-millis / MEMORY_MILLIS);
     Arrays.setAll(recentWeights, kind -> kept * recentWeights[kind]);
     recentMillis = kept * recentMillis + millis;
+    recentLag = kept * recentLag + (1 - kept) * lag;
     appliedAt = now;
     while (isNextApplied(now)) {
       Saved applied = unapplied.remove();
@@ -111,6 +123,7 @@ public final class Window {
   public void forgetPrice() {
     Arrays.fill(recentWeights, 0);
     recentMillis = 0;
+    recentLag = 0;
   }
 
   private boolean isNextApplied(long now) {

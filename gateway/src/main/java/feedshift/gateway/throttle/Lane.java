@@ -22,7 +22,11 @@ final class Lane {
   /** A rate that is not used is kept for this long, since writes and ticks come unevenly. */
   private static final long BURST = 200;
 
+  /** This doubles a rate in 70 ticks. */
+  private static final double EASING = 1.01;
+
   private static final int SLICES_PER_WINDOW = 3;
+  private static final long SLICE_AT_A_RATE = 100;
 
   /**
    * A caller, as far as a gateway can tell. Its writes have a line for each doubling of their size,
@@ -61,10 +65,8 @@ final class Lane {
   }
 
   void add(Write write) {
-    if (queue.isEmpty() && hasRoom()) {
-      queue.charge(write.caller, send(write, slice(write)));
-    } else if (queue.isUnderShare(write.caller, ALLOWANCE)) {
-      queue.charge(write.caller, send(write, slice(write) / 2));
+    if (!isHeld() || queue.isUnderShare(write.caller, ALLOWANCE)) {
+      queue.charge(write.caller, send(write));
     } else {
       queue.add(write.caller, write);
     }
@@ -72,7 +74,8 @@ final class Lane {
 
   /** Takes the window's limit and the weight allowed in a millisecond, which may be infinite. */
   void tick(long now, long limit, double rate) {
-    owed = Double.isInfinite(rate) ? 0 : Math.max(-rate * BURST, owed - rate * (now - tickedAt));
+    boolean startsAfresh = Double.isInfinite(rate) || Double.isInfinite(this.rate);
+    owed = startsAfresh ? 0 : Math.max(-rate * BURST, owed - rate * (now - tickedAt));
     this.limit = limit;
     this.rate = rate;
     tickedAt = now;
@@ -97,7 +100,7 @@ final class Lane {
 
   private void giveTurns() {
     while (!queue.isEmpty() && hasRoom()) {
-      queue.serveNext(write -> send(write, slice(write)));
+      queue.serveNext(this::send);
     }
   }
 
@@ -109,17 +112,24 @@ final class Lane {
   private boolean hasRoom() {
     return hasLogRoom.getAsBoolean()
         && window.hasRoom(limit)
-        && (owed <= 0 || Double.isInfinite(rate));
+        && owed <= 0;
   }
 
-  private long slice(Write write) {
-    return window.size(write.kind, limit) / SLICES_PER_WINDOW;
+  /** The next tick's rate once its cause has ended. All that waits must not burst out at once. */
+  double easedRate() {
+    return rate * EASING;
   }
 
-  private long send(Write write, long most) {
+  /** The weight that the rate allows in so much time. */
+  long allowedIn(long millis) {
+    return (long) Math.ceil(rate * millis);
+  }
+
+  private long send(Write write) {
+    long most = Math.min(window.piece(write.kind, limit, SLICES_PER_WINDOW), allowedIn(SLICE_AT_A_RATE));
     long weight = write.send.applyAsLong(most);
     window.sent(write.kind, weight);
-    owed += (double) weight;
+    owed += Double.isInfinite(rate) ? 0 : (double) weight;
     return weight;
   }
 }

@@ -58,8 +58,10 @@ final class Slicer {
    * Takes the next events: at least one, and as many as have the given weight. A popular author's
    * run of posts stays together, since stores limit it with references only if it comes in one
    * step. In small parts it would take several times the work and the memory.
+   *
+   * @param mostOfARun the weight at which even such a run is cut
    */
-  Slice next(long most) {
+  Slice next(long most, long mostOfARun) {
     EventBatch.Part[] parts = new EventBatch.Part[unread.length];
     List<EventBatch.Part> used = new ArrayList<>();
     int first = next;
@@ -69,7 +71,8 @@ final class Slicer {
     long author = 0;
     int run = 0;
     for (; bytes < SLICE_BYTES && !isDone(); next++) {
-      if (weight >= most && (run >= FanOutSampler.MOST_ENTRIES || !isPopularPostNext(author))) {
+      boolean endsRun = run >= FanOutSampler.MOST_ENTRIES || weight >= mostOfARun;
+      if (weight >= most && (endsRun || !isPopularPostNext(author))) {
         break;
       }
       int index = partOf[next];

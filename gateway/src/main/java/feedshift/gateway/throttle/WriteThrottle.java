@@ -14,6 +14,7 @@ import feedshift.runtime.Host;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -54,9 +55,6 @@ public final class WriteThrottle {
   /** What one partition's mirror can be relied on to carry in a catch-up: 8 MB a second. */
   private static final long MIRROR_BYTES_PER_MILLI = 8000;
 
-  /** Stores are sized for this many times the peak. A trickle of small slices measures far less. */
-  private static final double PEAKS_IN_A_CATCH_UP = 6;
-
   /** Writes are seldom spread evenly, so a gateway may take so many gateways' part of the peak. */
   private static final double UNEVENNESS = 6;
 
@@ -64,6 +62,10 @@ public final class WriteThrottle {
   private static final long LONGEST_WAIT = 6000;
 
   private static final long LONGEST_REQUEST = 8000;
+
+  /** How long the others may have to wait behind a popular author's run of posts. */
+  private static final long LONGEST_RUN = 2000;
+
   private static final long BULK_IDLE = 2000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
 
@@ -78,13 +80,17 @@ public final class WriteThrottle {
   private final long mirrorBytesPerMilli;
   private final Lane live;
   private final Lane bulk;
+  private final ArrayDeque<Runnable> awaitingPace = new ArrayDeque<>();
 
   /** That of the latest bulk write. It turns the mirror's speed into weight. */
   private double weightPerByte;
 
+  /** As it was before a partition. The trickle during one would measure far too little. */
+  private double storesSpeed = Double.POSITIVE_INFINITY;
+
   private long bulkBytesInFlight;
   private long bulkBusyAt;
-  private boolean isPolling;
+  private long nextPollAt = Long.MIN_VALUE;
 
   public WriteThrottle(
       Host host, Loop loop, Layout layout, StatusBoard status, Supplier<Cut> safeCut) {
@@ -118,9 +124,15 @@ public final class WriteThrottle {
     long now = now();
     if (batch.isBulk()) {
       bulkBusyAt = now;
-      poll(true);
-      fanOut.weigh(
+      weightPerByte = (double) batch.assumedNanos() / batch.bytes();
+      Runnable begin = () -> fanOut.weigh(
           batch, weights -> new BulkWrite(caller, new Slicer(batch, weights), request, now).next());
+      if (bulk.window.isEmpty()) {
+        awaitingPace.add(begin);
+        poll(true);
+      } else {
+        begin.run();
+      }
     } else {
       live.add(
           new Lane.Write(
@@ -142,13 +154,14 @@ public final class WriteThrottle {
       live.window.heard(word.status().lagMillis(), Math.floorDiv(word.atNanos(), 1_000_000));
     }
     boolean isSideBehind = word != null && word.status().batchCutback() > 0;
-    live.tick(now, liveLimit, isSideBehind ? peakRate : Double.POSITIVE_INFINITY);
+    live.tick(now, liveLimit, isSideBehind ? peakRate : live.easedRate());
 
     bulkBusyAt = bulk.isHeld() || !bulk.window.isEmpty() ? now : bulkBusyAt;
     if (now - bulkBusyAt < BULK_IDLE) {
       poll(true);
     } else {
       bulk.window.forgetPrice();
+      storesSpeed = Double.POSITIVE_INFINITY;
     }
   }
 
@@ -165,10 +178,10 @@ public final class WriteThrottle {
 
   /** Bulk writes fill their window, so they need the lag more often than the status brings it. */
   private void poll(boolean mayRedirect) {
-    if (isPolling) {
+    if (now() < nextPollAt) {
       return;
     }
-    isPolling = true;
+    nextPollAt = Long.MAX_VALUE;
     int leader = control.leader();
     loop.call(
         leader,
@@ -176,11 +189,11 @@ public final class WriteThrottle {
         new FlowApi.BulkReport(host.node(), bulk.isHeld()),
         POLL_TIMEOUT.plusMillis(slack),
         pace -> {
-          isPolling = false;
+          nextPollAt = now() + slack;
           paceBulk(pace.windowMillis() > 0 ? pace : cautiousPace());
         },
         refusal -> {
-          isPolling = false;
+          nextPollAt = now();
           control.refusedBy(leader, refusal);
           if (mayRedirect) {
             poll(false);
@@ -201,10 +214,15 @@ public final class WriteThrottle {
     bulk.window.heard(pace.lagMillis(), now());
     double rate = Double.POSITIVE_INFINITY;
     if (pace.share() < 1) {
-      double stores = Math.max(bulk.window.weightPerMilli(), PEAKS_IN_A_CATCH_UP * peakRate);
+      double stores = Math.min(storesSpeed, FlowApi.PEAKS_IN_A_CATCH_UP * peakRate);
       rate = pace.share() * Math.min(stores, mirrorBytesPerMilli * weightPerByte);
+    } else {
+      storesSpeed = bulk.window.fullSpeed(pace.windowMillis());
     }
     bulk.tick(now(), pace.windowMillis(), rate);
+    while (!awaitingPace.isEmpty()) {
+      awaitingPace.remove().run();
+    }
   }
 
   private StatusBoard.@Nullable Seen recentStatus() {
@@ -248,8 +266,7 @@ public final class WriteThrottle {
 
     private long send(long most) {
       // Slices of duplicates double, so a request that is sent again soon gets further.
-      Slicer.Slice slice = slicer.next(Math.max(Math.max(most, LEAST_BULK_WEIGHT), repeated));
-      weightPerByte = (double) slice.weight() / slice.bytes();
+      Slicer.Slice slice = slicer.next(Math.max(most, repeated), bulk.allowedIn(LONGEST_RUN));
       bulkBytesInFlight += slice.bytes();
       request.save(
           slice.parts(),

@@ -90,10 +90,7 @@ final class FanOutSampler {
     Map<Integer, List<Sample>> byRoute = new TreeMap<>();
     for (Sample sample : samplesOf(batch)) {
       int route = known.indexOf(layout.sharding().contentOf(sample.user), cut);
-      // Before the first cut, a cluster without list nodes has nobody to ask.
-      if (known.get(route).nodes().length > 0) {
-        byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
-      }
+      byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
     }
     long[] entries = new long[Load.COUNT];
     int[] answered = new int[Load.COUNT];

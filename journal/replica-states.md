@@ -1,7 +1,5 @@
 # When a Raft replica may trust its disk
 
-The table is current. The design below it is not built.
-
 ## The states
 
 This covers one Raft group, and is read from `RejoinPlan` and `Rejoin`. [Lineages and refills](lineage-and-refill.md) decide above it whether a data center may serve.
@@ -12,6 +10,7 @@ The first row that fits decides.
 | own state | what the peers say | outcome | what ends a wait |
 | --- | --- | --- | --- |
 | away | anything, or nothing | enters with the best related log, and keeps its term and vote | |
+| restarted | one answers, has kept running, and has the receipt that this disk stored at its clean stop | enters with the better of the two logs, and keeps its term and vote | |
 | restarted | fewer than two answer | waits | starting the missing node, also with an empty disk |
 | restarted | both are of another history, or its log has no lineage and commits that neither has | astray | the right disks, or a refill |
 | restarted | one is of another history, and cannot be outvoted as an empty disk | waits | the odd member's newest disk, or an empty one |
@@ -33,16 +32,34 @@ A replica that may copy is still held back in these cases.
 
 ## Two sound replicas of three
 
-The second row stops a data center when one node is dead and another restarts. These are the options for lifting it.
+Waiting for both peers stopped a data center when one node was dead and another restarted. Kafka, etcd and Cassandra all go on there. These were the options for lifting it.
 
 - **A mark of a clean stop on the replica's own disk** proves nothing. A backup of a stopped node has it too.
 - **A peer that was the leader all along** knows every acknowledgement, but not a vote for the third member, which may have led a later term with this replica.
-- **A random token that a peer takes at the clean stop** can work. The replica leaves Raft, syncs, and writes the token with its ballot and its log's end. After the start, a peer that has the same token makes it away in place of restarted.
+- **Two members that agree to shut a silent third out** would survive a kill too. But a dead machine looks like one that is cut off, and that one could then no longer form a majority with either. It trades one outage for another.
+- **A receipt that a peer gives at the clean stop** is what was built. The replica passes on its lead, leaves Raft, syncs, and stores the receipt with its ballot and its log's end.
 
-The token is safe only if no peer still has it once the replica has made another promise. So exactly one peer may hold it, and only in memory, since that peer's disk may go back too.
-Every rejoin must make that peer forget it, which holds if any survey spends it. A token that arrives late, after such a survey, must be refused, so the peer has to issue it. A lost answer then costs only the shortcut.
+## Why a receipt is safe
 
-Meanwhile `nodes list` names the silent member of a group in which another waits. And once reads have been out for seconds, `/readyz/writes` passes while half of the partitions take writes.
-It does not pass at once, or for a single partition, since a gateway that is itself cut off would then keep writes that the others could save.
+It is safe only if no peer still honours it once the replica has made another promise.
 
-The token does not help a side that loses power with one machine staying off. Nothing there can show that neither disk is old.
+- Exactly one peer's receipt is stored. With two, the replica could go on with one peer, and a copy of its stopped disk with the other.
+- The peer keeps it only in memory, since its disk may go back too.
+- No start enters Raft without that peer's answer, by either rule. So every survey spends the receipt, also one from an empty disk or an older release.
+- The peer draws the number. One that the replica drew could arrive late, after the survey that should have spent it.
+- The first design spent the receipt on the first survey, so one lost answer cost the shortcut. Now the first survey binds it to a random number of that start, which may ask again.
+
+The first design also made a proven replica *away*. It stays *restarted* instead, and uses the receipt only while a peer is silent. So a start among three running members is as it was, with all its guards against two old disks.
+
+## Limits
+
+- A kill, a crash or a power loss leaves no receipt. A replica that may have voted for the dead member, or acknowledged its entries, cannot be told from one that did not.
+- If both peers run at the stop, and the one that gave the receipt dies before the start, the replica waits.
+- The replica no longer greets both peers first. Suppose that the giver's machine is replaced, and its process still runs, cut off from everyone. If the replica then gets both its stopped disk and its old cluster file back, the two form a majority until either hears from any other node. Two replaced machines that return together could already do that.
+
+## Naming the remedy
+
+A waiting node tells the gateways whom it waits for, and their 503s add the command. Asking from the gateways would have cost calls all the time, and control may be the group that is down.
+
+Once reads have been out for seconds, `/readyz/writes` passes while half of the partitions take writes. It does not pass at once, or for a single partition, since a gateway that is itself cut off would then keep writes that the others could save.
+A gateway that has heard of a waiting group knows that the fault is not its own, so one partition is enough for it.

@@ -38,5 +38,5 @@ because a peer's batch ran into its own damage. A peer now sends what it has up 
 
 An entry is on two disks when it is acknowledged. If both lose it before the third has it, it is gone, and [the group stops](lost-disks.md).
 If the replica's user had already been given it, the replica stays out and says so. With one member dead
-and another restarted, the group waits for the third. An empty replacement
+and another restarted, the group waits for the third, unless that [stop was clean](replica-states.md). An empty replacement
 counts as the third, so there is no override; see changing-machines.md.

@@ -10,6 +10,7 @@ import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,11 +56,23 @@ class RandomFaultsTest {
     assertThat(group.members).allMatch(member -> member.log.firstLocalIndex() > 1);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void cleanStopsAndCopiesOfStoppedDisksLoseNothing(int seed) {
+    TestGroup group = run(seed, Keeping.values()[seed / 3 % 3], Faults::injectAmongCleanStops);
+
+    assertThat(group.history.size()).isGreaterThan(20);
+  }
+
   private static TestGroup run(int seed) {
     return run(seed, Keeping.LOCAL);
   }
 
   private static TestGroup run(int seed, Keeping keeping) {
+    return run(seed, keeping, Faults::injectOne);
+  }
+
+  private static TestGroup run(int seed, Keeping keeping, Consumer<Faults> inject) {
     TestGroup group = new TestGroup(seed);
     group.keeping = keeping;
     if (keeping == Keeping.ARCHIVE) {
@@ -70,7 +83,7 @@ class RandomFaultsTest {
     group.world.setMachine(2, seed % 2 == 0 ? 256 << 10 : 256 << 20);
     Faults faults = new Faults(group.form());
     for (int round = 0; round < 40; round++) {
-      faults.injectOne();
+      inject.accept(faults);
       faults.runUnderLoad();
     }
     faults.stop();
@@ -132,6 +145,44 @@ class RandomFaultsTest {
         case 15, 16 -> hideTheOnlyFullLog(node, other);
         default -> healAll();
       }
+    }
+
+    void injectAmongCleanStops() {
+      int node = random.nextInt(3);
+      switch (random.nextInt(6)) {
+        case 0 -> stopAndBackUp(node);
+        case 1 -> {
+          stopAndBackUp(node);
+          restart(node);
+        }
+        case 2 -> startAStoppedDiskTwice(node, (node + 1 + random.nextInt(2)) % 3);
+        default -> injectOne();
+      }
+    }
+
+    private void stopAndBackUp(int node) {
+      group.stop(node);
+      oldDisks[node] = world.disk(node).snapshot();
+    }
+
+    /** Each start reaches another peer, and the first one commits entries with its peer. */
+    private void startAStoppedDiskTwice(int node, int lagging) {
+      healAll();
+      world.runFor(Duration.ofSeconds(1));
+      stopAndBackUp(node);
+      if (random.nextBoolean()) {
+        restart(node);
+        hideTheOnlyFullLog(node, lagging);
+        return;
+      }
+      world.partition(new int[] {lagging}, TestGroup.MEMBERS);
+      restart(node);
+      world.runFor(Duration.ofSeconds(3));
+      runUnderLoad();
+      world.heal();
+      world.partition(new int[] {3 - node - lagging}, TestGroup.MEMBERS);
+      loseData(node, () -> world.disk(node).restore(oldDisks[node]));
+      world.runFor(Duration.ofSeconds(3));
     }
 
     private void troubleTheArchive() {

@@ -6,6 +6,7 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
+import feedshift.core.watch.AwaitedNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,9 +28,7 @@ final class AwaitedNodes {
         .filter(group -> group.stream().anyMatch(entry -> entry.health() == Health.WAITING))
         .flatMap(List::stream)
         .filter(entry -> entry.health() == Health.SILENT)
-        .map(entry ->
-            "A restarted node waits for %1$s, which is silent. Start it. If its machine is gone, run: feedshift nodes replace %1$s --host NEW_HOST"
-                .formatted(entry.node().name()))
+        .map(entry -> AwaitedNode.advice(config, entry.node().name()))
         .distinct()
         .toList();
   }

@@ -16,8 +16,10 @@ import feedshift.host.archive.ObjectStores;
 import feedshift.store.apply.StepRehearsal;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -27,6 +29,9 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Runs one node in the foreground, until SIGTERM or Ctrl-C.")
 public final class NodeCommand implements Callable<Integer> {
   private static final int METRICS_PORT_OFFSET = 2000;
+
+  /** A stop must end even if a disk hangs. */
+  private static final int LEAVING_SECONDS = 3;
 
   /** Which node to run. */
   static final class Flags {
@@ -81,14 +86,18 @@ public final class NodeCommand implements Callable<Integer> {
     RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
     Restart.serve(host);
     host.tuneProcess();
-    AtomicBoolean isRunning = new AtomicBoolean();
+    AtomicReference<@Nullable Roles> running = new AtomicReference<>();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
                 () -> {
                   log.info("Stopping {}", node.name());
+                  Roles roles = running.get();
+                  if (roles != null) {
+                    roles.leave().completeOnTimeout(null, LEAVING_SECONDS, TimeUnit.SECONDS).join();
+                  }
                   host.close();
-                  if (isRunning.get()) {
+                  if (roles != null) {
                     // A stop that was asked for is a success, but the JVM would report 128 plus the
                     // signal.
                     output.closeAndHalt(0);
@@ -123,7 +132,7 @@ public final class NodeCommand implements Callable<Integer> {
       host.serveMetrics(metricsPort(node), isReady);
     }
     ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host, fence);
-    isRunning.set(true);
+    running.set(roles);
     try {
       for (boolean wasReady = false; ; Thread.sleep(250)) {
         watch.poll();
@@ -133,7 +142,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
       }
     } finally {
-      isRunning.set(false);
+      running.set(null);
     }
   }
 

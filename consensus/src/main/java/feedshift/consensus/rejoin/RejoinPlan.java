@@ -65,6 +65,16 @@ sealed interface RejoinPlan {
   }
 
   /**
+   * A replica whose {@link CleanStop} a peer has proven has forgotten nothing, so that peer will
+   * do.
+   */
+  static RejoinPlan afterCleanStop(Answer self, int ownVote, Answer peer) {
+    Status own = self.status();
+    return new Adopt(
+        peer.status().last().isAfter(own.last()) ? peer : self, own.term(), ownVote, own.lineage());
+  }
+
+  /**
    * A member with a foreign log has lost its own, so the other two take it for an empty disk. They
    * do so only if it is outside Raft, and they have a history that they agree on.
    */

@@ -63,6 +63,11 @@ public final class Problem extends RuntimeException {
     return new Problem(status, detail, position, field, line, positions);
   }
 
+  /** With another sentence at the end of its detail. */
+  public Problem followedBy(String sentence) {
+    return new Problem(status, detail + ". " + sentence, position, field, line, also);
+  }
+
   public Response toResponse() {
     return toResponse(_ -> {});
   }

@@ -132,6 +132,12 @@ public final class Exchange {
   }
 
   public void fail(Problem problem) {
-    send(problem.toResponse());
+    send(withRemedy(problem).toResponse());
+  }
+
+  /** A 503 also says what ends the outage, if that is known. */
+  public Problem withRemedy(Problem problem) {
+    String remedy = problem.status() == 503 ? node.remedy() : null;
+    return remedy == null ? problem : problem.followedBy(remedy);
   }
 }

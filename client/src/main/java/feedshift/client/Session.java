@@ -3,9 +3,13 @@ package feedshift.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
@@ -15,6 +19,8 @@ public final class Session {
   private static final int PAGE_SIZE = 50;
 
   record Follows(boolean follows) {}
+
+  record PostBatch(Map<String, @Nullable Entry> posts) {}
 
   private final Transport transport;
   private volatile String token;
@@ -91,6 +97,15 @@ public final class Session {
   public Optional<Entry> post(PostId post) {
     Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), "");
     return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(Entry.class));
+  }
+
+  /** Up to 200 posts from one snapshot, in the given order, less the unknown and deleted ones. */
+  public Map<PostId, Entry> posts(Collection<PostId> posts) {
+    Map<String, @Nullable Entry> answers =
+        read("/v1/posts", "ids=" + joined(posts)).expect(PostBatch.class).posts();
+    Map<PostId, Entry> found = new LinkedHashMap<>();
+    posts.forEach(post -> found.computeIfAbsent(post, id -> answers.get(id.toString())));
+    return Collections.unmodifiableMap(found);
   }
 
   public Rating rating(long restaurant) {

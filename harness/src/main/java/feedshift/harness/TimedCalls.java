@@ -181,14 +181,19 @@ final class TimedCalls {
         store + "a post's counters",
         "/v1/users/" + PROLIFIC + "/posts/1/counters?viewer=" + FAN,
         counters -> expect(counters.path("likes").asLong(-1), likes, "likes"));
+    int batch = 20 * data.factor();
+    timeGet(
+        store + "a batch of posts",
+        "/v1/posts?ids=" + firstPosts(batch),
+        all ->
+            expect(
+                all.path("posts").valueStream().filter(JsonNode::isObject).count(),
+                batch,
+                "posts"));
     int subjects = 50 * data.factor();
-    String posts =
-        IntStream.rangeClosed(1, subjects)
-            .mapToObj(id -> PROLIFIC + ":" + id)
-            .collect(Collectors.joining(","));
     timeGet(
         store + "a batch of counters",
-        "/v1/counters?posts=" + posts,
+        "/v1/counters?posts=" + firstPosts(subjects),
         all -> {
           expect(all.path("posts").size(), subjects, "subjects");
           expect(
@@ -199,6 +204,12 @@ final class TimedCalls {
               likes,
               "likes");
         });
+  }
+
+  private static String firstPosts(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(id -> PROLIFIC + ":" + id)
+        .collect(Collectors.joining(","));
   }
 
   private void timeLikes(String name, int events) {

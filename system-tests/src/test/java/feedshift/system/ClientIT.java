@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,8 @@ class ClientIT {
                 new Entry.Around(reactions, posts, posts)));
     assertThat(session.post(new PostId(user, 3))).isEmpty();
     assertThat(session.post(new PostId(user, 99))).isEmpty();
+    assertThat(session.posts(List.of(new PostId(user, 3), review, new PostId(user, 99), review)))
+        .containsExactly(Map.entry(review, session.post(review).orElseThrow()));
     for (var feed :
         List.of(session.homeFeed(fan), session.posts(user), session.restaurantFeed(restaurant))) {
       assertThat(feed.pageSize(1).stream().map(Entry::id)).containsExactly(2L, 1L);

@@ -98,6 +98,35 @@ class ReadsIT {
         .isEqualTo(json("{\"entries\":[],\"next\":null}"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 8_000})
+  void aBatchOfPostsHasWhatEachOnesOwnCallGives(int textBytes) {
+    List<ObjectNode> posts =
+        Stream.generate(() -> review(newId(), "x".repeat(textBytes))).limit(198).toList();
+    ObjectNode deleted = review(user, "gone");
+    ObjectNode unknown = checkin(user);
+    Gateway reader = east.withSession(east.save(posts).session());
+    east.save(List.of(deleted, about(deleted, "delete", user), about(posts.get(7), "like", user)));
+    String path =
+        Stream.concat(posts.stream(), Stream.of(deleted, unknown))
+            .map(ReadsIT::keyOf)
+            .collect(Collectors.joining(",", "/v1/posts?viewer=" + user + "&ids=", ""));
+    JsonNode batch = reader.read(path).ok().path("posts");
+    assertThat(batch).hasSize(200);
+    assertThat(batch.get(keyOf(deleted)).isNull()).isTrue();
+    assertThat(batch.get(keyOf(unknown)).isNull()).isTrue();
+    assertThat(batch.get(keyOf(posts.get(7))).at("/counters/post/likes").asInt()).isEqualTo(1);
+    for (ObjectNode post : posts) {
+      assertThat(batch.get(keyOf(post)))
+          .isEqualTo(reader.read(pathOf(post) + "?viewer=" + user).ok());
+    }
+    assertThat(east.get(path + ",1:1").problem(400).path("field").asString()).isEqualTo("ids");
+  }
+
+  private static String keyOf(ObjectNode post) {
+    return post.path("actor").asString() + ":" + id(post);
+  }
+
   @Test
   void readsTheCountersOfFiveHundredSubjectsAtOnce() {
     ObjectNode post = checkin(user);
@@ -129,7 +158,8 @@ class ReadsIT {
             "/v1/users/1/posts/x",
         "/v1/users/1/feed?limit=0", "/v1/users/1/feed?limit=201", "/v1/users/1/feed?limit=ten",
             "/v1/users/1/feed?cursor=garbage",
-        "/v1/users/1/posts?viewer=me", "/v1/counters?users=1,,2", "/v1/counters?posts=42"
+        "/v1/users/1/posts?viewer=me", "/v1/counters?users=1,,2", "/v1/counters?posts=42",
+            "/v1/posts?ids=42"
       })
   void aBadParameterIsNamed(String path) {
     assertThat(east.get(path).problem(400).path("field").asString()).isNotEmpty();

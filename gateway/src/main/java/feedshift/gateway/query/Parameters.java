@@ -19,6 +19,7 @@ public final class Parameters {
   public static final List<String> PAGE =
       List.of("limit", "cursor", "newer_than", "viewer", "gather");
   public static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer");
+  public static final List<String> POST_BATCH = List.of("ids", "viewer");
   public static final List<String> ADMIN = List.of("dc");
 
   static final int DEFAULT_LIMIT = 50;
@@ -106,19 +107,31 @@ public final class Parameters {
           400,
           "users, restaurants and posts may name at most " + MAX_SUBJECTS + " subjects together");
     }
+    return new Query.Counts(
+        ids("users", users), ids("restaurants", restaurants), postIds("posts", posts), false);
+  }
+
+  public Query.PostBatch postBatch() {
+    List<String> posts = list("ids");
+    if (posts.size() > MAX_LIMIT) {
+      throw Problem.invalid("ids", "may name at most " + MAX_LIMIT + " posts");
+    }
+    return new Query.PostBatch(postIds("ids", posts));
+  }
+
+  private static List<Query.PostId> postIds(String name, List<String> texts) {
     Set<Query.PostId> postIds = new LinkedHashSet<>();
-    for (String post : posts) {
+    for (String post : texts) {
       int colon = post.indexOf(':');
       if (colon < 0) {
-        throw Problem.invalid("posts", "must each be author:id");
+        throw Problem.invalid(name, "must each be author:id");
       }
       postIds.add(
           new Query.PostId(
-              Decimals.id("posts", post.substring(0, colon)),
-              Decimals.id("posts", post.substring(colon + 1))));
+              Decimals.id(name, post.substring(0, colon)),
+              Decimals.id(name, post.substring(colon + 1))));
     }
-    return new Query.Counts(
-        ids("users", users), ids("restaurants", restaurants), List.copyOf(postIds), false);
+    return List.copyOf(postIds);
   }
 
   private static long[] ids(String name, List<String> texts) {

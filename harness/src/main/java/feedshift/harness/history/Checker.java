@@ -22,6 +22,7 @@ public final class Checker {
   private final CatchUps catchUps;
   private final WriteCheck writes;
   private final EpochCheck epochs = new EpochCheck(score);
+  private final ViewReads views = new ViewReads(score);
   private final RefreshCheck refreshes;
   private final StateCheck states;
   private final ExportCheck exports;
@@ -110,7 +111,8 @@ public final class Checker {
         exports.check(exchange);
       } else if (call.needsAdminToken()) {
         epochs.checkStatus(exchange);
-      } else if (exchange.reply().status() != 410 || !refreshes.mayBeToldToReload(exchange)) {
+      } else if (!views.isRefused(exchange)
+          && (exchange.reply().status() != 410 || !refreshes.mayBeToldToReload(exchange))) {
         checkRead(new Read(exchange));
       }
     } catch (JacksonException | IllegalArgumentException e) {
@@ -130,6 +132,8 @@ public final class Checker {
     }
     if (read.isPage) {
       checkPage(read, top);
+    } else if (read.fact instanceof Read.Listing list) {
+      checkOrderAndLength(read, list.items(), top);
     }
     refreshes.check(read, top, span -> states.check(read, span));
     if (read.exchange.call().isFinal()) {
@@ -138,8 +142,16 @@ public final class Checker {
   }
 
   private void checkPage(Read page, Place top) {
-    Exchange exchange = page.exchange;
     List<Place> places = page.entries.stream().map(Place::of).toList();
+    checkOrderAndLength(page, places, top);
+    if (places.stream().map(Place::identity).distinct().count() < places.size()) {
+      score.broken(Promise.RIGHT_ENTRIES, page.exchange, "a post appears twice in " + places);
+    }
+    epochs.checkPage(page.exchange);
+  }
+
+  private void checkOrderAndLength(Read page, List<Place> places, Place top) {
+    Exchange exchange = page.exchange;
     if (!page.next.isEmpty() && !places.isEmpty()) {
       cursors.put(page.resource + " " + page.next, places.getLast());
     }
@@ -148,9 +160,6 @@ public final class Checker {
             .allMatch(i -> (i == 0 ? top : places.get(i - 1)).isAbove(places.get(i)));
     score.check(
         Promise.FEED_ORDER, exchange, ordered, () -> "below " + top + " it gives " + places);
-    if (places.stream().map(Place::identity).distinct().count() < places.size()) {
-      score.broken(Promise.RIGHT_ENTRIES, exchange, "a post appears twice in " + places);
-    }
     boolean full =
         places.size() == page.limit || (places.size() < page.limit && page.next.isEmpty());
     score.check(
@@ -158,7 +167,6 @@ public final class Checker {
         exchange,
         full,
         () -> places.size() + " entries for a limit of " + page.limit);
-    epochs.checkPage(exchange);
   }
 
   private void match(Read read, Place top) {

@@ -3,6 +3,7 @@ package feedshift.harness.history;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,9 +32,16 @@ final class Claims {
     } else if (read.post != null && read.entries.isEmpty()) {
       all.gone(read.post, read.exchange.reply().status());
     } else if (read.fact instanceof Read.Rating rating) {
-      all.rated(rating);
+      all.rated(read.owner, rating);
     } else if (read.fact instanceof Read.Follows pair) {
       all.following(pair);
+    } else if (read.fact instanceof Read.Listing list) {
+      all.listed(list, span.cursor());
+    } else if (read.fact instanceof Read.Totals totals) {
+      totals.values().keySet().forEach(key -> all.totalled(key, totals.values()));
+    }
+    if (read.hasLikes) {
+      read.entries.forEach(all::liked);
     }
     read.counters.forEach((key, values) -> all.counted(key, values.iterator().next()));
     return all.claims;
@@ -130,12 +138,62 @@ final class Claims {
                     !pair.follows())));
   }
 
+  private void liked(JsonNode entry) {
+    SwitchClaims likers = ledger.likers(Place.of(entry).identity());
+    claims.add(likers.count(entry.required("likers").longValue()));
+    if (read.viewer >= 0) {
+      claims.add(likers.has(read.viewer, entry.required("liked").booleanValue()));
+    }
+  }
+
+  private void listed(Read.Listing list, Place top) {
+    SwitchClaims users =
+        switch (list.name()) {
+          case "likers" -> ledger.likers(new Identity(read.owner, list.post()));
+          case "followers" -> ledger.followers(read.owner);
+          default -> ledger.following(read.owner);
+        };
+    claims.addAll(users.list(list.items(), top, !read.next.isEmpty()));
+  }
+
+  private void totalled(CounterKey key, Map<CounterKey, Long> totals) {
+    long subject = Long.parseLong(key.subject());
+    long total = totals.getOrDefault(key, -1L);
+    switch (key.name()) {
+      case "followers" -> claims.add(ledger.followers(subject).count(total));
+      case "following" -> claims.add(ledger.following(subject).count(total));
+      case "stars" -> {
+        long reviews =
+            totals.getOrDefault(new CounterKey(key.kind(), key.subject(), "reviews"), -1L);
+        rated(subject, new Read.Rating(reviews, total));
+      }
+      default -> undeleted(key, total);
+    }
+  }
+
+  private void undeleted(CounterKey key, long total) {
+    List<Fate> posts =
+        ledger.countedIn(key).stream().filter(post -> maybePresent(post, bounds)).toList();
+    List<Fate> open = posts.stream().filter(post -> maybeAbsent(post, bounds)).toList();
+    long rest = total - (posts.size() - open.size());
+    claims.add(
+        new Claim(
+            Promise.RIGHT_ENTRIES,
+            () ->
+                "the total of %s is %d, where %d to %d can be right"
+                    .formatted(key, total, posts.size() - open.size(), posts.size()),
+            open.stream().flatMap(post -> deciding(post.event.identity()).stream()).toList(),
+            state ->
+                rest >= open.stream().filter(post -> !maybeAbsent(post, state)).count()
+                    && rest <= open.stream().filter(post -> maybePresent(post, state)).count()));
+  }
+
   /** Reviews that the bounds decide are counted once, so that the solver tries only the others. */
-  private void rated(Read.Rating rating) {
+  private void rated(long restaurant, Read.Rating rating) {
     List<Fate> open = new ArrayList<>();
     List<Fate> certain = new ArrayList<>();
     for (Fate review :
-        ledger.countedIn(new CounterKey("restaurants", Long.toString(read.owner), "reviews"))) {
+        ledger.countedIn(new CounterKey("restaurants", Long.toString(restaurant), "reviews"))) {
       if (maybePresent(review, bounds)) {
         (maybeAbsent(review, bounds) ? open : certain).add(review);
       }

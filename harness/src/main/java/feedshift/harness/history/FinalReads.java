@@ -21,7 +21,7 @@ public final class FinalReads {
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private int out;
 
-  FinalReads(List<Identity> posts) {
+  FinalReads(List<Identity> posts, boolean readsViews) {
     add(ALL_USERS_AND_RESTAURANTS);
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
@@ -41,6 +41,9 @@ public final class FinalReads {
               + join(posts.subList(from, Math.min(posts.size(), from + MOST_SUBJECTS))));
     }
     posts.forEach(post -> add(post.path()));
+    if (readsViews) {
+      ViewReads.ofEverything(posts).forEach(this::add);
+    }
     add(Call.EXPORT_PATH);
   }
 

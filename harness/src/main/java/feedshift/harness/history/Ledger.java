@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,6 +21,9 @@ final class Ledger {
   private final Map<Identity, List<Fate>> edits = new HashMap<>();
   private final Map<Identity, List<Fate>> deletes = new HashMap<>();
   private final Map<Pair, List<Fate>> follows = new HashMap<>();
+  private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> following = new HashMap<>();
   private final Map<CounterKey, List<Fate>> counted = new HashMap<>();
   private final Map<Identity, Fate> winners = new HashMap<>();
   private final List<Fate> posts = new ArrayList<>();
@@ -45,7 +49,8 @@ final class Ledger {
         case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
-        case LIKE, UNLIKE -> {}
+        case LIKE, UNLIKE ->
+            add(likes.computeIfAbsent(event.post(), _ -> new TreeMap<>()), event.actor(), fate);
       }
       for (int home = 0; home < 2; home++) {
         long saved = fate.acknowledged[home];
@@ -60,6 +65,11 @@ final class Ledger {
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
+    likes.values().forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
+    follows.forEach((pair, events) -> {
+      followers.computeIfAbsent(pair.followed, _ -> new TreeMap<>()).put(pair.follower, events);
+      following.computeIfAbsent(pair.follower, _ -> new TreeMap<>()).put(pair.followed, events);
+    });
   }
 
   private static <K> void add(Map<K, List<Fate>> index, K key, Fate fate) {
@@ -91,6 +101,18 @@ final class Ledger {
   /** A pair's follows and unfollows, highest first. */
   List<Fate> follows(long follower, long followed) {
     return follows.getOrDefault(new Pair(follower, followed), List.of());
+  }
+
+  SwitchClaims likers(Identity post) {
+    return new SwitchClaims("likers of " + post, likes.getOrDefault(post, Map.of()));
+  }
+
+  SwitchClaims followers(long user) {
+    return new SwitchClaims("followers of " + user, followers.getOrDefault(user, Map.of()));
+  }
+
+  SwitchClaims following(long user) {
+    return new SwitchClaims("users followed by " + user, following.getOrDefault(user, Map.of()));
   }
 
   /** In the order of {@link #possible}. */

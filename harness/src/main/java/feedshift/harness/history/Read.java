@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +28,18 @@ final class Read {
 
   record Follows(long other, boolean follows) implements Fact {}
 
+  /** A page of likers, followers or followed users. An item's id is its user. */
+  record Listing(String name, long post, List<Place> items) implements Fact {}
+
+  record Totals(Map<CounterKey, Long> values) implements Fact {}
+
+  private static final List<String> LISTS = List.of("likers", "followers", "following");
+  private static final Map<String, List<String>> TOTALS =
+      new TreeMap<>(
+          Map.of(
+              "users", List.of("reviews", "photos", "checkins", "followers", "following"),
+              "restaurants", List.of("reviews", "photos", "checkins", "stars")));
+
   final Exchange exchange;
 
   /** The path without its query. */
@@ -42,6 +55,7 @@ final class Read {
   final String cursor;
   final String newerThan;
   final boolean isPage;
+  final boolean hasLikes;
   final boolean isHome;
   final boolean isRestaurant;
 
@@ -80,10 +94,15 @@ final class Read {
     boolean isCounters = parts.getLast().equals("counters");
     boolean isRating = parts.getLast().equals("rating");
     boolean isFollows = parts.contains("follows");
-    isPage = parts.size() == 3 && !isCounters && !isRating;
+    boolean isList = LISTS.contains(parts.getLast());
+    isPage = parts.size() == 3 && !isCounters && !isRating && !isList;
+    hasLikes = query.containsKey("include");
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
-    viewer = isHome || isFollows ? owner : Long.parseLong(query.getOrDefault("viewer", "-1"));
+    viewer =
+        isHome || isFollows || parts.contains("following")
+            ? owner
+            : Long.parseLong(query.getOrDefault("viewer", "-1"));
     limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;
     cursor = query.getOrDefault("cursor", "");
     newerThan = query.getOrDefault("newer_than", "");
@@ -101,7 +120,10 @@ final class Read {
       throw new IllegalArgumentException("the status is not one that this read may get");
     }
     JsonNode body = exchange.reply().json();
-    next = isPage && !body.required("next").isNull() ? body.required("next").stringValue() : "";
+    next =
+        (isPage || isList) && !body.required("next").isNull()
+            ? body.required("next").stringValue()
+            : "";
     top = isPage && !body.required("entries").isEmpty() ? body.required("top").stringValue() : "";
     if (isRating) {
       fact = new Rating(body.required("reviews").longValue(), body.required("stars").longValue());
@@ -109,6 +131,14 @@ final class Read {
     }
     if (isFollows) {
       fact = new Follows(Long.parseLong(parts.get(3)), body.required("follows").booleanValue());
+      return;
+    }
+    if (isList) {
+      fact = listing(parts, body);
+      return;
+    }
+    if (parts.getLast().equals("totals")) {
+      fact = totals(query, body);
       return;
     }
     fact = null;
@@ -130,6 +160,32 @@ final class Read {
     return isHome || (isRestaurant ? post.target() : post.actor()) == owner;
   }
 
+  private static Listing listing(List<String> parts, JsonNode body) {
+    return new Listing(
+        parts.getLast(),
+        parts.size() > 3 ? Long.parseLong(parts.get(3)) : 0,
+        body.required("items")
+            .valueStream()
+            .map(item ->
+                SwitchClaims.placeOf(
+                    Long.parseLong(item.required("user").stringValue()),
+                    item.required("time").longValue()))
+            .toList());
+  }
+
+  private static Totals totals(Map<String, String> query, JsonNode body) {
+    Map<CounterKey, Long> values = new LinkedHashMap<>();
+    TOTALS.forEach((kind, names) -> {
+      for (String subject :
+          query.containsKey(kind) ? query.get(kind).split(",", -1) : new String[0]) {
+        JsonNode figures = body.required(kind).required(subject);
+        names.forEach(name ->
+            values.put(new CounterKey(kind, subject, name), figures.required(name).longValue()));
+      }
+    });
+    return new Totals(values);
+  }
+
   private void addBatch(Map<String, String> query, JsonNode body) {
     for (String kind : CounterKey.KINDS) {
       if (query.containsKey(kind)) {
@@ -143,6 +199,9 @@ final class Read {
 
   private void addEntry(JsonNode entry) {
     entries.add(entry);
+    if (entry.has("likers") != hasLikes || entry.has("liked") != (hasLikes && viewer >= 0)) {
+      throw new IllegalArgumentException("an entry's fields about likes are not those asked for");
+    }
     Identity identity = Place.of(entry).identity();
     JsonNode sets = entry.required("counters");
     List<String> postTypes = CounterKey.namesOf("restaurants");

@@ -35,6 +35,7 @@ public final class Traffic {
   private final List<String> nextPages = new ArrayList<>();
   private int writesOut;
   private int quietDc = -1;
+  private boolean readsViews;
 
   /** {@code unixMillis} gives event times, and has to be near the gateways' time. */
   public Traffic(long seed, LongSupplier unixMillis) {
@@ -52,6 +53,11 @@ public final class Traffic {
   /** Sends a data center's writes to the other one from now on, or nobody's if it is -1. */
   public void setQuiet(int dc) {
     quietDc = dc;
+  }
+
+  /** Has some reads use the optional views. Both must serve by the time of the final reads. */
+  public void readViews() {
+    readsViews = true;
   }
 
   /** About three calls in ten are writes. */
@@ -75,7 +81,7 @@ public final class Traffic {
 
   /** To run once every write is answered, no fault is left and ten more seconds have passed. */
   public FinalReads finalReads() {
-    return new FinalReads(world.posts());
+    return new FinalReads(world.posts(), readsViews);
   }
 
   public void answered(Exchange exchange) {
@@ -186,6 +192,15 @@ public final class Traffic {
 
   /** A read that is likely to show an event. {@code viewer} is -1 for none. */
   private String readOf(Event event, long viewer) {
+    if (readsViews && oneIn(3)) {
+      String path = ViewReads.readOf(event, random);
+      return viewer < 0 ? path : with(path, "viewer=" + viewer);
+    }
+    String path = plainReadOf(event, viewer);
+    return readsViews && oneIn(2) ? ViewReads.withLikes(path) : path;
+  }
+
+  private String plainReadOf(Event event, long viewer) {
     String limit = oneIn(30) ? "" : "?limit=" + (oneIn(60) ? 200 : 1 + random.nextInt(12));
     int dice = random.nextInt(10);
     if (dice < 3) {

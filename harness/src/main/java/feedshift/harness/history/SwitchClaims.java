@@ -1,0 +1,96 @@
+package feedshift.harness.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The model of who likes one post, or follows or is followed by one user.
+ *
+ * @param byUser each user's events on the subject, highest first
+ */
+record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
+  private static boolean isOn(Event event) {
+    return event.type() == Event.Type.LIKE || event.type() == Event.Type.FOLLOW;
+  }
+
+  Claim has(long user, boolean isOn) {
+    List<Fate> events = byUser.getOrDefault(user, List.of());
+    return new Claim(
+        Promise.RIGHT_ENTRIES,
+        () -> "gives %s for user %d among the %s".formatted(isOn, user, subject),
+        events,
+        state -> state.maybeFirstIs(events, event -> isOn(event) == isOn, !isOn));
+  }
+
+  Claim count(long count) {
+    return new Claim(
+        Promise.RIGHT_ENTRIES,
+        () -> "counts %d %s".formatted(count, subject),
+        byUser.values().stream().flatMap(List::stream).toList(),
+        state -> {
+          int fewest = 0;
+          int most = 0;
+          for (List<Fate> events : byUser.values()) {
+            fewest += state.maybeFirstIs(events, event -> !isOn(event), true) ? 0 : 1;
+            most += state.maybeFirstIs(events, SwitchClaims::isOn, false) ? 1 : 0;
+          }
+          return fewest <= count && count <= most;
+        });
+  }
+
+  /** Takes a page's items, each as a place whose id is the user. They lie below {@code top}. */
+  List<Claim> list(List<Place> items, Place top, boolean hasNext) {
+    List<Claim> claims = new ArrayList<>();
+    for (Place item : items) {
+      List<Fate> events = byUser.getOrDefault(item.id(), List.of());
+      claims.add(
+          new Claim(
+              Promise.RIGHT_ENTRIES,
+              () -> "lists user %d at %d".formatted(item.id(), item.time()),
+              events,
+              state ->
+                  state.maybeFirstIs(
+                      events, event -> isOn(event) && event.time() == item.time(), false)));
+    }
+    Place last = items.isEmpty() ? top : items.getLast();
+    Predicate<Place> isCovered = place -> top.isAbove(place) && (!hasNext || place.isAbove(last));
+    byUser.forEach((user, events) -> {
+      if (items.stream().noneMatch(item -> item.id() == user)) {
+        claims.add(
+            new Claim(
+                Promise.RIGHT_ENTRIES,
+                () -> "leaves out user " + user,
+                events,
+                state ->
+                    state.maybeFirstIs(
+                        events,
+                        event -> !isOn(event) || !isCovered.test(placeOf(user, event.time())),
+                        true)));
+      }
+    });
+    if (hasNext) {
+      claims.add(
+          new Claim(
+              Promise.FULL_PAGES,
+              () -> "has a next cursor at the list's end",
+              List.of(),
+              state -> maybeAnyBelow(last, state)));
+    }
+    return claims;
+  }
+
+  private boolean maybeAnyBelow(Place last, Presence.Known state) {
+    return byUser.entrySet().stream()
+        .anyMatch(user ->
+            state.maybeFirstIs(
+                user.getValue(),
+                event -> isOn(event) && last.isAbove(placeOf(user.getKey(), event.time())),
+                false));
+  }
+
+  static Place placeOf(long user, long time) {
+    return new Place(time, user, 0);
+  }
+}

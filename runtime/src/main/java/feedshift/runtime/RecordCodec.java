@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -172,19 +173,23 @@ enum RecordCodec {
         });
   }
 
-  private record Field(MethodHandle getter, Codec<Object> codec, boolean optional) {
-    void write(Object owner, ByteWriter out) {
-      Object value;
+  private record Field(
+      MethodHandle getter, Codec<Object> codec, boolean optional, boolean mayBeLeftOut) {
+    @Nullable Object valueIn(Object owner) {
       try {
-        value = (Object) getter.invokeExact(owner);
+        return (Object) getter.invokeExact(owner);
       } catch (Throwable e) {
         throw new IllegalStateException(e);
       }
+    }
+
+    void write(Object owner, ByteWriter out) {
+      Object value = valueIn(owner);
       if (optional) {
         out.putByte(value == null ? 0 : 1);
       }
       if (!optional || value != null) {
-        codec.write(value, out);
+        codec.write(Objects.requireNonNull(value), out);
       }
     }
 
@@ -207,7 +212,8 @@ enum RecordCodec {
             new Field(
                 lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)),
                 forType(component.getGenericType()),
-                component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+                component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+                component.isAnnotationPresent(LeftOutIfNull.class));
       }
       constructor =
           lookup
@@ -221,8 +227,14 @@ enum RecordCodec {
     return codec(
         (Object value, ByteWriter out) -> {
           int start = hasLength ? out.putInt(0).size() : 0;
-          for (Field field : fields) {
-            field.write(value, out);
+          int end = fields.length;
+          while (end > 0
+              && fields[end - 1].mayBeLeftOut
+              && fields[end - 1].valueIn(value) == null) {
+            end--;
+          }
+          for (int i = 0; i < end; i++) {
+            fields[i].write(value, out);
           }
           if (hasLength) {
             Bytes.setInt(out.array(), start - Integer.BYTES, out.size() - start);

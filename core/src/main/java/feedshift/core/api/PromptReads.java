@@ -14,7 +14,12 @@ public final class PromptReads {
   /** Their places give the ids, so the order must stay. */
   private static final List<Method<?, ?>> READS =
       List.of(
-          StoreApi.FEED, StoreApi.GATHER, StoreApi.REFERENCES, StoreApi.RATING, StoreApi.FOLLOWS);
+          StoreApi.FEED,
+          StoreApi.GATHER,
+          StoreApi.REFERENCES,
+          StoreApi.RATING,
+          StoreApi.FOLLOWS,
+          ViewApi.READ);
 
   private PromptReads() {}
 

@@ -17,6 +17,10 @@ public final class FollowState {
     return 2 * time + (follows ? 0 : 1);
   }
 
+  public static long time(long stamp) {
+    return stamp >>> 1;
+  }
+
   public static boolean follows(long stamp) {
     return (stamp & 1) == 0;
   }

@@ -168,6 +168,6 @@ final class StepPlanner {
 
   /** Whether the cut has this store serve the copy's shard. */
   boolean serves(Copy copy, Cut cut) {
-    return Role.servingIn(cut.epochs()[copy.shard]) == node.role();
+    return !node.isBuildingView() && Role.servingIn(cut.epochs()[copy.shard]) == node.role();
   }
 }

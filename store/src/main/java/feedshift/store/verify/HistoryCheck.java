@@ -1,7 +1,6 @@
 package feedshift.store.verify;
 
 import feedshift.core.api.Cut;
-import feedshift.core.api.HistoryApi;
 import feedshift.core.api.LogApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
@@ -61,13 +60,6 @@ public final class HistoryCheck {
     this.copies = copies;
     this.cuts = cuts;
     this.log = log;
-    host.serve(
-        HistoryApi.COMPARE,
-        (_, request) -> {
-          CompletableFuture<Method.None> done = new CompletableFuture<>();
-          node.loop().execute(() -> compareLive(request.partition(), done));
-          return done;
-        });
   }
 
   /**
@@ -137,7 +129,7 @@ public final class HistoryCheck {
   }
 
   /** A log replica has started. Copies go on meanwhile, since that is mostly a plain restart. */
-  private void compareLive(int partition, CompletableFuture<Method.None> done) {
+  public void compareLive(int partition, CompletableFuture<Method.None> done) {
     Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
     copies.all().stream()
         .filter(copy -> copy.isLive || copy.appliedCut() >= 0)

@@ -1,0 +1,122 @@
+package feedshift.core.api;
+
+import feedshift.core.config.View;
+import feedshift.runtime.Method;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The calls and records of the optional views. */
+public final class ViewApi {
+  /** Each view has this many call ids, above those of the main tables. */
+  private static final int IDS_PER_VIEW = 1000;
+
+  private ViewApi() {}
+
+  /** The call that does for a view's copies what {@code main} does for the main ones. */
+  public static <Q, R> Method<Q, R> forView(View view, Method<Q, R> main) {
+    return new Method<>(
+        IDS_PER_VIEW * (view.ordinal() + 1) + main.id(),
+        view + "_" + main.name(),
+        main.request(),
+        main.answer(),
+        main.storeRead());
+  }
+
+  /** How far a view is. Control's log stores ordinals. */
+  public enum Phase {
+    OFF,
+    /** Store nodes replay the log for it, and nothing waits for them. */
+    BUILDING,
+    /** It counts as a part of each copy, so cuts wait for it and digests cover it. */
+    VERIFYING,
+    SERVING;
+
+    public boolean isPartOfCopies() {
+      return this == VERIFYING || this == SERVING;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * One view that has been enabled. It is stored, so its fields cannot change.
+   *
+   * @param firstCut the digests of this cut and of later ones cover it, once it is past its build
+   */
+  public record State(View view, Phase phase, long firstCut) {
+    public boolean isDigestedAt(long cut) {
+      return phase.isPartOfCopies() && cut >= firstCut;
+    }
+  }
+
+  /** The views that a data center has enabled, as control has recorded them. */
+  public record States(List<State> enabled) {
+    public static State of(View view, @Nullable States states) {
+      if (states != null) {
+        for (State state : states.enabled) {
+          if (state.view == view) {
+            return state;
+          }
+        }
+      }
+      return new State(view, Phase.OFF, 0);
+    }
+  }
+
+  /**
+   * A store node's work on a view that does not serve yet.
+   *
+   * @param progress from 0 to 1
+   * @param keepsUp whether the view keeps up with each of its main copies
+   * @param unverified the shards whose main copy has passed a verification, and whose view has not
+   * @param shortage what a lack of memory or disk keeps it from, or empty
+   */
+  public record Build(
+      View view, double progress, boolean keepsUp, int[] unverified, String shortage) {}
+
+  /**
+   * A view, as an operator sees it.
+   *
+   * @param detail what it waits for, or empty
+   * @param blocked whether that wait takes an operator, as a dead node or a full disk does
+   */
+  public record Status(View view, Phase phase, double progress, String detail, boolean blocked) {}
+
+  /** Log and control nodes answer it. Those of 0.8.0 and earlier know no views, and refuse it. */
+  public static final Method<View, Method.None> KNOWS =
+      Method.of(230, "knows_view", View.class, Method.None.class);
+
+  /** All that a read needs of one view from one node. */
+  public static final Method<ReadQuery, Found> READ =
+      Method.of(231, "read_view", ReadQuery.class, Found.class).asStoreRead();
+
+  /**
+   * Cells, and perhaps a stretch of a list, at one cut.
+   *
+   * @param epochs the epoch of every shard, as the caller knows it for this cut
+   * @param cells the shard, table, row and column of each
+   */
+  public record ReadQuery(
+      long cut, int[] epochs, View view, long[] cells, @Nullable ListStretch list) {
+    public static final int CELL_WIDTH = 4;
+  }
+
+  /** Up to {@code limit} of one owner's items in a row, from its start or after a place. */
+  public record ListStretch(
+      int shard, int table, long row, long owner, @Nullable Item after, int limit) {}
+
+  /** An item of a list. The natural order is the list's: newest first, and then by falling id. */
+  public record Item(long time, long user) implements Comparable<Item> {
+    @Override
+    public int compareTo(Item other) {
+      return time != other.time ? Long.compare(other.time, time) : Long.compare(other.user, user);
+    }
+  }
+
+  /** Each cell's value, which is empty if there is none, and the list's items. */
+  public record Found(List<byte[]> cells, List<Item> items) {}
+}

@@ -1,0 +1,138 @@
+package feedshift.store;
+
+import feedshift.core.api.ControlApi.CopyReport;
+import feedshift.core.api.ControlApi.ShardPlan;
+import feedshift.core.api.HistoryApi;
+import feedshift.core.api.StoreApi;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.View;
+import feedshift.runtime.Method;
+import feedshift.runtime.Refused;
+import feedshift.store.copies.Copies;
+import feedshift.store.copies.Copy;
+import feedshift.store.copies.StoreNode;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's main {@link Layer}, and one for each optional view that control has enabled. Control and
+ * the log deal with a shard's copies in all of them as one. The node's loop owns it.
+ */
+final class Layers {
+  final Layer main;
+
+  private final StoreNode node;
+  private final IntFunction<ShardPlan> plans;
+  private final Layer.Shared shared;
+  private final Map<View, ViewLayer> views = new EnumMap<>(View.class);
+
+  Layers(StoreNode node, Copies copies, IntFunction<ShardPlan> plans, Layer.Shared shared) {
+    this.node = node;
+    this.plans = plans;
+    this.shared = shared;
+    main = new Layer(node, copies, plans, shared);
+    onLoop(StoreApi.BUCKET, this::nameRows);
+    onLoop(HistoryApi.COMPARE, this::compareWithLog);
+  }
+
+  private <Q, R> void onLoop(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    node.host()
+        .serve(
+            method,
+            (_, query) ->
+                CompletableFuture.completedFuture(query).thenComposeAsync(handler, node.loop()));
+  }
+
+  Collection<ViewLayer> views() {
+    return views.values();
+  }
+
+  Stream<Layer> all() {
+    return Stream.concat(Stream.of(main), views().stream().map(view -> view.layer));
+  }
+
+  /** Takes the views of a new plan. */
+  void follow(ViewApi.@Nullable States states) {
+    for (View view : View.values()) {
+      ViewApi.State state = ViewApi.States.of(view, states);
+      ViewLayer layer = views.get(view);
+      if (layer != null) {
+        layer.follow(state);
+      } else if (state.phase() != ViewApi.Phase.OFF) {
+        views.put(view, new ViewLayer(state, node, main.copies, plans, shared));
+      }
+    }
+  }
+
+  CopyReport reportOn(Copy copy, long expectedBytes) {
+    CopyReport report = main.reportOn(copy, expectedBytes);
+    for (ViewLayer view : views()) {
+      report = view.addTo(report);
+    }
+    return report;
+  }
+
+  /** The node's work on the views that do not serve yet, or null if there are none. */
+  @Nullable List<ViewApi.Build> builds() {
+    List<ViewApi.Build> builds =
+        views().stream().filter(view -> !view.serves()).map(ViewLayer::build).toList();
+    return builds.isEmpty() ? null : builds;
+  }
+
+  /**
+   * Whether one part of a shard's copy is still applying a cut that another part has. A report then
+   * has no news, and the end of that step makes one anyway.
+   */
+  boolean isHalfwayThroughACut() {
+    for (ViewLayer view : views()) {
+      for (Copy own : view.layer.copies.all()) {
+        Copy copy = main.copies.get(own.shard);
+        if (copy != null
+            && view.isPartOf(own.shard)
+            && (isCloseBehind(own, copy) || isCloseBehind(copy, own))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isCloseBehind(Copy one, Copy other) {
+    return one.isLive && one.step != null && one.step.target.number() == other.appliedCut();
+  }
+
+  private CompletableFuture<StoreApi.BucketRows> nameRows(StoreApi.BucketQuery query) {
+    Stream<Layer> digested =
+        views().stream()
+            .filter(view -> view.isDigestedAt(query.shard(), query.cut()))
+            .map(view -> view.layer);
+    int bucket = query.bucket();
+    for (Layer layer : Stream.concat(Stream.of(main), digested).toList()) {
+      if (bucket < layer.buckets) {
+        CompletableFuture<StoreApi.BucketRows> answer = new CompletableFuture<>();
+        layer.digester.nameRows(
+            new StoreApi.BucketQuery(query.shard(), query.cut(), bucket), answer);
+        return answer;
+      }
+      bucket -= layer.buckets;
+    }
+    throw new Refused(Refused.Reason.NOT_READY, "no digest here has bucket " + query.bucket());
+  }
+
+  private CompletableFuture<Method.None> compareWithLog(HistoryApi.Compare request) {
+    CompletableFuture<Method.None> all = CompletableFuture.completedFuture(Method.NONE);
+    for (Layer layer : all().toList()) {
+      CompletableFuture<Method.None> done = new CompletableFuture<>();
+      layer.historyCheck.compareLive(request.partition(), done);
+      all = all.thenCompose(_ -> done);
+    }
+    return all;
+  }
+}

@@ -1,0 +1,136 @@
+package feedshift.store;
+
+import feedshift.core.api.ControlApi.CopyReport;
+import feedshift.core.api.ControlApi.ShardPlan;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.Sharding;
+import feedshift.core.config.View;
+import feedshift.store.copies.Copies;
+import feedshift.store.copies.Copy;
+import feedshift.store.copies.HeldView;
+import feedshift.store.copies.StoreNode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
+import java.util.function.IntFunction;
+
+/** A node's copies of one optional view, which follow the plan of the main ones. */
+final class ViewLayer {
+  /** A view keeps up while it is within this many cuts of its main copy. */
+  private static final long NEAR_CUTS = 4;
+
+  private static final int[] NOBODY = {};
+
+  final Layer layer;
+
+  private final HeldView held;
+  private final Sharding sharding;
+  private final int self;
+  private final Copies main;
+  private final IntFunction<ShardPlan> mainPlans;
+  private ViewApi.State state;
+
+  ViewLayer(
+      ViewApi.State state,
+      StoreNode node,
+      Copies main,
+      IntFunction<ShardPlan> mainPlans,
+      Layer.Shared shared) {
+    this.state = state;
+    this.main = main;
+    this.mainPlans = mainPlans;
+    sharding = node.layout().sharding();
+    self = node.host().node();
+    held = new HeldView(state.view());
+    held.isNeeded = state.phase().isPartOfCopies();
+    StoreNode own = node.forView(held);
+    layer = new Layer(own, main.forView(own), this::planOf, shared);
+    layer.copies.belongTo(main.lineage(), self);
+  }
+
+  View view() {
+    return held.view;
+  }
+
+  void follow(ViewApi.State next) {
+    state = next;
+    held.isNeeded = next.phase().isPartOfCopies();
+  }
+
+  boolean serves() {
+    return state.phase() == ViewApi.Phase.SERVING;
+  }
+
+  boolean isPartOf(int shard) {
+    return held.isNeeded && view().isIn(shard, sharding);
+  }
+
+  boolean isDigestedAt(int shard, long cut) {
+    return view().isIn(shard, sharding) && state.isDigestedAt(cut);
+  }
+
+  /** Those of the node's shards of which it should have a copy. */
+  BitSet among(BitSet wanted) {
+    BitSet own = new BitSet();
+    if (state.phase() != ViewApi.Phase.OFF) {
+      wanted.stream().filter(shard -> view().isIn(shard, sharding)).forEach(own::set);
+    }
+    return own;
+  }
+
+  /** Until the view serves, it may not be read, and no sibling's copy of it can be trusted. */
+  private ShardPlan planOf(int shard) {
+    ShardPlan plan = mainPlans.apply(shard);
+    return new ShardPlan(
+        plan.holders(),
+        serves() ? plan.barred() : new int[] {self},
+        plan.rowsAreRead() && serves(),
+        plan.paused(),
+        state.isDigestedAt(plan.verifyCut()) ? plan.verifyCut() : 0,
+        state.isDigestedAt(plan.passedCut()) ? plan.passedCut() : 0,
+        plan.late(),
+        serves() ? plan.borrowers() : NOBODY,
+        plan.isWitnessed());
+  }
+
+  /** The report on a shard's main copy, with the view's part if that counts. */
+  CopyReport addTo(CopyReport report) {
+    int shard = report.shard();
+    if (!isPartOf(shard)) {
+      return report;
+    }
+    boolean isDigested =
+        report.digestCut() == 0 || state.isDigestedAt(Math.abs(report.digestCut()));
+    return JoinedReports.join(report, reportOn(shard), isDigested, serves());
+  }
+
+  private CopyReport reportOn(int shard) {
+    Copy copy = layer.copies.get(shard);
+    return copy == null ? JoinedReports.missing(shard) : layer.reportOn(copy, 0);
+  }
+
+  /** How far it is from serving. */
+  ViewApi.Build build() {
+    DoubleSummaryStatistics progress = new DoubleSummaryStatistics();
+    IntArrayList unverified = new IntArrayList();
+    boolean keepsUp = true;
+    String shortage = "";
+    for (Copy copy : main.all()) {
+      if (view().isIn(copy.shard, sharding)) {
+        CopyReport own = reportOn(copy.shard);
+        progress.accept(own.appliedCut() < 0 ? own.progress() : 1);
+        keepsUp &= own.appliedCut() >= Math.max(0, copy.appliedCut() - NEAR_CUTS);
+        shortage = shortage.isEmpty() ? own.shortage() : shortage;
+        if (copy.isVouched && !own.isVouched()) {
+          unverified.add(copy.shard);
+        }
+      }
+    }
+    return new ViewApi.Build(
+        view(),
+        progress.getCount() == 0 ? 1 : progress.getAverage(),
+        keepsUp,
+        unverified.toIntArray(),
+        shortage);
+  }
+}

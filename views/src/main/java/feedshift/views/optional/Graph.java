@@ -1,0 +1,44 @@
+package feedshift.views.optional;
+
+import feedshift.core.event.EventType;
+import feedshift.core.event.EventView;
+import feedshift.engine.HotTable;
+import feedshift.views.directory.PostRecord;
+import java.util.List;
+
+/**
+ * The view {@code graph}. A follow goes to the shards of both its users, so each of the two lists
+ * is one row on one node.
+ */
+public final class Graph implements Derivation {
+  /** A user's id is a whole key, so all lists have this owner. */
+  public static final long NO_OWNER = 0;
+
+  public static final Switches FOLLOWERS = new Switches(0, "followers");
+  public static final Switches FOLLOWING = new Switches(3, "following");
+  public static final PostTotals TOTALS = new PostTotals(6);
+
+  @Override
+  public List<Part> parts() {
+    return List.of(FOLLOWERS, FOLLOWING, TOTALS);
+  }
+
+  @Override
+  public void derive(EventView event, ViewChanges out) {
+    boolean isFollow = event.type() == EventType.FOLLOW;
+    if (isFollow || event.type() == EventType.UNFOLLOW) {
+      long follower = event.actor();
+      long followee = event.subject();
+      Switches.flip(NO_OWNER, followee, follower, isFollow, event, out.to(FOLLOWERS, followee));
+      Switches.flip(NO_OWNER, follower, followee, isFollow, event, out.to(FOLLOWING, follower));
+    } else if (PostRecord.isKeptFor(event.type())) {
+      TOTALS.derive(event, out);
+    }
+  }
+
+  /** No page reads this view, so it leaves the cache to the tables that pages do read. */
+  @Override
+  public List<HotTable> hotTables() {
+    return List.of();
+  }
+}

@@ -1,0 +1,171 @@
+package feedshift.views.optional;
+
+import feedshift.core.event.Counters.Subject;
+import feedshift.core.event.EventView;
+import feedshift.core.event.PostState;
+import feedshift.engine.CellSink;
+import feedshift.engine.RunBuilder;
+import feedshift.engine.Snapshot;
+import feedshift.engine.Table;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.Bytes;
+import feedshift.runtime.Pacer;
+import feedshift.views.directory.PostRecord;
+import feedshift.views.sort.RecordCursor;
+import feedshift.views.sort.RecordSorter;
+import feedshift.views.sort.Records;
+import feedshift.views.sort.Workspace;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The undeleted posts of each user and restaurant, by type.
+ *
+ * <p>Neither a delete nor the log's post directory says what type a post has. So each of the two
+ * subjects keeps a byte of <em>facts</em> about the post. Its arrival sets the bits of its type and
+ * rating, and it counts until a further bit says that it is hidden for good.
+ */
+public final class PostTotals implements Part {
+  /** The sums of a subject: one for each type of post, in their order, and then the stars. */
+  public static final int SUMS = 4;
+
+  public static final int STARS = 3;
+
+  private static final int TYPE_MASK = 3;
+  private static final int HIDDEN = 4;
+  private static final int RATING_SHIFT = 3;
+
+  private static final int SUBJECT = 2;
+  private static final int KIND = 3;
+  private static final int FACTS = 4;
+  private static final int WIDTH = 5;
+
+  private final Table facts;
+  private final Table sums;
+
+  PostTotals(int firstId) {
+    Table.CellMerger union = (older, newer, out) -> out.putByte(older.getByte() | newer.getByte());
+    facts = new Table(firstId, "post_facts", false, union);
+    sums = new Table(firstId + 1, "post_totals", false, (Table.CellMerger) SumCell::merge);
+  }
+
+  /** A {@link SumCell} at (a user or restaurant, the ordinal of its {@link Subject}). */
+  public Table sums() {
+    return sums;
+  }
+
+  public CellKey sumsOf(Subject kind, long subject) {
+    return new CellKey(sums.id(), subject, kind.ordinal());
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(facts, sums);
+  }
+
+  /** Takes a post or a delete. */
+  void derive(EventView event, ViewChanges out) {
+    long author = event.actor();
+    long identity = Bytes.mix(author, PostState.postId(event));
+    if (event.type().isPost()) {
+      int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
+      write(Subject.USER, author, identity, event.contentHash(), bits, out);
+      write(Subject.RESTAURANT, event.subject(), identity, event.contentHash(), bits, out);
+    }
+    for (PostRecord post : out.hiddenPosts(event)) {
+      write(Subject.USER, author, identity, post.contentHash(), HIDDEN, out);
+      write(Subject.RESTAURANT, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
+    }
+  }
+
+  private void write(
+      Subject kind, long subject, long identity, long content, int bits, ViewChanges out) {
+    out.to(this, subject)
+        .putByte(kind.ordinal())
+        .putLong(subject)
+        .putLong(identity)
+        .putLong(content)
+        .putByte(bits);
+  }
+
+  @Override
+  public Advance newAdvance(Workspace space) {
+    return new Counting(space);
+  }
+
+  private final class Counting implements Advance {
+    private final Pacer pacer;
+
+    /** The two hashes that are the key of a post's facts, a subject, its kind, and the facts. */
+    private final RecordSorter changes;
+
+    /** A subject, its kind, and a post's facts before and after the step. */
+    private final RecordSorter changed;
+
+    Counting(Workspace space) {
+      pacer = space.pacer();
+      changes = new RecordSorter(WIDTH, 2, space.part(2));
+      changed = new RecordSorter(4, 2, space.part(2));
+    }
+
+    @Override
+    public void add(ByteReader in) {
+      int kind = in.getByte();
+      long subject = in.getLong();
+      long row = Bytes.mix(Bytes.mix(subject, kind), in.getLong());
+      changes
+          .add(row >>> 1, in.getLong() >>> 1)
+          .set(SUBJECT, subject)
+          .set(KIND, kind)
+          .set(FACTS, in.getByte());
+    }
+
+    @Override
+    public void write(Snapshot before, RunBuilder run) {
+      CellSink out = run.table(facts);
+      new StoredCells(before, facts, WIDTH, Counting::unite)
+          .join(
+              changes.sorted(),
+              pacer,
+              (batch, change, _, stored) -> apply(batch, change, stored, out));
+      SumCell.writeAll(
+          changed.sorted(),
+          SUMS,
+          (post, totals) -> {
+            count((int) post.get(2), -1, totals);
+            count((int) post.get(3), 1, totals);
+          },
+          run.table(sums));
+    }
+
+    private static boolean unite(RecordCursor change, Records batch, int last) {
+      batch.set(last, FACTS, batch.get(last, FACTS) | change.get(FACTS));
+      return true;
+    }
+
+    private void apply(Records batch, int change, @Nullable ByteReader stored, CellSink out) {
+      int former = stored == null ? 0 : stored.getByte();
+      long united = former | batch.get(change, FACTS);
+      if (united != former) {
+        out.add(batch.get(change, 0), batch.get(change, 1), new byte[] {(byte) united}, 0, 1);
+        changed
+            .add(batch.get(change, SUBJECT), batch.get(change, KIND))
+            .set(2, former)
+            .set(3, united);
+      }
+    }
+
+    private static void count(int bits, int sign, long[] totals) {
+      if (bits != 0 && (bits & HIDDEN) == 0) {
+        totals[(bits & TYPE_MASK) - 1] += sign;
+        totals[STARS] += (long) sign * (bits >>> RATING_SHIFT);
+      }
+    }
+
+    @Override
+    public void close() {
+      changes.close();
+      changed.close();
+    }
+  }
+}

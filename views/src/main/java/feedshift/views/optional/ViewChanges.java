@@ -1,0 +1,78 @@
+package feedshift.views.optional;
+
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Sharding;
+import feedshift.core.config.View;
+import feedshift.core.event.EventView;
+import feedshift.core.event.PostState;
+import feedshift.runtime.ByteWriter;
+import feedshift.views.changes.ChangeSet;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.PostRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Sorts what a range's events tell one view by shard, on a log node. A view's slice is a plain
+ * series of changes, each after the id of its {@link Part}.
+ */
+public final class ViewChanges {
+  private final View view;
+  private final Derivation derivation;
+  private final Sharding sharding;
+  private final Place end;
+  private final List<Long2ObjectMap<List<PostRecord>>> siblingsByStream;
+  private final ByteWriter[] slices;
+
+  /** Where the event that is being derived lies. */
+  private Dc stream = Dc.EAST;
+
+  private long offset;
+
+  /** Takes a directory that covers the range's end. It is not used afterwards. */
+  public ViewChanges(View view, Sharding sharding, PostDirectory directory, Place from, Place to) {
+    this.view = view;
+    this.sharding = sharding;
+    derivation = Derivation.of(view);
+    end = to;
+    siblingsByStream =
+        Arrays.stream(Dc.values()).map(dc -> directory.siblings(dc, from, to)).toList();
+    slices = new ByteWriter[sharding.count()];
+    Arrays.setAll(slices, _ -> new ByteWriter(0));
+  }
+
+  /** Adds one of the range's events. */
+  public void add(EventView event, Dc stream, long offset) {
+    this.stream = stream;
+    this.offset = offset;
+    derivation.derive(event, this);
+  }
+
+  /** Begins a change to a part, in the shard of a user or restaurant. */
+  ByteWriter to(Part part, long subject) {
+    return slices[view.shardOf(subject, sharding)].putByte(part.id());
+  }
+
+  /**
+   * For the post or delete that is being derived, the posts of that identity which have been
+   * deleted, or have lost to a rival, by the range's end. None of those is ever shown again.
+   */
+  List<PostRecord> hiddenPosts(EventView event) {
+    List<PostRecord> siblings = siblingsByStream.get(stream.ordinal()).get(offset);
+    if (siblings == null) {
+      return List.of();
+    }
+    PostRecord shown = PostRecord.shown(siblings, PostState.postId(event), end);
+    return siblings.stream()
+        .filter(post -> !post.isDelete() && post.isInside(end))
+        .filter(post -> shown == null || shown.contentHash() != post.contentHash())
+        .toList();
+  }
+
+  public ChangeSet finish() {
+    return new ChangeSet(
+        new byte[0], Arrays.stream(slices).map(ByteWriter::toArray).toArray(byte[][]::new));
+  }
+}

@@ -54,7 +54,10 @@ final class BacklogPace {
   /** Takes an answer to a pull. It is level if no older event waits, and no newer one is left. */
   void answered(boolean isLevel) {
     long now = host.nanoTime();
-    shownAt = hasBacklog ? shownAt : now;
+    if (!hasBacklog) {
+      shownAt = now;
+      recentlyShown = 0;
+    }
     hasBacklog = now - answeredAt > OUTAGE_NANOS || (hasBacklog && !isLevel);
     answeredAt = now;
   }

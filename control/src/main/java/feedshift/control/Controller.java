@@ -1,5 +1,10 @@
 package feedshift.control;
 
+import java.util.HashMap;
+import java.util.Map;
+import feedshift.control.move.Opening;
+import feedshift.control.move.SourceCopy;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.cuts.CutPlanner;
 import feedshift.control.cuts.VisibleTarget;
 import feedshift.control.fleet.CutTimes;
@@ -58,49 +63,56 @@ final class Controller {
   private final Dc dc;
   private final Ledger ledger;
   private final CutTimes times;
-  private final Fleet fleet;
   private final CutPlanner planner;
-  private final VisibleTarget target;
-  private final Move move;
-  private final Relocation relocation;
-  private final Hurry hurry;
+  private final Verifier.Inspector inspector;
   private final RowStoreWatch watch = new RowStoreWatch();
-  private final Trial trial;
-  private final Forecast forecast;
   private final TimeLeft timeLeft = new TimeLeft();
-  private final RecentMismatches mismatches = new RecentMismatches();
-  private final StageLog stageLog;
   private final Brake brake;
   private final FlowControl flow;
-  private final String[] waitsFor;
-  private final boolean[] isBlocked;
+  private final Map<StoreKeeper, Plan> plans = new HashMap<>();
+  private StoreKeeper target;
+  private @Nullable Source source;
   private ControlApi.Outcomes outcomes = ControlApi.Outcomes.NONE;
   private long lagMillis;
   private long lastCutAt;
-  private boolean hasOutage;
-  private @Nullable Plan plan;
+
+  /** The row store that a second move leaves. */
+  private record Source(StoreKeeper keeper, SourceCopy copy) {
+    Source(StoreKeeper keeper, StoreKeeper target) {
+      this(keeper, new SourceCopy(keeper.ledger, keeper.fleet, target.ledger, target.fleet));
+    }
+  }
 
   Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
     this.layout = layout;
     this.dc = dc;
     this.ledger = ledger;
+    this.inspector = inspector;
     lastCutAt = now;
     times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
-    fleet = new Fleet(layout, dc, times, now);
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
-    target = new VisibleTarget(ledger, fleet, times, planner);
-    stageLog = new StageLog(ledger.shards(), now);
-    trial = new Trial(fleet, layout.shards());
-    FinalChecks finalChecks = new FinalChecks(fleet);
-    forecast = new Forecast(layout, dc, fleet, trial, finalChecks::has);
     brake = new Brake(ledger.probation());
-    move = new Move(fleet, times, inspector, brake, trial, finalChecks);
-    relocation = new Relocation(fleet);
-    hurry = new Hurry(fleet);
-    waitsFor = new String[layout.shards()];
-    Arrays.fill(waitsFor, "");
-    isBlocked = new boolean[layout.shards()];
+    target = newKeeper(ledger.target(), now);
+    StoreLedger left = ledger.source();
+    source = left == null ? null : new Source(newKeeper(left, now), target);
+  }
+
+  private StoreKeeper newKeeper(StoreLedger store, long now) {
+    return new StoreKeeper(layout, dc, store, times, planner, inspector, brake, now);
+  }
+
+  private List<StoreKeeper> keepers() {
+    return source == null ? List.of(target) : List.of(target, source.keeper());
+  }
+
+  private StoreKeeper serving() {
+    return source == null || target.ledger.equals(ledger.serving()) ? target : source.keeper();
+  }
+
+  /** It goes by the records, since this node's cluster file may lack the other node. */
+  private StoreKeeper keeperOf(int node) {
+    return source != null && source.keeper().fleet.hasCopyOn(node) ? source.keeper() : target;
   }
 
   CutPlanner planner() {
@@ -117,7 +129,7 @@ final class Controller {
 
   void heard(int node, ControlApi.StoreReport report, long now) {
     refresh(now);
-    fleet.heard(node, report);
+    keeperOf(node).fleet.heard(node, report);
   }
 
   void heard(ControlApi.GatewayReport report) {
@@ -126,7 +138,7 @@ final class Controller {
       flow.heardLive(report.live());
     }
     watch.add(report);
-    trial.add(report);
+    target.trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
   }
 
@@ -137,23 +149,40 @@ final class Controller {
 
   long cutToShow(long now) {
     refresh(now);
-    return target.pick();
+    return serving().cutToShow();
   }
 
   /** Throws the reason, if a command cannot be taken. */
   void vet(Command command) {
-    vet(command.shards());
-    if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
-      throw new Refused(Refused.Reason.FAILED, "this cluster has no list store to go back to");
+    refuseFor(objection(withItsShards(command)));
+  }
+
+  private Command withItsShards(Command command) {
+    return command.isForAll() ? command.forAll(ledger.shards().size()) : command;
+  }
+
+  private static void refuseFor(@Nullable String objection) {
+    if (objection != null) {
+      throw new Refused(Refused.Reason.FAILED, objection);
     }
   }
 
-  private void vet(int[] shards) {
-    for (int number : shards) {
-      if (number < 0 || number >= waitsFor.length) {
-        throw new Refused(Refused.Reason.FAILED, "there is no shard " + number);
+  private @Nullable String objection(Command command) {
+    int count = ledger.shards().size();
+    if (ledger.source() != null) {
+      if (command.shards().length > 0 && command.shards().length != count) {
+        return "the %d shards of a second move go together, so a command must name all or none".formatted(count);
       }
+    } else if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
+      return "this cluster has no list store to go back to";
     }
+    return objection(command.shards());
+  }
+
+  private @Nullable String objection(int[] shards) {
+    int count = ledger.shards().size();
+    return IntStream.of(shards).filter(number -> number < 0 || number >= count)
+        .mapToObj(number -> "there is no shard " + number).findFirst().orElse(null);
   }
 
   /**
@@ -164,115 +193,65 @@ final class Controller {
   Decision decide(List<Command> waiting, long visibleCut, long now, long wallMillis) {
     List<Command> commands = ledger.audit().inOrder(waiting);
     refresh(now);
-    mismatches.watch(ledger.shards(), now);
-    lagMillis = fleet.servingLag(ledger);
-    flow.noteSlowestLag(fleet.slowestLag(ledger));
+    lagMillis = serving().fleet.servingLag(ledger.serving());
+    flow.noteSlowestLag(serving().fleet.slowestLag(ledger.serving()));
+    if (commands.isEmpty() && Opening.isDue(layout, dc, ledger)) {
+      return Opening.record(layout, dc, ledger);
+    }
     long version = ledger.version() + 1;
-    Shard[] next = ledger.shards().toArray(Shard[]::new);
-    Arrays.setAll(next, number -> stamp(next[number], seated(number, next[number]), version));
+    Shard[] next = target.draft(version);
+    Shard[] ofSource = source == null ? new Shard[0] : source.keeper().draft(version);
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       Shard[] before = next.clone();
-      if (command.action() == ControlApi.Action.REBALANCE) {
-        rebalance(next, version);
+      // A second move may have been opened while the command waited.
+      if (objection(withItsShards(command)) == null) { target.obey(withItsShards(command), next, version);
       }
-      for (int number : command.shards()) {
-        if (command.action() == ControlApi.Action.ROLLBACK
-            && isBlocked[number]
-            && Commands.concerns(command, next[number])) {
-          move.chooseListCopy(number);
-        }
-        next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
+      if (source != null && command.action() == ControlApi.Action.REBALANCE) {
+        source.keeper().rebalance(ofSource, version);
       }
       int[] changed =
           IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
       audit.add(AuditEntry.of(wallMillis, command, changed));
     }
+    if (source != null) {
+      source.copy().report();
+    }
     // A node that has not reported yet would pass every check for room.
-    if (visibleCut >= 0 && fleet.hasHeardAll()) {
-      Shard[] wished = next.clone();
-      move.beginRound(ledger, wished, visibleCut, lagMillis);
-      for (int number = 0; number < next.length; number++) {
-        NextStep step = step(number, next[number]);
-        next[number] = stamp(next[number], step.next(), version);
-        waitsFor[number] = step.waitsFor();
-        isBlocked[number] = step.isBlocked();
+    if (visibleCut >= 0 && keepers().stream().allMatch(keeper -> keeper.fleet.hasHeardAll())) {
+      target.stepTarget(next, version, visibleCut, lagMillis, flow.listMemory().isRunningOut());
+      if (source != null) {
+        boolean isHeld = SourceCopy.isHeld(Arrays.asList(next));
+        source.keeper().stepSource(ofSource, version, visibleCut, isHeld, source.copy()::isDivided);
       }
-      Shard[] braked =
-          brake.apply(
-              wished, next, number -> move.canRetreat(number, next[number]), trial.hasGivenUp());
-      Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
-      hurry.update(next, number -> isBlocked[number], flow.listMemory().isRunningOut()).stream()
-          .forEach(number -> next[number] = next[number].changedIn(version));
     }
     List<Decision.Change> changes =
-        IntStream.range(0, next.length)
-            .filter(number -> next[number].version() == version)
-            .mapToObj(number -> new Decision.Change(number, next[number]))
+        IntStream.range(-ofSource.length, next.length)
+            .mapToObj(n -> new Decision.Change(n, n < 0 ? ofSource[~n] : next[n]))
+            .filter(change -> change.shard().version() == version)
             .toList();
     Probation probation = brake.probation();
     return new Decision(
         version,
-        advance(next, now),
+        advance(Stream.concat(Arrays.stream(next), Arrays.stream(ofSource)).toArray(Shard[]::new), now),
         changes,
         audit,
         probation.equals(ledger.probation()) ? null : probation,
         commands.stream()
             .mapToInt(Command::limitPercent)
-            .reduce(0, (earlier, later) -> later > 0 ? later : earlier));
-  }
-
-  private Shard seated(int number, Shard shard) {
-    Shard seated = shard.with(fleet.seats(number, shard));
-    return layout.hasListStore(dc) || shard.isOnRowStore() ? seated : seated.finishedFromTheStart();
+            .reduce(0, (earlier, later) -> later > 0 ? later : earlier), null);
   }
 
   private void refresh(long now) {
-    fleet.setTime(now);
+    if (!target.ledger.equals(ledger.target())) {
+      // The store that serves keeps its keeper, and with it all that its nodes have reported.
+      StoreKeeper serving = serving();
+      target = newKeeper(ledger.target(), now);
+      source = new Source(serving, target);
+      plans.clear();
+    }
     flow.background().setLimit(ledger.limitPercent());
-    fleet.follow(ledger);
-  }
-
-  private void rebalance(Shard[] shards, long version) {
-    int feedShards = layout.sharding().feedShards();
-    List<Shard> content = Arrays.asList(shards).subList(feedShards, shards.length);
-    if (layout.sharding().isSplit()) {
-      rebalance(content, List.of(), Sharding.Kind.CONTENT, version);
-    }
-    rebalance(Arrays.asList(shards).subList(0, feedShards), content, Sharding.Kind.FEEDS, version);
-  }
-
-  private void rebalance(List<Shard> shards, List<Shard> others, Sharding.Kind kind, long version) {
-    List<List<Integer>> targets =
-        Balancer.spread(
-            shards.stream().map(shard -> shard.seats().target()).toList(),
-            others.stream().map(shard -> shard.seats().target()).toList(),
-            layout.storeNodes(dc, Role.ROW, kind),
-            layout.copies(dc, Role.ROW, kind));
-    for (int i = 0; i < shards.size(); i++) {
-      Shard shard = shards.get(i);
-      int number = kind == Sharding.Kind.CONTENT ? layout.sharding().feedShards() + i : i;
-      shards.set(i, stamp(shard, relocation.aim(number, shard, targets.get(i)), version));
-    }
-  }
-
-  /**
-   * A rebalance takes the rounds that the move leaves, since each judges by the recorded copies.
-   */
-  private NextStep step(int number, Shard shard) {
-    NextStep step = move.step(number, shard);
-    if (!step.next().equals(shard)) {
-      return step;
-    }
-    NextStep relocated = relocation.step(number, shard);
-    return new NextStep(
-        relocated.next(),
-        relocated.waitsFor().isEmpty() ? step.waitsFor() : relocated.waitsFor(),
-        step.isBlocked() || relocated.isBlocked());
-  }
-
-  private static Shard stamp(Shard before, Shard after, long version) {
-    return after.equals(before) ? before : after.changedIn(version);
+    keepers().forEach(keeper -> keeper.refresh(now));
   }
 
   private List<Long> advance(Shard[] shards, long now) {
@@ -293,26 +272,19 @@ final class Controller {
     refresh(now);
     BackgroundPace.Work work = work();
     flow.endPeriod(work);
-    flow.listMemory().update(fleet.listNodes(ledger), fleet.hasHeardAll());
-    // An outage lasts until the copies that have come back have caught up, too.
-    hasOutage =
-        fleet.hasHeardAll()
-            && lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
-    RowStoreWatch.Verdict verdict = watch.endPeriod();
-    brake.endPeriod(
-        ledger.shards(), verdict, new Brake.Doubts(hasOutage, lacksRowCopies(fleet::reporting)));
-    trial.endPeriod(
-        ledger,
-        number -> isBlocked[number],
-        watch.farAboveListMicros(),
-        verdict == RowStoreWatch.Verdict.IDLE,
-        watch.callsPerSecond());
-    stageLog.endPeriod(ledger.shards(), number -> waitsFor[number], now);
-    boolean isKnown =
-        fleet.hasHeardAll() && IntStream.range(0, isBlocked.length).noneMatch(n -> isBlocked[n]);
+    flow.listMemory().update(target.fleet.listNodes(target.ledger), target.fleet.hasHeardAll());
+    target.endPeriod(watch);
     int limit = limitInForce(work);
-    timeLeft.endPeriod(
-        isKnown ? forecast.left(ledger.shards(), ledger, limit) : PlanApi.Stages.NONE, limit);
+    timeLeft.endPeriod(target.left(limit), limit);
+  }
+
+  private BackgroundPace.Work work() {
+    BackgroundPace.Work ofSource = source == null ? BackgroundPace.Work.NONE : source.keeper().work();
+    // No read waits for a source that does not serve.
+    if (ofSource == BackgroundPace.Work.FLAT_OUT && serving().equals(target)) {
+      ofSource = BackgroundPace.Work.THROTTLED;
+    }
+    return Collections.max(List.of(target.work(), ofSource));
   }
 
   /** The operator's limit gives way to unthrottled work, and to a list store that is filling up. */
@@ -323,77 +295,35 @@ final class Controller {
 
   PlanApi.Plan forecast(PlanApi.Query query, long now) {
     refresh(now);
-    vet(query.shards());
-    if (!fleet.hasHeardAll()) {
+    refuseFor(objection(query.shards()));
+    if (!target.fleet.hasHeardAll()) {
       throw new Refused(Refused.Reason.NOT_READY, "the store nodes have yet to report");
     }
-    return forecast.plan(ledger, query.shards(), flow.listMemory(), limitInForce(work()));
+    return target.forecast.plan(target.ledger, query.shards(), flow.listMemory(), limitInForce(work()));
   }
 
-  /** Whether some shard that the row store serves has no readable copy among those given. */
-  private boolean lacksRowCopies(IntToLongFunction copies) {
-    return IntStream.range(0, waitsFor.length)
-        .filter(number -> ledger.shard(number).isOnRowStore())
-        .anyMatch(number ->
-            (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsLong(number)) == 0);
-  }
-
-  private BackgroundPace.Work work() {
-    BackgroundPace.Work work = BackgroundPace.Work.NONE;
-    for (int number = 0; number < waitsFor.length; number++) {
-      work = Collections.max(List.of(work, work(number)));
-    }
-    return work;
-  }
-
-  private BackgroundPace.Work work(int number) {
-    Shard shard = ledger.shard(number);
-    long working = shard.holders() & fleet.reporting(number);
-    long replaying = working & ~fleet.built(number);
-    long serving = working & Shard.storeOf(shard.epoch());
-    if (serving != 0 && (serving & ~replaying) == 0) {
-      return BackgroundPace.Work.FLAT_OUT; // its reads fail until the replay ends
-    }
-    boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
-    if (!busy || shard.isHeldByPause()) {
-      return BackgroundPace.Work.NONE;
-    }
-    // Then this work is what ends an outage.
-    boolean isUnserved =
-        shard.isOnRowStore()
-            ? (shard.readable() & Shard.ROWS & fleet.reachable(number) & fleet.built(number)) == 0
-            : shard.wish().mayTakeOver() && fleet.hasLostListCopies(number);
-    return shard.wish().throttled() && !(isUnserved && !isBlocked[number])
-        ? BackgroundPace.Work.THROTTLED
-        : BackgroundPace.Work.FLAT_OUT;
-  }
-
-  Plan plan() {
-    fleet.follow(ledger);
+  /** The plan for a store node. */
+  Plan plan(int node, long now) {
+    refresh(now);
+    StoreKeeper keeper = keeperOf(node);
+    Plan plan = plans.get(keeper);
     if (plan == null || plan.version() != ledger.planVersion()) {
-      plan =
-          new Plan(
-              ledger.planVersion(),
-              IntStream.range(0, waitsFor.length).mapToObj(this::shardPlan).toList());
+      long otherCut = source == null || keeper.equals(target) ? 0 : source.copy().verifyCut();
+      plan = new Plan(ledger.planVersion(), keeper.plans(otherCut), oldestVerifyCutBeside(keeper));
+      plans.put(keeper, plan);
       flow.background().notice(work());
     }
     return plan;
   }
 
-  private ShardPlan shardPlan(int number) {
-    Shard shard = ledger.shard(number);
-    // A pause must not stop the repair of a copy that serves.
-    boolean paused = (shard.wish().paused() && !shard.isOnRowStore()) || shard.pausesNewcomers();
-    return new ShardPlan(
-        fleet.nodes(number, shard.holders()),
-        fleet.nodes(number, shard.barred()),
-        shard.rowsAreRead(),
-        paused || fleet.givesWay(number),
-        shard.check().wanted() ? shard.check().cut() : 0,
-        shard.check().wanted() ? 0 : shard.check().cut(),
-        fleet.nodes(number, shard.late()),
-        fleet.nodes(number, move.verifier().borrowers(number, shard)),
-        move.verifier().isWitnessed(number, shard));
+  private long oldestVerifyCutBeside(StoreKeeper keeper) {
+    return keepers().stream().filter(other -> !other.equals(keeper)).mapToLong(other -> other.ledger.oldestVerifyCut()).findFirst().orElse(0);
+  }
+
+  private ControlApi.@Nullable Reshard reshard(Cut visible) {
+    return source == null
+        ? null
+        : new ControlApi.Reshard(source.keeper().ledger.rowStore(), target.ledger.rowStore(), target.ledger.sharding(), source.keeper().statuses(visible, false));
   }
 
   Status status(Cut visible, long now, long wallMillis) {
@@ -403,9 +333,7 @@ final class Controller {
         visible,
         ledger.newest().number(),
         lagMillis,
-        IntStream.range(0, waitsFor.length)
-            .mapToObj(number -> shardStatus(number, visible))
-            .toList(),
+        target.statuses(visible, brake.probation().isOn()),
         flow.background().pace(),
         flow.background().heldBy(),
         flow.background().pageP99Micros(),
@@ -419,71 +347,22 @@ final class Controller {
         timeLeft.seconds(),
         flow.batchCutback(),
         flow.liveNanos(),
-        flow.usualLiveNanos());
+        flow.usualLiveNanos(), reshard(visible));
   }
 
   private ControlApi.ListUsage listUsage() {
     return new ControlApi.ListUsage(
         flow.listMemory().fullness(),
         flow.listMemory().keptFullness(),
-        IntStream.range(0, waitsFor.length)
-            .filter(n -> ledger.shard(n).isOnRowStore() && (fleet.lackingRoom(n) & Shard.LIST) != 0)
+        IntStream.range(0, source == null ? ledger.shards().size() : 0)
+            .filter(n -> ledger.shard(n).isOnRowStore() && (target.fleet.lackingRoom(n) & Shard.LIST) != 0)
             .toArray());
   }
 
   Health health(Cut visible, long now) {
     refresh(now);
-    return Health.of(ledger, fleet, times.lag(visible.number(), now));
+    Health health = Health.of(ledger.serving(), serving().fleet, times.lag(visible.number(), now));
+    return serving().equals(target) ? health : health.withMismatchesOf(target.ledger);
   }
 
-  private ShardStatus shardStatus(int number, Cut visible) {
-    Shard shard = ledger.shard(number);
-    String mismatch = mismatches.of(number, shard);
-    String detail = waitsFor[number].isEmpty() ? mismatch : waitsFor[number];
-    if (fleet.givesWay(number) && !isBlocked[number]) {
-      detail = "its build waits for the shards that the list store has lost or lacks room for";
-    }
-    if (detail.isEmpty() && target.isPassedOver(number)) {
-      detail = "no serving copy keeps up, so its reads wait or fail";
-    }
-    if (detail.isEmpty()
-        && shard.phase() == Phase.MOVED
-        && shard.wish().goal() == Shard.Goal.FINISHED
-        && shard.wish().paused()) {
-      detail = "finish waits for resume";
-    }
-    detail =
-        Stream.concat(fleet.shortages(number), Stream.of(detail))
-            .filter(text -> !text.isEmpty())
-            .collect(Collectors.joining("; "));
-    return new ShardStatus(
-        shard.stateAt(visible.number()),
-        shard.wish().shownGoal(),
-        visible.epochs()[number],
-        shard.wish().paused(),
-        progress(number, shard),
-        fleet.nodes(number, shard.holders()),
-        fleet.nodes(number, shard.readable() & fleet.live(number)),
-        fleet.nodes(number, fleet.all(number) & Shard.ROWS),
-        relocation.isUnderWay(number, shard),
-        shard.check().entries(),
-        mismatch,
-        detail,
-        isBlocked[number],
-        shard.check().wanted(),
-        shard.check().passedCut(),
-        trial.shadowing(number, shard, brake.probation().isOn()));
-  }
-
-  private double progress(int number, Shard shard) {
-    return switch (shard.phase()) {
-      case IDLE, CLEARING, CHECKING -> 0;
-      case BACKFILLING -> fleet.progress(number, Shard.ROWS & fleet.reachable(number)).getAverage();
-      case ROLLING_BACK -> fleet.progress(number, Shard.LIST & fleet.all(number)).getAverage();
-      default -> {
-        long newcomers = shard.holders() & Shard.ROWS & ~fleet.all(number);
-        yield newcomers == 0 ? 1 : fleet.progress(number, newcomers).getAverage();
-      }
-    };
-  }
 }

@@ -306,7 +306,7 @@ final class Leader {
     return new StoreOrders(
         LongStream.rangeClosed(first, newest).mapToObj(ledger::cut).toList(),
         visible,
-        report.knownPlan() < ledger.planVersion() ? controller.plan() : null,
+        report.knownPlan() < ledger.planVersion() ? controller.plan(follower.node(), now()) : null,
         flow.background().limitOf(follower.node()),
         flow.background().isInForce(),
         flow.isInTouch(),

@@ -285,8 +285,7 @@ final class Warden {
         newest.positions(),
         newest.epochs(),
         eras,
-        readsEras,
-        peerEras.ended());
+        readsEras, peerEras.ended(), newest.rowStore(), ledger.earlierRowStore());
   }
 
   void heard(LogState state) {

@@ -75,7 +75,7 @@ class HurryTest {
   }
 
   private List<Integer> paused() {
-    return shards(number -> bench.controller.plan().shards().get(number).paused());
+    return shards(number -> bench.plan(number).paused());
   }
 
   private List<Integer> moved() {

@@ -308,7 +308,7 @@ class MoveTest {
   }
 
   private static int[] barred(Bench bench, int shard) {
-    return bench.controller.plan().shards().get(shard).barred();
+    return bench.plan(shard).barred();
   }
 
   @Test

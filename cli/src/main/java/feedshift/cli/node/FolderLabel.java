@@ -28,7 +28,7 @@ record FolderLabel(String cluster, String shape, int node, String name) {
   static void claim(Disk disk, Layout layout, int node) {
     SmallFile<FolderLabel> file = new SmallFile<>(disk, FILE, VERSION, Codec.of(FolderLabel.class));
     FolderLabel own =
-        new FolderLabel(layout.config().id(), layout.config().shape(), node, layout.nameOf(node));
+        new FolderLabel(layout.config().id(), layout.shapeOf(node), node, layout.nameOf(node));
     FolderLabel found = null;
     try {
       found = file.read();

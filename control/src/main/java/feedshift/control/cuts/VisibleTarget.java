@@ -2,7 +2,7 @@ package feedshift.control.cuts;
 
 import feedshift.control.fleet.CutTimes;
 import feedshift.control.fleet.Fleet;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Shard;
 
 /**
@@ -28,7 +28,7 @@ public final class VisibleTarget {
 
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
-  private final Ledger ledger;
+  private final StoreLedger ledger;
   private final Fleet fleet;
   private final CutTimes times;
   private final CutPlanner planner;
@@ -39,7 +39,7 @@ public final class VisibleTarget {
 
   private final long[] appliedAt;
 
-  public VisibleTarget(Ledger ledger, Fleet fleet, CutTimes times, CutPlanner planner) {
+  public VisibleTarget(StoreLedger ledger, Fleet fleet, CutTimes times, CutPlanner planner) {
     this.ledger = ledger;
     this.fleet = fleet;
     this.times = times;

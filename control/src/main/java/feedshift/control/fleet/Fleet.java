@@ -1,7 +1,8 @@
 package feedshift.control.fleet;
 
+import java.util.stream.Collectors;
 import feedshift.control.flow.ListMemory;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Seats;
 import feedshift.control.ledger.Shard;
 import feedshift.core.api.ControlApi.CopyReport;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fleet {
   /** A row node with less free disk takes no new copies. */
   public static final long LEAST_FREE_DISK = 256L << 20;
+
+  /** In the place of a node's number, a second move's source. See {@code SourceCopy}. */
+  public static final int SOURCE = -1;
 
   private static final long REPORTING_MILLIS = 600;
   private static final long LIVE_LAG_MILLIS = 500;
@@ -112,7 +116,8 @@ public final class Fleet {
 
   private final Layout layout;
   private final Dc dc;
-  private final CutTimes times;
+  private final int rowStore;
+private final CutTimes times;
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
   private final long[] seated;
@@ -123,20 +128,48 @@ public final class Fleet {
 
   private long now;
 
-  public Fleet(Layout layout, Dc dc, CutTimes times, long now) {
+  public Fleet(Layout layout, Dc dc, StoreLedger ledger, CutTimes times, long now) {
     this.layout = layout;
     this.times = times;
     this.now = now;
     this.dc = dc;
-    copies = new Copy[layout.shards()][0];
-    seated = new long[layout.shards()];
+    rowStore = ledger.rowStore();
+    copies = new Copy[ledger.shards().size()][0];
+    seated = new long[copies.length];
+  }
+
+  /** Whether another row store, as a whole, stands in for each shard's list copy. */
+  public boolean isSecondMove() {
+    return rowStore > 0;
+  }
+
+  /** What operators call the store that the move leaves, and its copies. */
+  public String sourceName() {
+    return isSecondMove() ? "source" : "list";
+  }
+
+  /**
+   * Whether a shard's new copies are compared without a second move's source. That takes all shards
+   * at once, which must not prolong an outage, and which a pause prevents.
+   */
+  public boolean verifiesAlone(int number, Shard shard) {
+    return isSecondMove()
+        && shard.isOnRowStore()
+        && shard.barred() != 0
+        && !shard.isListDisputed()
+        && (shard.wish().paused() || isUnserved(number, shard));
+  }
+
+  /** Whether a shard on the row store has no copy that could answer. */
+  public boolean isUnserved(int number, Shard shard) {
+    return (shard.readable() & Shard.ROWS & reachable(number) & built(number)) == 0;
   }
 
   /**
    * Looks for each shard's copies where the ledger has them. What is known of those that stay is
    * kept.
    */
-  public void follow(Ledger ledger) {
+  public void follow(StoreLedger ledger) {
     fetchPatienceMillis = FETCH_PATIENCE_MILLIS * 100 / ledger.limitPercent();
     if (followedPlan == ledger.planVersion()) {
       return;
@@ -146,7 +179,7 @@ public final class Fleet {
     for (int shard = 0; shard < copies.length; shard++) {
       Seats seats = seats(shard, ledger.shard(shard));
       paused.set(shard, ledger.shard(shard).wish().paused());
-      int[] lists = layout.listNodes(dc, shard);
+      int[] lists = isSecondMove() ? new int[] {SOURCE} : layout.listNodes(dc, shard);
       List<Copy> placed = new ArrayList<>();
       seated[shard] = seats.copiesOn(seats.seated());
       for (int team = 0; team < lists.length; team++) {
@@ -162,8 +195,7 @@ public final class Fleet {
 
   /** A shard's seats as recorded, or else those that the cluster starts with. */
   public Seats seats(int number, Shard shard) {
-    return shard.seats().equals(Seats.NONE)
-        ? Seats.at(IntStream.of(layout.rowNodes(dc, number)).boxed().toList())
+    return shard.seats().equals(Seats.NONE) && rowStore <= layout.newestRowStore() ? Seats.first(layout.ofRowStore(rowStore), dc, number)
         : shard.seats();
   }
 
@@ -223,6 +255,9 @@ public final class Fleet {
     member.freeDisk = report.freeDiskBytes();
     watchWork(member, report, wasAway);
     for (CopyReport copyReport : report.copies()) {
+      if (copyReport.shard() >= copies.length) {
+        continue; // The node is of a row store that has been left.
+      }
       for (Copy copy : copies[copyReport.shard()]) {
         if (copy.member.node == node) {
           copy.report = copyReport;
@@ -300,13 +335,13 @@ public final class Fleet {
     return copy(shard, copy).member.node;
   }
 
-  /** The list copies' nodes come first. */
+  /** The list copies' nodes come first. A second move's source is no node, and is left out. */
   public int[] nodes(int shard, long set) {
-    return among(shard, set).mapToInt(copy -> copy.member.node).toArray();
+    return among(shard, set).mapToInt(copy -> copy.member.node).filter(node -> node != SOURCE).toArray();
   }
 
   public String names(int shard, long set) {
-    return String.join(", ", IntStream.of(nodes(shard, set)).mapToObj(layout::nameOf).toList());
+    return among(shard, set).map(copy -> copy.member.node == SOURCE ? "the source store" : layout.nameOf(copy.member.node)).collect(Collectors.joining(", "));
   }
 
   public @Nullable CopyReport report(int shard, int copy) {
@@ -364,6 +399,26 @@ public final class Fleet {
   /** The copies whose node has reported since it got a plan. */
   public long following(int shard, long plan) {
     return where(shard, copy -> copy.member.knownPlan >= plan);
+  }
+
+  /** The newest plan that one of some copies' nodes has reported on, or -1. */
+  public long knownPlan(int shard, long set) {
+    return among(shard, set).mapToLong(copy -> copy.member.knownPlan).max().orElse(-1);
+  }
+
+  /** It changes while any node's background work goes on. */
+  public long pacedSteps() {
+    return members.values().stream().mapToLong(member -> member.pacedSteps).sum();
+  }
+
+  public boolean hasCopyOn(int node) {
+    Member member = members.get(node);
+    return member != null && !member.copies.isEmpty();
+  }
+
+  /** The copies that have reported their digest at a cut, or that they have missed the cut. */
+  public long answered(int shard, long cut) {
+    return where(shard, copy -> copy.report != null && copy.report.digestCut() == cut);
   }
 
   /** The copies that have reported their digest at a cut. */
@@ -469,13 +524,13 @@ public final class Fleet {
   }
 
   /** The lag that nine in ten shards stay within, so that one sick machine stops no live write. */
-  public long servingLag(Ledger ledger) {
+  public long servingLag(StoreLedger ledger) {
     long[] lags = servingLags(ledger);
     return lags.length == 0 ? 0 : lags[lags.length * 9 / 10];
   }
 
   /** The lag of the slowest shard, whose reads fail if it falls far behind. */
-  public long slowestLag(Ledger ledger) {
+  public long slowestLag(StoreLedger ledger) {
     return Arrays.stream(servingLags(ledger)).max().orElse(0);
   }
 
@@ -483,7 +538,7 @@ public final class Fleet {
    * The lags of the shards' best serving copies, in order. It counts a copy's lag as of its last
    * report, and not while it recovers from an absence, so that only load can raise it.
    */
-  private long[] servingLags(Ledger ledger) {
+  private long[] servingLags(StoreLedger ledger) {
     long[] lags = new long[copies.length];
     int count = 0;
     for (int shard = 0; shard < copies.length; shard++) {
@@ -537,12 +592,12 @@ public final class Fleet {
   }
 
   /** The list nodes that have a set size, as they last reported. */
-  public List<ListMemory.Node> listNodes(Ledger ledger) {
+  public List<ListMemory.Node> listNodes(StoreLedger ledger) {
     Map<Member, ListMemory.Node> nodes = new LinkedHashMap<>();
     for (int shard = 0; shard < copies.length; shard++) {
       for (Copy copy : among(shard, Shard.LIST).toList()) {
         Member member = copy.member;
-        if (copy.report != null && layout.node(member.node).heapMb() > 0) {
+        if (copy.report != null && !isSecondMove() && layout.node(member.node).heapMb() > 0) {
           ListMemory.Node node =
               ListMemory.Node.of(
                   layout.nameOf(member.node),

@@ -1,6 +1,6 @@
 package feedshift.control.fleet;
 
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Shard;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public record Health(
     long visibleLagMillis, int unserved, int degraded, int differing, int relocating) {
-  public static Health of(Ledger ledger, Fleet fleet, long visibleLagMillis) {
+  public static Health of(StoreLedger ledger, Fleet fleet, long visibleLagMillis) {
     return new Health(
         visibleLagMillis,
         count(ledger, fleet, (shard, live) -> (live & Shard.storeOf(shard.epoch())) == 0),
@@ -29,7 +29,13 @@ public record Health(
         count(ledger, fleet, (shard, _) -> !shard.seats().isSettled()));
   }
 
-  private static int count(Ledger ledger, Fleet fleet, BiPredicate<Shard, Long> test) {
+  /** Of a store that does not serve yet, only its mismatches count. */
+  public Health withMismatchesOf(StoreLedger other) {
+    long more = other.shards().stream().filter(shard -> !shard.check().fault().isEmpty()).count();
+    return new Health(visibleLagMillis, unserved, degraded, differing + (int) more, relocating);
+  }
+
+  private static int count(StoreLedger ledger, Fleet fleet, BiPredicate<Shard, Long> test) {
     return (int)
         IntStream.range(0, ledger.shards().size())
             .filter(number ->

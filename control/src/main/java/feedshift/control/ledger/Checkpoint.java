@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Checkpoint(
     long index,
     long version,
-    Cut newest,
+    StoredCut storedCut,
     List<StoredShard> storedShards,
     List<AuditEntry> audit,
     List<PeerApi.HomeCut> history,
@@ -26,19 +26,30 @@ public record Checkpoint(
     List<StoredShard.Addendum> addenda,
     @Nullable Eras eras,
     @Nullable PeerEras peerEras,
-    long soundCuts) {
+    long soundCuts, @Nullable SecondMove secondMove) {
+
+  /** A cut without its row store, which follows from the shards. */
+  public record StoredCut(long number, long[] positions, int[] epochs) {
+    static StoredCut of(Cut cut) {
+      return new StoredCut(cut.number(), cut.positions(), cut.epochs());
+    }
+  }
+
+  /** The stores of a second move, and its source's shards. The checkpoint's own are its target's. */
+  public record SecondMove(RowStores stores, List<StoredShard> shards, List<StoredShard.Addendum> addenda) {}
+
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
-   * 0.5.0 before the eras, and 0.7.0 before the sound cuts.
+   * 0.5.0 before the eras, 0.7.0 before the sound cuts, and 0.8.0 before the second move.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(7);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(8);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
         0,
         0,
-        Cut.first(layout),
+        StoredCut.of(Cut.first(layout)),
         Collections.nCopies(layout.shards(), StoredShard.of(Shard.FIRST)),
         List.of(),
         List.of(),
@@ -48,13 +59,26 @@ public record Checkpoint(
         List.of(),
         null,
         null,
-        1);
+        1, null);
+}
+
+  public Cut newest() {
+    if (secondMove == null) {
+      return new Cut(storedCut.number(), storedCut.positions(), storedCut.epochs());
+    }
+    RowStores stores = secondMove.stores();
+    boolean hasMoved = shards().getFirst().isOnRowStore();
+int rowStore = hasMoved ? stores.target() : stores.source();
+    return new Cut(
+        storedCut.number(),
+        storedCut.positions(),
+        storedCut.epochs(),
+        rowStore,
+        rowStore == 0 ? 0 : (hasMoved ? stores.targetSharding() : stores.sourceSharding()).contentShards());
   }
 
   List<Shard> shards() {
-    return IntStream.range(0, storedShards.size())
-        .mapToObj(number -> storedShards.get(number).with(addenda, number))
-        .toList();
+    return StoredShard.restore(storedShards, addenda);
   }
 
   public static SmallFile<Checkpoint> fileIn(Disk folder) {

@@ -1,5 +1,8 @@
 package feedshift.control.ledger;
 
+import feedshift.core.config.Sharding;
+import java.util.stream.Stream;
+import java.util.Collections;
 import feedshift.control.ledger.PeerApi.HomeCut;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
@@ -17,7 +20,8 @@ public final class Ledger {
 
   private final Layout layout;
   private final Dc dc;
-  private final Shard[] shards;
+  private StoreLedger target;
+private @Nullable StoreLedger source;
   private AuditTrail audit;
   private Probation probation;
   private int limitPercent;
@@ -35,13 +39,20 @@ public final class Ledger {
   public Ledger(Layout layout, Dc dc, Checkpoint from) {
     this.layout = layout;
     this.dc = dc;
-    shards = new Shard[from.shards().size()];
     restore(from);
   }
 
   /** Moves on to a later state of the same log. */
   public void restore(Checkpoint from) {
-    Arrays.setAll(shards, from.shards()::get);
+    Checkpoint.SecondMove second = from.secondMove();
+    if (second == null) {
+      target = new StoreLedger(this, 0, layout.sharding(), from.shards());
+      source = null;
+    } else {
+      RowStores stores = second.stores();
+      target = new StoreLedger(this, stores.target(), stores.targetSharding(), from.shards());
+      source = new StoreLedger(this, stores.source(), stores.sourceSharding(), StoredShard.restore(second.shards(), second.addenda()));
+    }
     audit = new AuditTrail(from.audit());
     from.history().forEach(history::add);
     newest = from.newest();
@@ -64,8 +75,15 @@ public final class Ledger {
     }
     version++;
     boolean hadMismatch = hasMismatch();
+    if (decision.opened() != null) {
+      open(decision.opened());
+    }
     for (Decision.Change change : decision.changes()) {
-      shards[change.number()] = change.shard();
+      if (change.number() >= 0) {
+        target.set(change.number(), change.shard());
+      } else {
+        Objects.requireNonNull(source).set(~change.number(), change.shard());
+      }
       planVersion = version;
     }
     audit.add(decision.commands());
@@ -74,8 +92,7 @@ public final class Ledger {
     if (decision.makesCut()) {
       long[] positions = newest.positions().clone();
       Arrays.setAll(positions, stream -> positions[stream] + decision.advance().get(stream));
-      int[] epochs = Arrays.stream(shards).mapToInt(Shard::epoch).toArray();
-      newest = new Cut(newest.number() + 1, positions, epochs);
+      newest = nextCut(positions);
       recent[(int) (newest.number() % WINDOW)] = newest;
       history.add(HomeCut.of(positions, layout, dc));
       soundCuts++;
@@ -85,8 +102,32 @@ public final class Ledger {
     }
   }
 
+  /** The record goes on to give each shard of a new store its state. */
+  private void open(RowStores stores) {
+    source = stores().filter(store -> store.rowStore() == stores.source()).findFirst()
+            .orElseGet(() -> blank(stores.source(), stores.sourceSharding()));
+    target = blank(stores.target(), stores.targetSharding());
+  }
+
+  private StoreLedger blank(int rowStore, Sharding sharding) {
+    return new StoreLedger(this, rowStore, sharding, Collections.nCopies(sharding.count(), Shard.FIRST));
+  }
+
+  /** A row store serves under even epochs, so a source takes the one below its target's. */
+  private Cut nextCut(long[] positions) {
+    StoreLedger serving = serving();
+    int[] epochs = new int[serving.shards().size()];
+    Arrays.setAll(epochs, number -> serving.equals(target) ? shard(number).epoch() : shard(0).epoch() - 1);
+    int contentShards = serving.rowStore() == 0 ? 0 : serving.sharding().contentShards();
+    return new Cut(newest.number() + 1, positions, epochs, serving.rowStore(), contentShards);
+  }
+
+  private Stream<StoreLedger> stores() {
+    return Stream.concat(Stream.of(target), Stream.ofNullable(source));
+  }
+
   private boolean hasMismatch() {
-    return Arrays.stream(shards).anyMatch(shard -> !shard.check().fault().isEmpty());
+    return stores().flatMap(store -> store.shards().stream()).anyMatch(shard -> !shard.check().fault().isEmpty());
   }
 
   /** How many of the newest cuts were made after the last mismatch had been settled. */
@@ -135,17 +176,22 @@ public final class Ledger {
     return new Checkpoint(
         index,
         version,
-        newest,
-        Arrays.stream(shards).map(StoredShard::of).toList(),
+        Checkpoint.StoredCut.of(newest), shards().stream().map(StoredShard::of).toList(),
         audit.all(),
         history.all(),
         origin,
         probation,
         limitPercent,
-        Arrays.stream(shards).map(StoredShard.Addendum::of).toList(),
+        shards().stream().map(StoredShard.Addendum::of).toList(),
         eras,
-        peerEras,
-        soundCuts);
+        peerEras, soundCuts, source == null ? null : secondMoveFrom(source));
+  }
+
+  private Checkpoint.SecondMove secondMoveFrom(StoreLedger left) {
+    return new Checkpoint.SecondMove(
+        new RowStores(left.rowStore(), left.sharding(), target.rowStore(), target.sharding()),
+        left.shards().stream().map(StoredShard::of).toList(),
+        left.shards().stream().map(StoredShard.Addendum::of).toList());
   }
 
   public long version() {
@@ -172,12 +218,36 @@ public final class Ledger {
     return recent[(int) (number % WINDOW)];
   }
 
+  /** The row store that the latest move leads to. */
+  public StoreLedger target() {
+    return target;
+  }
+
+  /** The row store that it leaves, or null if it leaves the list store. */
+  public @Nullable StoreLedger source() {
+    return source;
+  }
+
+  /** The store whose shards the next cut has. */
+  public StoreLedger serving() {
+    return source == null || shard(0).isOnRowStore() ? target : source;
+  }
+
+  /**
+   * The row store that came before the serving one. Once a further move is open that is no longer
+   * on record, and the next lower number stands for it.
+   */
+  public int earlierRowStore() {
+    return source != null && serving().equals(target) ? source.rowStore() : Math.max(0, serving().rowStore() - 1);
+  }
+
+  /** A shard of the target. */
   public Shard shard(int number) {
-    return shards[number];
+    return target.shard(number);
   }
 
   public List<Shard> shards() {
-    return List.of(shards);
+    return target.shards();
   }
 
   public Probation probation() {

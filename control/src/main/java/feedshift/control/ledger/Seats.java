@@ -1,5 +1,8 @@
 package feedshift.control.ledger;
 
+import java.util.stream.IntStream;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Dc;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,6 +19,11 @@ public record Seats(List<Integer> nodes, List<Integer> target) {
 
   public static Seats at(List<Integer> nodes) {
     return new Seats(nodes, nodes);
+  }
+
+  /** Where the cluster file puts a shard of the layout's row store. */
+  public static Seats first(Layout layout, Dc dc, int shard) {
+    return at(IntStream.of(layout.rowNodes(dc, shard)).boxed().toList());
   }
 
   /** With another target. If that has more seats, nodes that hold nothing yet fill them. */

@@ -286,7 +286,16 @@ public record Shard(
   }
 
   public Shard onOtherStoreFrom(long cut) {
-    return new Shard(version, phase, wish, held, check, epoch + 1, cut, seats);
+    return inEpoch(epoch + 1, cut);
+  }
+
+  public Shard inEpoch(int next, long fromCut) {
+    return new Shard(version, phase, wish, held, check, next, fromCut, seats);
+  }
+
+  /** A shard of a row store that has been left, and holds no data. */
+  public Shard freed() {
+    return heldBy(0).with(Check.NONE);
   }
 
   /** As a shard starts that is never on the list store. */

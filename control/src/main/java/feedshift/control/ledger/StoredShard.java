@@ -1,5 +1,6 @@
 package feedshift.control.ledger;
 
+import java.util.stream.IntStream;
 import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
@@ -78,6 +79,10 @@ public record StoredShard(
             case NONE -> wish.acceptsLatency() ? StoredGoal.ROW_THOUGH_SLOW : StoredGoal.ROW;
           };
     };
+  }
+
+  static List<Shard> restore(List<StoredShard> stored, List<Addendum> addenda) {
+    return IntStream.range(0, stored.size()).mapToObj(place -> stored.get(place).with(addenda, place)).toList();
   }
 
   /** The shard, given the addenda of its record and its own place in that record. */

@@ -1,5 +1,6 @@
 package feedshift.control.verify;
 
+import feedshift.control.fleet.Fleet;
 import feedshift.core.api.StoreApi;
 import feedshift.core.api.StoreApi.BucketQuery;
 import feedshift.core.api.StoreApi.BucketRows;
@@ -35,6 +36,9 @@ public final class BucketInspector implements Verifier.Inspector {
 
   @Override
   public @Nullable String describe(BucketQuery bucket, int node, int otherNode) {
+    if (node == Fleet.SOURCE || otherNode == Fleet.SOURCE) {
+      return "bucket %d, in the sum of all shards".formatted(bucket.bucket());
+    }
     Inquiry inquiry = byShard.get(bucket.shard());
     if (inquiry == null || inquiry.cut != bucket.cut()) {
       inquiry = new Inquiry(bucket.cut());

@@ -120,7 +120,10 @@ final class Participants {
             & ~(fleet.shortOfDisk(number) & ~fleet.live(number));
     long rows = copies & Shard.ROWS;
     long prompt = prompt(number, shard, rows);
-    if (!fleet.hasLostListCopies(number)) {
+    if (fleet.verifiesAlone(number, shard)) {
+return prompt;
+}
+if (!fleet.hasLostListCopies(number)) {
       long built = copies & Shard.LIST & fleet.built(number);
       return prompt | (built != 0 ? built : copies & Shard.LIST);
     }

@@ -21,7 +21,7 @@ final class PlacementRules {
     for (Node node : config.nodes()) {
       boolean stores = node.roles().contains(Role.LIST) || node.roles().contains(Role.ROW);
       require(
-          node.holds() == null || (stores && sharding.isSplit()),
+          node.holds() == null || config.rowStoreOf(node) != layout.rowStore() || (stores && sharding.isSplit()),
           "node "
               + node.name()
               + ": holds is only for list and row nodes, in a cluster with content_shards");
@@ -32,7 +32,10 @@ final class PlacementRules {
           hubs == 0 || hubs >= Layout.LEAST_HUBS,
           "%s has %d hub, but needs none or at least %d".formatted(dc, hubs, Layout.LEAST_HUBS));
       for (Role store : List.of(Role.LIST, Role.ROW)) {
-        for (Sharding.Kind kind : Sharding.Kind.values()) {
+        if (store == Role.LIST ? !layout.hasListStore(dc) : layout.isRetired(dc)) {
+continue;
+}
+for (Sharding.Kind kind : Sharding.Kind.values()) {
           int count = layout.storeNodes(dc, store, kind).length;
           int least = store == Role.LIST ? 1 : config.rowCopies();
           require(

@@ -13,7 +13,9 @@ public record Sharding(int count, int contentShards) {
   /** A page makes at most one call for each content shard, and one for its feed. */
   public static final int MOST_CONTENT_SHARDS = 8;
 
-  /** The two kinds of data, which are derived from the log independently. */
+  public static final int MOST_SHARDS = 4096;
+
+/** The two kinds of data, which are derived from the log independently. */
   public enum Kind {
     /** Home, user and restaurant feeds, and follows. */
     FEEDS,

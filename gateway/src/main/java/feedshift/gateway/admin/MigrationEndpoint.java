@@ -134,7 +134,7 @@ public final class MigrationEndpoint {
   }
 
   private ControlApi.Command parse(Request request, Action action, String sender) {
-    int[] shards = IntStream.range(0, node.layout().shards()).toArray();
+    int[] shards = {};
     boolean cutover = true;
     boolean throttle = true;
     long ifVersion = 0;
@@ -158,8 +158,8 @@ public final class MigrationEndpoint {
         throw Problem.invalid(name, "is not a field of this command");
       }
     }
-    return new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion)
-        .following(after, nonce);
+    var command = new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion).following(after, nonce);
+    return shards.length == 0 ? command.forAll(node.status().shardCount()) : command;
   }
 
   public static void checkSize(byte[] command) {
@@ -182,7 +182,7 @@ public final class MigrationEndpoint {
   }
 
   private int[] shards(JsonNode list) {
-    int count = node.layout().shards();
+    int count = node.status().shardCount();
     if (!list.isArray()
         || list.isEmpty()
         || !list.valueStream()
@@ -223,11 +223,16 @@ public final class MigrationEndpoint {
     }
     Status status = seen.status();
     JsonOut json = new JsonOut().beginObject().name("dc").string(node.dc().toString());
-    json.name("shards").beginArray();
-    for (int shard = 0; shard < status.shards().size(); shard++) {
-      writeShard(json, shard, status.shards().get(shard));
+    writeShards(json.name("shards"), status.shards());
+    ControlApi.Reshard reshard = status.reshard();
+    if (reshard != null) {
+      json.name("reshard").beginObject();
+      json.name("source").number(reshard.source()).name("target").number(reshard.target());
+      json.name("serving").number(status.visible().rowStore());
+      writeShards(json.name("source_shards"), reshard.sourceShards());
+      json.endObject();
     }
-    json.endArray().name("version").number(status.version());
+    json.name("version").number(status.version());
     json.name(LAST_COMMAND).number(CommandOrder.lastIn(status.audit()));
     json.name("age_ms").number((node.host().nanoTime() - seen.atNanos()) / 1_000_000);
     json.name("pace").decimal(status.pace()).name("pace_held_by").string(status.paceHeldBy());
@@ -259,6 +264,14 @@ public final class MigrationEndpoint {
       json.endArray();
     }
     json.endObject();
+  }
+
+  private void writeShards(JsonOut json, List<ControlApi.ShardStatus> shards) {
+    json.beginArray();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      writeShard(json, shard, shards.get(shard));
+    }
+    json.endArray();
   }
 
   private void writeShard(JsonOut json, int shard, ControlApi.ShardStatus status) {

@@ -30,7 +30,7 @@ public record PlanEndpoint(GatewayNode node, Loop loop) {
   }
 
   private int[] shards(@Nullable String list) {
-    int count = node.layout().shards();
+    int count = node.status().shardCount();
     if (list == null) {
       return IntStream.range(0, count).toArray();
     }

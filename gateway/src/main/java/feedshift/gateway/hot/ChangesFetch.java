@@ -1,5 +1,6 @@
 package feedshift.gateway.hot;
 
+import feedshift.core.config.Sharding;
 import feedshift.core.api.Cut;
 import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
@@ -41,15 +42,12 @@ final class ChangesFetch {
     private final Loop loop;
     private final Layout layout;
     private final Dc dc;
-    private final int[] shards;
     private int[] replicas;
 
     Source(Loop loop, Layout layout, Dc dc) {
       this.loop = loop;
       this.layout = layout;
       this.dc = dc;
-      shards =
-          IntStream.range(0, layout.shards()).filter(layout.sharding()::holdsContent).toArray();
       replicas = usualReplicas();
       loop.every(RETURN_EVERY, () -> replicas = usualReplicas());
     }
@@ -63,6 +61,11 @@ final class ChangesFetch {
   final Cut to;
 
   private final Source source;
+  
+  /** That of the serving store, for which the log derives each cut's changes anyway. */
+  private final Sharding sharding;
+
+  private final int[] shards;
   private final boolean isReplay;
   private final Runnable onChunk;
   private final ArrayDeque<Chunk> arrived = new ArrayDeque<>();
@@ -76,6 +79,8 @@ final class ChangesFetch {
     this.to = to;
     this.isReplay = isReplay;
     this.onChunk = onChunk;
+sharding = to.sharding(source.layout);
+shards = IntStream.range(0, sharding.count()).filter(sharding::holdsContent).toArray();
     openPartitions = source.layout.partitions();
     for (int partition = 0; partition < source.layout.partitions(); partition++) {
       goOn(partition, Place.of(from.positions(), partition));
@@ -106,7 +111,7 @@ final class ChangesFetch {
       openPartitions--;
     } else {
       FlowApi.PaceBounds pace = isReplay ? Source.REPLAY_PACE : null;
-      ask(new ChangesQuery(partition, reached, end, source.shards, isReplay, 0, pace), 0);
+      ask(new ChangesQuery(partition, reached, end, shards, isReplay).at(pace).in(sharding), 0);
     }
   }
 

@@ -64,9 +64,9 @@ public final class ShadowReads {
     return routes.mostShadowEighths() == 0 ? 0 : loop.random().nextInt(8);
   }
 
-  void add(int shard, FeedQuery query) {
+  void add(FeedQuery query) {
     StoreRoutes routes = node.status().routes();
-    int group = routes.shadowGroup(shard, draw(routes));
+    int group = routes.shadowGroup(routes.shadowSharding().feedsOf(query.subject()), draw(routes));
     if (group >= 0) {
       batchOf(routes.shadowGroups().get(group)).feeds.add(query);
     }
@@ -78,7 +78,7 @@ public final class ShadowReads {
     int lot = draw(routes);
     Map<Integer, LongArrayList> byGroup = new TreeMap<>();
     for (int at = 0; at < query.references().length; at += 2) {
-      int group = routes.shadowGroup(node.layout().sharding().feedsOf(query.references()[at]), lot);
+      int group = routes.shadowGroup(routes.shadowSharding().feedsOf(query.references()[at]), lot);
       if (group >= 0) {
         LongArrayList references = byGroup.computeIfAbsent(group, _ -> new LongArrayList());
         references.addElements(references.size(), query.references(), at, 2);

@@ -1,5 +1,6 @@
 package feedshift.gateway.status;
 
+import java.util.function.BiPredicate;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Status;
@@ -101,6 +102,12 @@ public final class StatusBoard {
     return latest;
   }
 
+  /** How many shards the latest move has. */
+  public int shardCount() {
+    Seen seen = latest;
+    return seen == null ? layout.shards() : seen.status().shards().size();
+  }
+
   public FlowApi.WriteGate lastWordOnRoom() {
     return lastWordOnRoom;
   }
@@ -165,8 +172,8 @@ public final class StatusBoard {
 
   /** A shard whose serving store has no live copy, or -1. */
   public int firstUnservedShard(Status status) {
-    for (int shard = 0; shard < status.shards().size(); shard++) {
-      ControlApi.ShardStatus state = status.shards().get(shard);
+    for (int shard = 0; shard < status.servingShards().size(); shard++) {
+ ControlApi.ShardStatus state = status.servingShards().get(shard);
       Role serving = Role.servingIn(state.epoch());
       if (Arrays.stream(state.live())
           .noneMatch(node -> layout.knows(node) && layout.node(node).roles().contains(serving))) {
@@ -255,8 +262,7 @@ public final class StatusBoard {
       return;
     }
     if (held == null
-        || anyShard(shard ->
-            isRoutedOtherwise(status.shards().get(shard), held.status().shards().get(shard)))) {
+        || status.rowStore() != held.status().rowStore() || anyShard(status, held.status(), StatusBoard::isRoutedOtherwise)) {
       routes = new StoreRoutes(layout, dc, status);
     }
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
@@ -287,13 +293,18 @@ public final class StatusBoard {
   }
 
   /** A deposed leader may still answer, and a new one may not know the visible cut yet. */
-  private boolean isOlder(Status status, Status held) {
+  private static boolean isOlder(Status status, Status held) {
     return status.version() < held.version()
         || status.visible().number() < held.visible().number()
-        || anyShard(shard -> status.shards().get(shard).epoch() < held.shards().get(shard).epoch());
+        || (status.rowStore() == held.rowStore() && anyShard(status, held, (now, before) -> now.epoch() < before.epoch()));
   }
 
-  private boolean anyShard(IntPredicate test) {
-    return IntStream.range(0, layout.shards()).anyMatch(test);
+  /** Compares each shard in two statuses of the same move. */
+  private static boolean anyShard(Status one, Status other, BiPredicate<ControlApi.ShardStatus, ControlApi.ShardStatus> test) {
+    return anyPair(one.shards(), other.shards(), test) || anyPair(one.sourceShards(), other.sourceShards(), test);
+  }
+
+  private static <T> boolean anyPair(List<T> some, List<T> others, BiPredicate<T, T> test) {
+    return IntStream.range(0, Math.min(some.size(), others.size())).anyMatch(i -> test.test(some.get(i), others.get(i)));
   }
 }

@@ -89,8 +89,10 @@ final class FanOutSampler {
     StoreRoutes known = routes.get();
     Map<Integer, List<Sample>> byRoute = new TreeMap<>();
     for (Sample sample : samplesOf(batch)) {
-      int route = known.indexOf(layout.sharding().contentOf(sample.user), cut);
-      byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
+      int route = known.indexOf(cut.sharding(layout).contentOf(sample.user), cut);
+      if (known.get(route).nodes().length > 0) {
+byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
+}
     }
     long[] entries = new long[Load.COUNT];
     int[] answered = new int[Load.COUNT];

@@ -95,8 +95,7 @@ class HistoryTest {
               0,
               0,
               0,
-              0),
-          now);
+              0, null), now);
     }
   }
 }

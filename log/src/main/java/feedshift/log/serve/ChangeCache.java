@@ -1,5 +1,6 @@
 package feedshift.log.serve;
 
+import feedshift.core.config.Sharding;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.views.changes.ChangeSet;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCache {
   private static final int ARRAY_OVERHEAD = 24;
 
-  /** A range of one partition. */
-  record Range(int partition, Place from, Place to) {}
+  /** A range of one partition, and the shards that its changes are grouped by. */
+record Range(int partition, Place from, Place to, Sharding sharding) {}
 
   /** The changes from a range's start to {@code reached}. */
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}

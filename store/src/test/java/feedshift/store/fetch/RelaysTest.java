@@ -353,7 +353,7 @@ class RelaysTest {
     public void ask(
         int partition, LogApi.Place from, Consumer<LogApi.Changes> onChanges, Runnable onGivenUp) {
       relays.fetch(
-          new LogApi.ChangesQuery(0, from, place(end), new int[] {shard}, true, 0, pace),
+          new LogApi.ChangesQuery(0, from, place(end), new int[] {shard}, true).at(pace),
           () -> true,
           onChanges,
           onGivenUp);

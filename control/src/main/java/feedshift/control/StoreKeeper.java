@@ -1,0 +1,374 @@
+package feedshift.control;
+
+import java.util.function.IntPredicate;
+import feedshift.control.move.Lockstep;
+import feedshift.control.ledger.StoreLedger;
+import feedshift.control.cuts.CutPlanner;
+import feedshift.control.cuts.VisibleTarget;
+import feedshift.control.fleet.CutTimes;
+import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.Health;
+import feedshift.control.fleet.Hurry;
+import feedshift.control.fleet.NextStep;
+import feedshift.control.flow.BackgroundPace;
+import feedshift.control.flow.FlowControl;
+import feedshift.control.ledger.Decision;
+import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.Probation;
+import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.Shard.Phase;
+import feedshift.control.move.Brake;
+import feedshift.control.move.Commands;
+import feedshift.control.move.Forecast;
+import feedshift.control.move.Move;
+import feedshift.control.move.RowStoreWatch;
+import feedshift.control.move.StageLog;
+import feedshift.control.move.TimeLeft;
+import feedshift.control.move.Trial;
+import feedshift.control.placement.Balancer;
+import feedshift.control.placement.Relocation;
+import feedshift.control.verify.FinalChecks;
+import feedshift.control.verify.RecentMismatches;
+import feedshift.control.verify.Verifier;
+import feedshift.core.api.ControlApi;
+import feedshift.core.api.ControlApi.AuditEntry;
+import feedshift.core.api.ControlApi.Command;
+import feedshift.core.api.ControlApi.Plan;
+import feedshift.core.api.ControlApi.ShardPlan;
+import feedshift.core.api.ControlApi.ShardStatus;
+import feedshift.core.api.ControlApi.Status;
+import feedshift.core.api.Cut;
+import feedshift.core.api.PlanApi;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.Role;
+import feedshift.core.config.Sharding;
+import feedshift.runtime.Refused;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks after the shards of one row store for one term of leadership: their copies, plans and
+ * states. A second move has one for its target, and one for its source, whose shards stay finished.
+ */
+final class StoreKeeper {
+  final StoreLedger ledger;
+  final Fleet fleet;
+  final Trial trial;
+  final Forecast forecast;
+  private final Layout layout;
+  private final Dc dc;
+  private final VisibleTarget target;
+  private final Move move;
+  private final Relocation relocation;
+  private final Hurry hurry;
+  private final RecentMismatches mismatches = new RecentMismatches();
+  private final StageLog stageLog;
+  private final Brake brake;
+  private final String[] waitsFor;
+  private final boolean[] isBlocked;
+  private boolean hasOutage;
+
+  StoreKeeper(Layout layout, Dc dc, StoreLedger ledger, CutTimes times, CutPlanner planner, Verifier.Inspector inspector, Brake brake, long now) {
+    this.layout = layout;
+    this.dc = dc;
+    this.ledger = ledger;
+    this.brake = brake;
+    int count = ledger.shards().size();
+    fleet = new Fleet(layout, dc, ledger, times, now);
+    target = new VisibleTarget(ledger, fleet, times, planner);
+    stageLog = new StageLog(ledger.shards(), now);
+    trial = new Trial(fleet, count);
+    FinalChecks finalChecks = new FinalChecks(fleet);
+    forecast = new Forecast(layout, dc, fleet, trial, finalChecks::has);
+    move = new Move(fleet, times, inspector, brake, trial, finalChecks);
+    relocation = new Relocation(fleet);
+    hurry = new Hurry(fleet);
+    waitsFor = new String[count];
+    Arrays.fill(waitsFor, "");
+    isBlocked = new boolean[count];
+  }
+
+  void refresh(long now) {
+    fleet.setTime(now);
+    fleet.follow(ledger);
+  }
+
+  long cutToShow() {
+    return target.pick();
+  }
+
+  /** Begins a record, and returns the shards for the other methods to change. */
+  Shard[] draft(long version) {
+    mismatches.watch(ledger.shards(), fleet.now());
+    Shard[] next = ledger.shards().toArray(Shard[]::new);
+    Arrays.setAll(next, number -> stamp(next[number], seated(number, next[number]), version));
+    return next;
+  }
+
+  void obey(Command command, Shard[] next, long version) {
+    if (command.action() == ControlApi.Action.REBALANCE) {
+      rebalance(next, version);
+    }
+    if (fleet.isSecondMove() && !Arrays.stream(next).allMatch(it -> Commands.concerns(command, it))) {
+      return;
+    }
+    for (int number : command.shards()) {
+      if (command.action() == ControlApi.Action.ROLLBACK
+          && isBlocked[number]
+          && Commands.concerns(command, next[number])) {
+        move.chooseListCopy(number);
+      }
+      next[number] = stamp(next[number], Commands.apply(command, next[number]), version);
+    }
+  }
+
+  /** Takes the shards of a move's target one step on. */
+  void stepTarget(Shard[] next, long version, long visibleCut, long lagMillis, boolean isListRunningOut) {
+    Shard[] wished = next.clone();
+    Shard[] alone = stepEach(wished, visibleCut, lagMillis);
+    Shard[] stepped = fleet.isSecondMove() ? Lockstep.apply(fleet, wished, alone) : alone;
+    for (int number = 0; number < next.length; number++) {
+      if (!stepped[number].equals(alone[number])) {
+        waitsFor[number] = "waiting for the other shards";
+      }
+    }
+    Shard[] braked =
+        brake.apply(wished, stepped, number -> move.canRetreat(number, stepped[number]), trial.hasGivenUp());
+    Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
+    hurry.update(next, number -> isBlocked[number], isListRunningOut).stream()
+        .forEach(number -> next[number] = next[number].changedIn(version));
+  }
+
+  /**
+   * Keeps the copies of a second move's source sound, or frees them. Freed ones are built again
+   * like any that were lost.
+   */
+  void stepSource(Shard[] next, long version, long visibleCut, boolean isHeld, IntPredicate isDivided) {
+    Shard[] stepped = isHeld ? stepEach(next, visibleCut, 0) : next;
+    for (int number = 0; number < next.length; number++) {
+      Shard shard = stepped[number];
+      if (!isHeld) {
+        shard = shard.on(shard.seats().target()).freed();
+        waitsFor[number] = "";
+        isBlocked[number] = false;
+      } else if (shard.equals(next[number]) && !shard.check().wanted() && isDivided.test(number)) {
+        shard = shard.with(shard.check().at(0));
+      }
+      // The operator's pause is that of the target from now on.
+      next[number] = stamp(next[number], shard.with(shard.wish().pausing(false)), version);
+    }
+  }
+
+  private Shard[] stepEach(Shard[] wished, long visibleCut, long lagMillis) {
+    move.beginRound(ledger, wished, visibleCut, lagMillis);
+    Shard[] stepped = new Shard[wished.length];
+    for (int number = 0; number < wished.length; number++) {
+      NextStep step = step(number, wished[number]);
+      stepped[number] = step.next();
+      waitsFor[number] = step.waitsFor();
+      isBlocked[number] = step.isBlocked();
+    }
+    return stepped;
+  }
+
+  /** Lets the guards of the move weigh a period. */
+  void endPeriod(RowStoreWatch watch) {
+    // An outage lasts until the copies that have come back have caught up, too.
+    hasOutage =
+        fleet.hasHeardAll()
+            && lacksRowCopies(n -> hasOutage ? fleet.live(n) : fleet.reachable(n) & fleet.built(n));
+    RowStoreWatch.Verdict verdict = watch.endPeriod();
+    brake.endPeriod(
+        ledger.shards(), verdict, new Brake.Doubts(hasOutage, lacksRowCopies(fleet::reporting)));
+    trial.endPeriod(
+        ledger,
+        number -> isBlocked[number],
+        watch.farAboveListMicros(),
+        verdict == RowStoreWatch.Verdict.IDLE,
+        watch.callsPerSecond());
+    stageLog.endPeriod(ledger.shards(), number -> waitsFor[number], fleet.now());
+  }
+
+  /** The time that the move still takes, if that is known. */
+  PlanApi.Stages left(int limitPercent) {
+    boolean isKnown =
+        fleet.hasHeardAll() && IntStream.range(0, isBlocked.length).noneMatch(n -> isBlocked[n]);
+    return isKnown ? forecast.left(ledger.shards(), ledger, limitPercent) : PlanApi.Stages.NONE;
+  }
+
+  private Shard seated(int number, Shard shard) {
+    Shard seated = shard.with(fleet.seats(number, shard));
+    return layout.hasListStore(dc) || fleet.isSecondMove() || shard.isOnRowStore() ? seated : seated.finishedFromTheStart();
+  }
+
+  /** A store that this node's file lacks, or whose nodes are all drained, stays where it is. */
+  void rebalance(Shard[] shards, long version) {
+    if (ledger.rowStore() > layout.newestRowStore() || layout.ofRowStore(ledger.rowStore()).isRetired(dc)) {
+      return;
+    }
+    int feedShards = ledger.sharding().feedShards();
+    List<Shard> content = Arrays.asList(shards).subList(feedShards, shards.length);
+    if (ledger.sharding().isSplit()) {
+      rebalance(content, List.of(), Sharding.Kind.CONTENT, version);
+    }
+    rebalance(Arrays.asList(shards).subList(0, feedShards), content, Sharding.Kind.FEEDS, version);
+  }
+
+  private void rebalance(List<Shard> shards, List<Shard> others, Sharding.Kind kind, long version) {
+    Layout own = layout.ofRowStore(ledger.rowStore());
+List<List<Integer>> targets =
+        Balancer.spread(
+            shards.stream().map(shard -> shard.seats().target()).toList(),
+            others.stream().map(shard -> shard.seats().target()).toList(),
+            own.storeNodes(dc, Role.ROW, kind),
+            own.copies(dc, Role.ROW, kind));
+    for (int i = 0; i < shards.size(); i++) {
+      Shard shard = shards.get(i);
+      int number = kind == Sharding.Kind.CONTENT ? ledger.sharding().feedShards() + i : i;
+      shards.set(i, stamp(shard, relocation.aim(number, shard, targets.get(i)), version));
+    }
+  }
+
+  /**
+   * A rebalance takes the rounds that the move leaves, since each judges by the recorded copies.
+   */
+  private NextStep step(int number, Shard shard) {
+    NextStep step = move.step(number, shard);
+    if (!step.next().equals(shard)) {
+      return step;
+    }
+    NextStep relocated = relocation.step(number, shard);
+    return new NextStep(
+        relocated.next(),
+        relocated.waitsFor().isEmpty() ? step.waitsFor() : relocated.waitsFor(),
+        step.isBlocked() || relocated.isBlocked());
+  }
+
+  private static Shard stamp(Shard before, Shard after, long version) {
+    return after.equals(before) ? before : after.changedIn(version);
+  }
+
+  /** Whether some shard that the row store serves has no readable copy among those given. */
+  private boolean lacksRowCopies(IntToLongFunction copies) {
+    return IntStream.range(0, waitsFor.length)
+        .filter(number -> ledger.shard(number).isOnRowStore())
+        .anyMatch(number ->
+            (ledger.shard(number).readable() & Shard.ROWS & copies.applyAsLong(number)) == 0);
+  }
+
+  BackgroundPace.Work work() {
+    BackgroundPace.Work work = BackgroundPace.Work.NONE;
+    for (int number = 0; number < waitsFor.length; number++) {
+      work = Collections.max(List.of(work, work(number)));
+    }
+    return work;
+  }
+
+  private BackgroundPace.Work work(int number) {
+    Shard shard = ledger.shard(number);
+    long working = shard.holders() & fleet.reporting(number);
+    long replaying = working & ~fleet.built(number);
+    long serving = working & Shard.storeOf(shard.epoch());
+    if (serving != 0 && (serving & ~replaying) == 0) {
+      return BackgroundPace.Work.FLAT_OUT; // its reads fail until the replay ends
+    }
+    boolean busy = replaying != 0 || shard.check().wanted() || shard.phase() == Phase.BACKFILLING;
+    if (!busy || shard.isHeldByPause()) {
+      return BackgroundPace.Work.NONE;
+    }
+    // Then this work is what ends an outage.
+    boolean isUnserved =
+        shard.isOnRowStore()
+            ? fleet.isUnserved(number, shard)
+            : shard.wish().mayTakeOver() && fleet.hasLostListCopies(number);
+    return shard.wish().throttled() && !(isUnserved && !isBlocked[number])
+        ? BackgroundPace.Work.THROTTLED
+        : BackgroundPace.Work.FLAT_OUT;
+  }
+
+  /** Shards that have no cut of their own to verify digest {@code otherCut}, unless it is 0. */
+  List<ShardPlan> plans(long otherCut) {
+    fleet.follow(ledger);
+    return IntStream.range(0, waitsFor.length).mapToObj(number -> shardPlan(number, otherCut)).toList();
+  }
+
+  private ShardPlan shardPlan(int number, long otherCut) {
+    Shard shard = ledger.shard(number);
+    long ownCut = shard.check().wanted() ? shard.check().cut() : 0;
+    // A pause must not stop the repair of a copy that serves.
+    boolean paused = (shard.wish().paused() && !shard.isOnRowStore()) || shard.pausesNewcomers();
+    return new ShardPlan(
+        fleet.nodes(number, shard.holders()),
+        fleet.nodes(number, shard.barred()),
+        shard.rowsAreRead(),
+        paused || fleet.givesWay(number),
+        ownCut > 0 ? ownCut : otherCut, shard.check().wanted() ? 0 : shard.check().cut(),
+        fleet.nodes(number, shard.late()),
+        fleet.nodes(number, move.verifier().borrowers(number, shard)),
+        move.verifier().isWitnessed(number, shard));
+  }
+
+  List<ShardStatus> statuses(Cut visible, boolean isOnProbation) {
+    return IntStream.range(0, waitsFor.length).mapToObj(number -> shardStatus(number, visible, isOnProbation)).toList();
+  }
+
+  private ShardStatus shardStatus(int number, Cut visible, boolean isOnProbation) {
+    Shard shard = ledger.shard(number);
+    String mismatch = mismatches.of(number, shard);
+    String detail = waitsFor[number].isEmpty() ? mismatch : waitsFor[number];
+    if (fleet.givesWay(number) && !isBlocked[number]) {
+      detail = "its build waits for the shards that the list store has lost or lacks room for";
+    }
+    boolean serves = visible.rowStore() == ledger.rowStore();
+if (detail.isEmpty() && serves && target.isPassedOver(number)) {
+      detail = "no serving copy keeps up, so its reads wait or fail";
+    }
+    if (detail.isEmpty()
+        && shard.phase() == Phase.MOVED
+        && shard.wish().goal() == Shard.Goal.FINISHED
+        && shard.wish().paused()) {
+      detail = "finish waits for resume";
+    }
+    detail =
+        Stream.concat(fleet.shortages(number), Stream.of(detail))
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining("; "));
+    return new ShardStatus(
+        shard.stateAt(visible.number()),
+        shard.wish().shownGoal(),
+        visible.epochs()[serves ? number : 0],
+        shard.wish().paused(),
+        progress(number, shard),
+        fleet.nodes(number, shard.holders()),
+        fleet.nodes(number, shard.readable() & fleet.live(number)),
+        fleet.nodes(number, fleet.all(number) & Shard.ROWS),
+        relocation.isUnderWay(number, shard),
+        shard.check().entries(),
+        mismatch,
+        detail,
+        isBlocked[number],
+        shard.check().wanted(),
+        shard.check().passedCut(),
+        trial.shadowing(number, shard, isOnProbation));
+  }
+
+  private double progress(int number, Shard shard) {
+    return switch (shard.phase()) {
+      case IDLE, CLEARING, CHECKING -> 0;
+      case BACKFILLING -> fleet.progress(number, Shard.ROWS & fleet.reachable(number)).getAverage();
+      case ROLLING_BACK -> fleet.progress(number, Shard.LIST & fleet.all(number)).getAverage();
+      default -> {
+        long newcomers = shard.holders() & Shard.ROWS & ~fleet.all(number);
+        yield newcomers == 0 ? 1 : fleet.progress(number, newcomers).getAverage();
+      }
+    };
+  }
+}

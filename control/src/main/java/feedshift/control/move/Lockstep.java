@@ -1,0 +1,121 @@
+package feedshift.control.move;
+
+import feedshift.control.fleet.Fleet;
+import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.Shard.Phase;
+import feedshift.control.ledger.Shard.Stop;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the shards of a second move together. No shard of its source has the same keys as a shard
+ * of its target, so the stores can only be compared, exchanged and freed as wholes. {@link Move}
+ * steps each shard as in the first move, and this takes back or completes the steps that all shards
+ * must make in one record.
+ */
+public final class Lockstep {
+  private final Fleet fleet;
+  private final Shard[] before;
+  private final Shard[] after;
+
+  private Lockstep(Fleet fleet, Shard[] before, Shard[] stepped) {
+    this.fleet = fleet;
+    this.before = before;
+    after = stepped.clone();
+  }
+
+  /** The shards after one round's steps. */
+  public static Shard[] apply(Fleet fleet, Shard[] before, Shard[] stepped) {
+    Lockstep round = new Lockstep(fleet, before, stepped);
+    round.finishTogether();
+    round.cutOverTogether();
+    round.goBackTogether();
+    round.stopTogether();
+    round.doubtTogether();
+    round.verifyTogether();
+    return round.after;
+  }
+
+  private void finishTogether() {
+    IntPredicate isFinished = i -> after[i].phase() == Phase.FINISHED;
+    if (!all(isFinished)) {
+      change(isFinished, i -> after[i].in(Phase.MOVED).heldBy(after[i].holders() | Shard.LIST));
+    }
+  }
+
+  private void cutOverTogether() {
+    IntPredicate cutsOver = i -> after[i].isOnRowStore() && !before[i].isOnRowStore();
+    if (!all(cutsOver)) {
+      change(cutsOver, i -> before[i]);
+    }
+  }
+
+  /**
+   * The source is as fit for one shard as for any other, so the first that goes back takes all
+   * along. It may be one that cannot wait, since it has lost its row copies.
+   */
+  private void goBackTogether() {
+    IntPredicate goesBack = i -> before[i].isOnRowStore() && !after[i].isOnRowStore();
+    if (any(i -> after[i].isListDisputed() && !goesBack.test(i))) {
+      change(goesBack, i -> before[i]);
+    } else if (any(goesBack)) {
+      Shard first = firstOf(goesBack);
+      // The source serves under the even epoch below the target's, which must be a new one.
+      int epoch = first.epoch() + 2;
+      change(_ -> true, i -> after[i].in(first.phase()).inEpoch(epoch, first.epochCut()));
+    }
+  }
+
+  private void stopTogether() {
+    IntPredicate isStopped = i -> !after[i].isOnRowStore() && after[i].wish().stop() != Stop.NONE;
+    if (any(isStopped)) {
+      Stop stop = firstOf(isStopped).wish().stop();
+      change(i -> after[i].wish().wantsRow(), i -> after[i].stoppedBy(stop));
+    }
+  }
+
+  /** No earlier comparison speaks for a source that has since been freed, or has differed. */
+  private void doubtTogether() {
+    if (any(i -> (after[i].holders() & Shard.LIST) == 0 || after[i].isListDisputed())) {
+      change(
+          i -> after[i].isOnRowStore(),
+          i -> after[i].with(after[i].check().withVerified(after[i].check().verified() & Shard.ROWS)));
+    }
+  }
+
+  /** A shard that would name a cut has the others get ready, and all name the same one. */
+  private void verifyTogether() {
+    IntPredicate namesCut =
+        i -> after[i].check().wanted() && after[i].check().cut() > before[i].check().cut();
+    IntPredicate needsOthers =
+        i -> namesCut.test(i) && !fleet.hasLostListCopies(i) && !fleet.verifiesAlone(i, after[i]);
+    if (any(needsOthers) && !all(namesCut)) {
+      change(
+          i -> needsOthers.test(i) || isAtRest(i), i -> after[i].with(after[i].check().at(0)));
+    }
+  }
+
+  /** A verdict of this very round must reach the copies before they are verified again. */
+  private boolean isAtRest(int i) {
+    return !before[i].check().wanted()
+        && !after[i].check().wanted()
+        && (after[i].phase() == Phase.READY || after[i].isOnRowStore());
+  }
+
+  private Shard firstOf(IntPredicate test) {
+    return after[IntStream.range(0, after.length).filter(test).findFirst().orElseThrow()];
+  }
+
+  private void change(IntPredicate which, IntFunction<Shard> changed) {
+    IntStream.range(0, after.length).filter(which).forEach(i -> after[i] = changed.apply(i));
+  }
+
+  private boolean all(IntPredicate test) {
+    return IntStream.range(0, after.length).allMatch(test);
+  }
+
+  private boolean any(IntPredicate test) {
+    return IntStream.range(0, after.length).anyMatch(test);
+  }
+}

@@ -1,57 +1,37 @@
 package feedshift.control;
 
-import java.util.HashMap;
-import java.util.Map;
-import feedshift.control.move.Opening;
-import feedshift.control.move.SourceCopy;
-import feedshift.control.ledger.StoreLedger;
 import feedshift.control.cuts.CutPlanner;
-import feedshift.control.cuts.VisibleTarget;
 import feedshift.control.fleet.CutTimes;
-import feedshift.control.fleet.Fleet;
 import feedshift.control.fleet.Health;
-import feedshift.control.fleet.Hurry;
-import feedshift.control.fleet.NextStep;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
-import feedshift.control.ledger.Shard.Phase;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.move.Brake;
-import feedshift.control.move.Commands;
-import feedshift.control.move.Forecast;
-import feedshift.control.move.Move;
+import feedshift.control.move.Opening;
 import feedshift.control.move.RowStoreWatch;
-import feedshift.control.move.StageLog;
+import feedshift.control.move.SourceCopy;
 import feedshift.control.move.TimeLeft;
-import feedshift.control.move.Trial;
-import feedshift.control.placement.Balancer;
-import feedshift.control.placement.Relocation;
-import feedshift.control.verify.FinalChecks;
-import feedshift.control.verify.RecentMismatches;
 import feedshift.control.verify.Verifier;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.AuditEntry;
 import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.Plan;
-import feedshift.core.api.ControlApi.ShardPlan;
-import feedshift.core.api.ControlApi.ShardStatus;
 import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.Cut;
 import feedshift.core.api.PlanApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
-import feedshift.core.config.Sharding;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntToLongFunction;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +151,8 @@ final class Controller {
     int count = ledger.shards().size();
     if (ledger.source() != null) {
       if (command.shards().length > 0 && command.shards().length != count) {
-        return "the %d shards of a second move go together, so a command must name all or none".formatted(count);
+        return "the %d shards of a second move go together, so a command must name all or none"
+            .formatted(count);
       }
     } else if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
       return "this cluster has no list store to go back to";
@@ -181,8 +162,11 @@ final class Controller {
 
   private @Nullable String objection(int[] shards) {
     int count = ledger.shards().size();
-    return IntStream.of(shards).filter(number -> number < 0 || number >= count)
-        .mapToObj(number -> "there is no shard " + number).findFirst().orElse(null);
+    return IntStream.of(shards)
+        .filter(number -> number < 0 || number >= count)
+        .mapToObj(number -> "there is no shard " + number)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -205,7 +189,8 @@ final class Controller {
     for (Command command : commands) {
       Shard[] before = next.clone();
       // A second move may have been opened while the command waited.
-      if (objection(withItsShards(command)) == null) { target.obey(withItsShards(command), next, version);
+      if (objection(withItsShards(command)) == null) {
+        target.obey(withItsShards(command), next, version);
       }
       if (source != null && command.action() == ControlApi.Action.REBALANCE) {
         source.keeper().rebalance(ofSource, version);
@@ -233,13 +218,15 @@ final class Controller {
     Probation probation = brake.probation();
     return new Decision(
         version,
-        advance(Stream.concat(Arrays.stream(next), Arrays.stream(ofSource)).toArray(Shard[]::new), now),
+        advance(
+            Stream.concat(Arrays.stream(next), Arrays.stream(ofSource)).toArray(Shard[]::new), now),
         changes,
         audit,
         probation.equals(ledger.probation()) ? null : probation,
         commands.stream()
             .mapToInt(Command::limitPercent)
-            .reduce(0, (earlier, later) -> later > 0 ? later : earlier), null);
+            .reduce(0, (earlier, later) -> later > 0 ? later : earlier),
+        null);
   }
 
   private void refresh(long now) {
@@ -279,7 +266,8 @@ final class Controller {
   }
 
   private BackgroundPace.Work work() {
-    BackgroundPace.Work ofSource = source == null ? BackgroundPace.Work.NONE : source.keeper().work();
+    BackgroundPace.Work ofSource =
+        source == null ? BackgroundPace.Work.NONE : source.keeper().work();
     // No read waits for a source that does not serve.
     if (ofSource == BackgroundPace.Work.FLAT_OUT && serving().equals(target)) {
       ofSource = BackgroundPace.Work.THROTTLED;
@@ -299,7 +287,8 @@ final class Controller {
     if (!target.fleet.hasHeardAll()) {
       throw new Refused(Refused.Reason.NOT_READY, "the store nodes have yet to report");
     }
-    return target.forecast.plan(target.ledger, query.shards(), flow.listMemory(), limitInForce(work()));
+    return target.forecast.plan(
+        target.ledger, query.shards(), flow.listMemory(), limitInForce(work()));
   }
 
   /** The plan for a store node. */
@@ -317,13 +306,21 @@ final class Controller {
   }
 
   private long oldestVerifyCutBeside(StoreKeeper keeper) {
-    return keepers().stream().filter(other -> !other.equals(keeper)).mapToLong(other -> other.ledger.oldestVerifyCut()).findFirst().orElse(0);
+    return keepers().stream()
+        .filter(other -> !other.equals(keeper))
+        .mapToLong(other -> other.ledger.oldestVerifyCut())
+        .findFirst()
+        .orElse(0);
   }
 
   private ControlApi.@Nullable Reshard reshard(Cut visible) {
     return source == null
         ? null
-        : new ControlApi.Reshard(source.keeper().ledger.rowStore(), target.ledger.rowStore(), target.ledger.sharding(), source.keeper().statuses(visible, false));
+        : new ControlApi.Reshard(
+            source.keeper().ledger.rowStore(),
+            target.ledger.rowStore(),
+            target.ledger.sharding(),
+            source.keeper().statuses(visible, false));
   }
 
   Status status(Cut visible, long now, long wallMillis) {
@@ -347,7 +344,8 @@ final class Controller {
         timeLeft.seconds(),
         flow.batchCutback(),
         flow.liveNanos(),
-        flow.usualLiveNanos(), reshard(visible));
+        flow.usualLiveNanos(),
+        reshard(visible));
   }
 
   private ControlApi.ListUsage listUsage() {
@@ -355,7 +353,8 @@ final class Controller {
         flow.listMemory().fullness(),
         flow.listMemory().keptFullness(),
         IntStream.range(0, source == null ? ledger.shards().size() : 0)
-            .filter(n -> ledger.shard(n).isOnRowStore() && (target.fleet.lackingRoom(n) & Shard.LIST) != 0)
+            .filter(n ->
+                ledger.shard(n).isOnRowStore() && (target.fleet.lackingRoom(n) & Shard.LIST) != 0)
             .toArray());
   }
 
@@ -364,5 +363,4 @@ final class Controller {
     Health health = Health.of(ledger.serving(), serving().fleet, times.lag(visible.number(), now));
     return serving().equals(target) ? health : health.withMismatchesOf(target.ledger);
   }
-
 }

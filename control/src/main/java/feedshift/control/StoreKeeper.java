@@ -1,29 +1,22 @@
 package feedshift.control;
 
-import java.util.function.IntPredicate;
-import feedshift.control.move.Lockstep;
-import feedshift.control.ledger.StoreLedger;
 import feedshift.control.cuts.CutPlanner;
 import feedshift.control.cuts.VisibleTarget;
 import feedshift.control.fleet.CutTimes;
 import feedshift.control.fleet.Fleet;
-import feedshift.control.fleet.Health;
 import feedshift.control.fleet.Hurry;
 import feedshift.control.fleet.NextStep;
 import feedshift.control.flow.BackgroundPace;
-import feedshift.control.flow.FlowControl;
-import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
-import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.control.move.Brake;
 import feedshift.control.move.Commands;
 import feedshift.control.move.Forecast;
+import feedshift.control.move.Lockstep;
 import feedshift.control.move.Move;
 import feedshift.control.move.RowStoreWatch;
 import feedshift.control.move.StageLog;
-import feedshift.control.move.TimeLeft;
 import feedshift.control.move.Trial;
 import feedshift.control.placement.Balancer;
 import feedshift.control.placement.Relocation;
@@ -31,28 +24,23 @@ import feedshift.control.verify.FinalChecks;
 import feedshift.control.verify.RecentMismatches;
 import feedshift.control.verify.Verifier;
 import feedshift.core.api.ControlApi;
-import feedshift.core.api.ControlApi.AuditEntry;
 import feedshift.core.api.ControlApi.Command;
-import feedshift.core.api.ControlApi.Plan;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.ControlApi.ShardStatus;
-import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.Cut;
 import feedshift.core.api.PlanApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
-import feedshift.runtime.Refused;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after the shards of one row store for one term of leadership: their copies, plans and
@@ -76,7 +64,15 @@ final class StoreKeeper {
   private final boolean[] isBlocked;
   private boolean hasOutage;
 
-  StoreKeeper(Layout layout, Dc dc, StoreLedger ledger, CutTimes times, CutPlanner planner, Verifier.Inspector inspector, Brake brake, long now) {
+  StoreKeeper(
+      Layout layout,
+      Dc dc,
+      StoreLedger ledger,
+      CutTimes times,
+      CutPlanner planner,
+      Verifier.Inspector inspector,
+      Brake brake,
+      long now) {
     this.layout = layout;
     this.dc = dc;
     this.ledger = ledger;
@@ -117,7 +113,8 @@ final class StoreKeeper {
     if (command.action() == ControlApi.Action.REBALANCE) {
       rebalance(next, version);
     }
-    if (fleet.isSecondMove() && !Arrays.stream(next).allMatch(it -> Commands.concerns(command, it))) {
+    if (fleet.isSecondMove()
+        && !Arrays.stream(next).allMatch(it -> Commands.concerns(command, it))) {
       return;
     }
     for (int number : command.shards()) {
@@ -131,7 +128,8 @@ final class StoreKeeper {
   }
 
   /** Takes the shards of a move's target one step on. */
-  void stepTarget(Shard[] next, long version, long visibleCut, long lagMillis, boolean isListRunningOut) {
+  void stepTarget(
+      Shard[] next, long version, long visibleCut, long lagMillis, boolean isListRunningOut) {
     Shard[] wished = next.clone();
     Shard[] alone = stepEach(wished, visibleCut, lagMillis);
     Shard[] stepped = fleet.isSecondMove() ? Lockstep.apply(fleet, wished, alone) : alone;
@@ -141,7 +139,11 @@ final class StoreKeeper {
       }
     }
     Shard[] braked =
-        brake.apply(wished, stepped, number -> move.canRetreat(number, stepped[number]), trial.hasGivenUp());
+        brake.apply(
+            wished,
+            stepped,
+            number -> move.canRetreat(number, stepped[number]),
+            trial.hasGivenUp());
     Arrays.setAll(next, number -> stamp(wished[number], braked[number], version));
     hurry.update(next, number -> isBlocked[number], isListRunningOut).stream()
         .forEach(number -> next[number] = next[number].changedIn(version));
@@ -151,7 +153,8 @@ final class StoreKeeper {
    * Keeps the copies of a second move's source sound, or frees them. Freed ones are built again
    * like any that were lost.
    */
-  void stepSource(Shard[] next, long version, long visibleCut, boolean isHeld, IntPredicate isDivided) {
+  void stepSource(
+      Shard[] next, long version, long visibleCut, boolean isHeld, IntPredicate isDivided) {
     Shard[] stepped = isHeld ? stepEach(next, visibleCut, 0) : next;
     for (int number = 0; number < next.length; number++) {
       Shard shard = stepped[number];
@@ -206,12 +209,15 @@ final class StoreKeeper {
 
   private Shard seated(int number, Shard shard) {
     Shard seated = shard.with(fleet.seats(number, shard));
-    return layout.hasListStore(dc) || fleet.isSecondMove() || shard.isOnRowStore() ? seated : seated.finishedFromTheStart();
+    return layout.hasListStore(dc) || fleet.isSecondMove() || shard.isOnRowStore()
+        ? seated
+        : seated.finishedFromTheStart();
   }
 
   /** A store that this node's file lacks, or whose nodes are all drained, stays where it is. */
   void rebalance(Shard[] shards, long version) {
-    if (ledger.rowStore() > layout.newestRowStore() || layout.ofRowStore(ledger.rowStore()).isRetired(dc)) {
+    if (ledger.rowStore() > layout.newestRowStore()
+        || layout.ofRowStore(ledger.rowStore()).isRetired(dc)) {
       return;
     }
     int feedShards = ledger.sharding().feedShards();
@@ -224,7 +230,7 @@ final class StoreKeeper {
 
   private void rebalance(List<Shard> shards, List<Shard> others, Sharding.Kind kind, long version) {
     Layout own = layout.ofRowStore(ledger.rowStore());
-List<List<Integer>> targets =
+    List<List<Integer>> targets =
         Balancer.spread(
             shards.stream().map(shard -> shard.seats().target()).toList(),
             others.stream().map(shard -> shard.seats().target()).toList(),
@@ -297,7 +303,9 @@ List<List<Integer>> targets =
   /** Shards that have no cut of their own to verify digest {@code otherCut}, unless it is 0. */
   List<ShardPlan> plans(long otherCut) {
     fleet.follow(ledger);
-    return IntStream.range(0, waitsFor.length).mapToObj(number -> shardPlan(number, otherCut)).toList();
+    return IntStream.range(0, waitsFor.length)
+        .mapToObj(number -> shardPlan(number, otherCut))
+        .toList();
   }
 
   private ShardPlan shardPlan(int number, long otherCut) {
@@ -310,14 +318,17 @@ List<List<Integer>> targets =
         fleet.nodes(number, shard.barred()),
         shard.rowsAreRead(),
         paused || fleet.givesWay(number),
-        ownCut > 0 ? ownCut : otherCut, shard.check().wanted() ? 0 : shard.check().cut(),
+        ownCut > 0 ? ownCut : otherCut,
+        shard.check().wanted() ? 0 : shard.check().cut(),
         fleet.nodes(number, shard.late()),
         fleet.nodes(number, move.verifier().borrowers(number, shard)),
         move.verifier().isWitnessed(number, shard));
   }
 
   List<ShardStatus> statuses(Cut visible, boolean isOnProbation) {
-    return IntStream.range(0, waitsFor.length).mapToObj(number -> shardStatus(number, visible, isOnProbation)).toList();
+    return IntStream.range(0, waitsFor.length)
+        .mapToObj(number -> shardStatus(number, visible, isOnProbation))
+        .toList();
   }
 
   private ShardStatus shardStatus(int number, Cut visible, boolean isOnProbation) {
@@ -328,7 +339,7 @@ List<List<Integer>> targets =
       detail = "its build waits for the shards that the list store has lost or lacks room for";
     }
     boolean serves = visible.rowStore() == ledger.rowStore();
-if (detail.isEmpty() && serves && target.isPassedOver(number)) {
+    if (detail.isEmpty() && serves && target.isPassedOver(number)) {
       detail = "no serving copy keeps up, so its reads wait or fail";
     }
     if (detail.isEmpty()

@@ -285,7 +285,10 @@ final class Warden {
         newest.positions(),
         newest.epochs(),
         eras,
-        readsEras, peerEras.ended(), newest.rowStore(), ledger.earlierRowStore());
+        readsEras,
+        peerEras.ended(),
+        newest.rowStore(),
+        ledger.earlierRowStore());
   }
 
   void heard(LogState state) {

@@ -2,8 +2,8 @@ package feedshift.control.cuts;
 
 import feedshift.control.fleet.CutTimes;
 import feedshift.control.fleet.Fleet;
-import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.StoreLedger;
 
 /**
  * Picks the cut to show next. Any committed cut gives right answers, so this only trades freshness

@@ -1,10 +1,9 @@
 package feedshift.control.fleet;
 
-import java.util.stream.Collectors;
 import feedshift.control.flow.ListMemory;
-import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Seats;
 import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.StoreLedger;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.StoreReport;
 import feedshift.core.config.Dc;
@@ -21,7 +20,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +116,7 @@ public final class Fleet {
   private final Layout layout;
   private final Dc dc;
   private final int rowStore;
-private final CutTimes times;
+  private final CutTimes times;
   private final TreeMap<Integer, Member> members = new TreeMap<>();
   private final Copy[][] copies;
   private final long[] seated;
@@ -195,7 +194,8 @@ private final CutTimes times;
 
   /** A shard's seats as recorded, or else those that the cluster starts with. */
   public Seats seats(int number, Shard shard) {
-    return shard.seats().equals(Seats.NONE) && rowStore <= layout.newestRowStore() ? Seats.first(layout.ofRowStore(rowStore), dc, number)
+    return shard.seats().equals(Seats.NONE) && rowStore <= layout.newestRowStore()
+        ? Seats.first(layout.ofRowStore(rowStore), dc, number)
         : shard.seats();
   }
 
@@ -337,11 +337,17 @@ private final CutTimes times;
 
   /** The list copies' nodes come first. A second move's source is no node, and is left out. */
   public int[] nodes(int shard, long set) {
-    return among(shard, set).mapToInt(copy -> copy.member.node).filter(node -> node != SOURCE).toArray();
+    return among(shard, set)
+        .mapToInt(copy -> copy.member.node)
+        .filter(node -> node != SOURCE)
+        .toArray();
   }
 
   public String names(int shard, long set) {
-    return among(shard, set).map(copy -> copy.member.node == SOURCE ? "the source store" : layout.nameOf(copy.member.node)).collect(Collectors.joining(", "));
+    return among(shard, set)
+        .map(copy ->
+            copy.member.node == SOURCE ? "the source store" : layout.nameOf(copy.member.node))
+        .collect(Collectors.joining(", "));
   }
 
   public @Nullable CopyReport report(int shard, int copy) {

@@ -1,7 +1,7 @@
 package feedshift.control.fleet;
 
-import feedshift.control.ledger.StoreLedger;
 import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.StoreLedger;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 

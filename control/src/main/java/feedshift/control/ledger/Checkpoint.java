@@ -9,7 +9,6 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.SmallFile;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the control log adds up to at one index, so that the entries before it are not needed. */
@@ -26,7 +25,8 @@ public record Checkpoint(
     List<StoredShard.Addendum> addenda,
     @Nullable Eras eras,
     @Nullable PeerEras peerEras,
-    long soundCuts, @Nullable SecondMove secondMove) {
+    long soundCuts,
+    @Nullable SecondMove secondMove) {
 
   /** A cut without its row store, which follows from the shards. */
   public record StoredCut(long number, long[] positions, int[] epochs) {
@@ -35,9 +35,11 @@ public record Checkpoint(
     }
   }
 
-  /** The stores of a second move, and its source's shards. The checkpoint's own are its target's. */
-  public record SecondMove(RowStores stores, List<StoredShard> shards, List<StoredShard.Addendum> addenda) {}
-
+  /**
+   * The stores of a second move, and its source's shards. The checkpoint's own are its target's.
+   */
+  public record SecondMove(
+      RowStores stores, List<StoredShard> shards, List<StoredShard.Addendum> addenda) {}
 
   /**
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
@@ -59,8 +61,9 @@ public record Checkpoint(
         List.of(),
         null,
         null,
-        1, null);
-}
+        1,
+        null);
+  }
 
   public Cut newest() {
     if (secondMove == null) {
@@ -68,13 +71,15 @@ public record Checkpoint(
     }
     RowStores stores = secondMove.stores();
     boolean hasMoved = shards().getFirst().isOnRowStore();
-int rowStore = hasMoved ? stores.target() : stores.source();
+    int rowStore = hasMoved ? stores.target() : stores.source();
     return new Cut(
         storedCut.number(),
         storedCut.positions(),
         storedCut.epochs(),
         rowStore,
-        rowStore == 0 ? 0 : (hasMoved ? stores.targetSharding() : stores.sourceSharding()).contentShards());
+        rowStore == 0
+            ? 0
+            : (hasMoved ? stores.targetSharding() : stores.sourceSharding()).contentShards());
   }
 
   List<Shard> shards() {

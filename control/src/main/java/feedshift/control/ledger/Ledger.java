@@ -1,16 +1,16 @@
 package feedshift.control.ledger;
 
-import feedshift.core.config.Sharding;
-import java.util.stream.Stream;
-import java.util.Collections;
 import feedshift.control.ledger.PeerApi.HomeCut;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.Sharding;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the committed records add up to. Every replica keeps one. */
@@ -21,7 +21,7 @@ public final class Ledger {
   private final Layout layout;
   private final Dc dc;
   private StoreLedger target;
-private @Nullable StoreLedger source;
+  private @Nullable StoreLedger source;
   private AuditTrail audit;
   private Probation probation;
   private int limitPercent;
@@ -51,7 +51,12 @@ private @Nullable StoreLedger source;
     } else {
       RowStores stores = second.stores();
       target = new StoreLedger(this, stores.target(), stores.targetSharding(), from.shards());
-      source = new StoreLedger(this, stores.source(), stores.sourceSharding(), StoredShard.restore(second.shards(), second.addenda()));
+      source =
+          new StoreLedger(
+              this,
+              stores.source(),
+              stores.sourceSharding(),
+              StoredShard.restore(second.shards(), second.addenda()));
     }
     audit = new AuditTrail(from.audit());
     from.history().forEach(history::add);
@@ -104,20 +109,25 @@ private @Nullable StoreLedger source;
 
   /** The record goes on to give each shard of a new store its state. */
   private void open(RowStores stores) {
-    source = stores().filter(store -> store.rowStore() == stores.source()).findFirst()
+    source =
+        stores()
+            .filter(store -> store.rowStore() == stores.source())
+            .findFirst()
             .orElseGet(() -> blank(stores.source(), stores.sourceSharding()));
     target = blank(stores.target(), stores.targetSharding());
   }
 
   private StoreLedger blank(int rowStore, Sharding sharding) {
-    return new StoreLedger(this, rowStore, sharding, Collections.nCopies(sharding.count(), Shard.FIRST));
+    return new StoreLedger(
+        this, rowStore, sharding, Collections.nCopies(sharding.count(), Shard.FIRST));
   }
 
   /** A row store serves under even epochs, so a source takes the one below its target's. */
   private Cut nextCut(long[] positions) {
     StoreLedger serving = serving();
     int[] epochs = new int[serving.shards().size()];
-    Arrays.setAll(epochs, number -> serving.equals(target) ? shard(number).epoch() : shard(0).epoch() - 1);
+    Arrays.setAll(
+        epochs, number -> serving.equals(target) ? shard(number).epoch() : shard(0).epoch() - 1);
     int contentShards = serving.rowStore() == 0 ? 0 : serving.sharding().contentShards();
     return new Cut(newest.number() + 1, positions, epochs, serving.rowStore(), contentShards);
   }
@@ -127,7 +137,9 @@ private @Nullable StoreLedger source;
   }
 
   private boolean hasMismatch() {
-    return stores().flatMap(store -> store.shards().stream()).anyMatch(shard -> !shard.check().fault().isEmpty());
+    return stores()
+        .flatMap(store -> store.shards().stream())
+        .anyMatch(shard -> !shard.check().fault().isEmpty());
   }
 
   /** How many of the newest cuts were made after the last mismatch had been settled. */
@@ -176,7 +188,8 @@ private @Nullable StoreLedger source;
     return new Checkpoint(
         index,
         version,
-        Checkpoint.StoredCut.of(newest), shards().stream().map(StoredShard::of).toList(),
+        Checkpoint.StoredCut.of(newest),
+        shards().stream().map(StoredShard::of).toList(),
         audit.all(),
         history.all(),
         origin,
@@ -184,7 +197,9 @@ private @Nullable StoreLedger source;
         limitPercent,
         shards().stream().map(StoredShard.Addendum::of).toList(),
         eras,
-        peerEras, soundCuts, source == null ? null : secondMoveFrom(source));
+        peerEras,
+        soundCuts,
+        source == null ? null : secondMoveFrom(source));
   }
 
   private Checkpoint.SecondMove secondMoveFrom(StoreLedger left) {
@@ -238,7 +253,9 @@ private @Nullable StoreLedger source;
    * on record, and the next lower number stands for it.
    */
   public int earlierRowStore() {
-    return source != null && serving().equals(target) ? source.rowStore() : Math.max(0, serving().rowStore() - 1);
+    return source != null && serving().equals(target)
+        ? source.rowStore()
+        : Math.max(0, serving().rowStore() - 1);
   }
 
   /** A shard of the target. */

@@ -45,9 +45,9 @@ public final class PeerApi {
    * @param epochs those of its newest cut
    * @param readsEras whether all its gateways do
    * @param callersEras the caller's side's, as it has them on record
- * @param rowStore that of its newest cut
- * @param earlierRowStore the one that served before that, if it is not row store 0
- */
+   * @param rowStore that of its newest cut
+   * @param earlierRowStore the one that served before that, if it is not row store 0
+   */
   public record Introduction(
       Origin origin,
       boolean isConfirmed,
@@ -55,7 +55,9 @@ public final class PeerApi {
       int[] epochs,
       @Nullable Eras eras,
       boolean readsEras,
-      @Nullable Eras callersEras, int rowStore, int earlierRowStore) {}
+      @Nullable Eras callersEras,
+      int rowStore,
+      int earlierRowStore) {}
 
   /**
    * About how long a cut of the callee's takes to become readable at the caller's.

@@ -1,9 +1,9 @@
 package feedshift.control.ledger;
 
-import java.util.stream.IntStream;
-import feedshift.core.config.Layout;
 import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

@@ -1,8 +1,8 @@
 package feedshift.control.ledger;
 
-import java.util.Arrays;
 import feedshift.core.api.Cut;
 import feedshift.core.config.Sharding;
+import java.util.Arrays;
 import java.util.List;
 
 /** The part of the {@link Ledger} that concerns the shards of one row store. */
@@ -37,7 +37,12 @@ public final class StoreLedger {
 
   /** The oldest cut that one of its shards is verifying, or 0. */
   public long oldestVerifyCut() {
-    return Arrays.stream(shards).map(Shard::check).filter(check -> check.wanted() && check.cut() > 0).mapToLong(Shard.Check::cut).min().orElse(0);
+    return Arrays.stream(shards)
+        .map(Shard::check)
+        .filter(check -> check.wanted() && check.cut() > 0)
+        .mapToLong(Shard.Check::cut)
+        .min()
+        .orElse(0);
   }
 
   void set(int number, Shard shard) {

@@ -1,12 +1,12 @@
 package feedshift.control.ledger;
 
-import java.util.stream.IntStream;
 import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
 import feedshift.control.ledger.Shard.Wish;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A {@link Shard} as the control log and its checkpoint store it. Every release must be able to
@@ -82,7 +82,9 @@ public record StoredShard(
   }
 
   static List<Shard> restore(List<StoredShard> stored, List<Addendum> addenda) {
-    return IntStream.range(0, stored.size()).mapToObj(place -> stored.get(place).with(addenda, place)).toList();
+    return IntStream.range(0, stored.size())
+        .mapToObj(place -> stored.get(place).with(addenda, place))
+        .toList();
   }
 
   /** The shard, given the addenda of its record and its own place in that record. */

@@ -80,7 +80,9 @@ public final class Lockstep {
     if (any(i -> (after[i].holders() & Shard.LIST) == 0 || after[i].isListDisputed())) {
       change(
           i -> after[i].isOnRowStore(),
-          i -> after[i].with(after[i].check().withVerified(after[i].check().verified() & Shard.ROWS)));
+          i ->
+              after[i].with(
+                  after[i].check().withVerified(after[i].check().verified() & Shard.ROWS)));
     }
   }
 
@@ -91,8 +93,7 @@ public final class Lockstep {
     IntPredicate needsOthers =
         i -> namesCut.test(i) && !fleet.hasLostListCopies(i) && !fleet.verifiesAlone(i, after[i]);
     if (any(needsOthers) && !all(namesCut)) {
-      change(
-          i -> needsOthers.test(i) || isAtRest(i), i -> after[i].with(after[i].check().at(0)));
+      change(i -> needsOthers.test(i) || isAtRest(i), i -> after[i].with(after[i].check().at(0)));
     }
   }
 

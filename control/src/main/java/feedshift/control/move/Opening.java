@@ -13,15 +13,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Makes the cluster file's newest row store the target of a second move, with idle shards. The
- * move before must be over: finished, or a second move that has been rolled back.
+ * Makes the cluster file's newest row store the target of a second move, with idle shards. The move
+ * before must be over: finished, or a second move that has been rolled back.
  */
 public final class Opening {
   private Opening() {}
 
   public static boolean isDue(Layout layout, Dc dc, Ledger ledger) {
-    int newest = layout.newestRowStore();
-    if (newest <= ledger.target().rowStore() || layout.ofRowStore(newest).isRetired(dc)) {
+    if (newest(layout, dc) <= ledger.target().rowStore()) {
       return false;
     }
     List<Shard> shards = ledger.shards();
@@ -30,7 +29,7 @@ public final class Opening {
   }
 
   public static Decision record(Layout layout, Dc dc, Ledger ledger) {
-    Layout target = layout.ofRowStore(layout.newestRowStore());
+    Layout target = layout.ofRowStore(newest(layout, dc));
     StoreLedger source = ledger.serving();
     long version = ledger.version() + 1;
     int epoch = ledger.shards().stream().mapToInt(Shard::epoch).max().orElseThrow() | 1;
@@ -39,11 +38,17 @@ public final class Opening {
         version,
         List.of(),
         IntStream.range(0, target.shards())
-            .mapToObj(number -> new Decision.Change(number, idle.with(Seats.first(target, dc, number))))
+            .mapToObj(
+                number -> new Decision.Change(number, idle.with(Seats.first(target, dc, number))))
             .toList(),
         List.of(),
         null,
         0,
         new RowStores(source.rowStore(), source.sharding(), target.rowStore(), target.sharding()));
+  }
+
+  /** A store whose nodes are all drained has been given up. */
+  private static int newest(Layout layout, Dc dc) {
+    return IntStream.rangeClosed(1, layout.newestRowStore()).filter(number -> !layout.ofRowStore(number).isRetired(dc)).max().orElse(0);
   }
 }

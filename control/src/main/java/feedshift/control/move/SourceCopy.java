@@ -54,7 +54,10 @@ public final class SourceCopy {
         Fleet.SOURCE,
         new StoreReport(
             -1,
-            shards().mapToLong(shard -> sourceFleet.knownPlan(shard, speakers(shard))).min().orElseThrow(),
+            shards()
+                .mapToLong(shard -> sourceFleet.knownPlan(shard, speakers(shard)))
+                .min()
+                .orElseThrow(),
             isHeld(target.shards()) ? copies() : List.of(),
             Long.MAX_VALUE,
             0,
@@ -117,7 +120,10 @@ public final class SourceCopy {
   }
 
   private long bytes(int shard) {
-    return Shard.each(speakers(shard)).mapToLong(copy -> sourceFleet.bytes(shard, copy)).max().orElse(0);
+    return Shard.each(speakers(shard))
+        .mapToLong(copy -> sourceFleet.bytes(shard, copy))
+        .max()
+        .orElse(0);
   }
 
   private IntStream shards() {

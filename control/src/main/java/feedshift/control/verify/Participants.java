@@ -121,9 +121,9 @@ final class Participants {
     long rows = copies & Shard.ROWS;
     long prompt = prompt(number, shard, rows);
     if (fleet.verifiesAlone(number, shard)) {
-return prompt;
-}
-if (!fleet.hasLostListCopies(number)) {
+      return prompt;
+    }
+    if (!fleet.hasLostListCopies(number)) {
       long built = copies & Shard.LIST & fleet.built(number);
       return prompt | (built != 0 ? built : copies & Shard.LIST);
     }

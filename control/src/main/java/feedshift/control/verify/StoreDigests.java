@@ -35,7 +35,8 @@ public final class StoreDigests {
   /** The source's total less the target's, once both are known. */
   private long @Nullable [] excess;
 
-  public StoreDigests(StoreLedger source, Fleet sourceFleet, StoreLedger target, Fleet targetFleet) {
+  public StoreDigests(
+      StoreLedger source, Fleet sourceFleet, StoreLedger target, Fleet targetFleet) {
     this.source = source;
     this.sourceFleet = sourceFleet;
     this.target = target;
@@ -62,7 +63,8 @@ public final class StoreDigests {
       boolean takesPart = shard.check().wanted() && shard.check().cut() == cut;
       collect(targetFleet, number, takesPart ? shard.holders() : 0, ofTarget);
     }
-    if (ofSource.size() == source.sharding().count() && ofTarget.size() == target.sharding().count()) {
+    if (ofSource.size() == source.sharding().count()
+        && ofTarget.size() == target.sharding().count()) {
       excess = subtract(ofSource.values(), ofTarget.values());
     }
   }
@@ -96,11 +98,15 @@ public final class StoreDigests {
 
   private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
     int buckets =
-        Stream.concat(added.stream(), taken.stream()).mapToInt(it -> it.digest().length).max().orElse(0);
+        Stream.concat(added.stream(), taken.stream())
+            .mapToInt(it -> it.digest().length)
+            .max()
+            .orElse(0);
     long[] difference = new long[buckets];
     Arrays.setAll(
         difference,
-        bucket -> RestaurantTag.decidesBucket(bucket) ? 0 : sum(added, bucket) - sum(taken, bucket));
+        bucket ->
+            RestaurantTag.decidesBucket(bucket) ? 0 : sum(added, bucket) - sum(taken, bucket));
     return difference;
   }
 

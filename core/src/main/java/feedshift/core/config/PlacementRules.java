@@ -21,7 +21,9 @@ final class PlacementRules {
     for (Node node : config.nodes()) {
       boolean stores = node.roles().contains(Role.LIST) || node.roles().contains(Role.ROW);
       require(
-          node.holds() == null || config.rowStoreOf(node) != layout.rowStore() || (stores && sharding.isSplit()),
+          node.holds() == null
+              || config.rowStoreOf(node) != layout.rowStore()
+              || (stores && sharding.isSplit()),
           "node "
               + node.name()
               + ": holds is only for list and row nodes, in a cluster with content_shards");
@@ -33,9 +35,9 @@ final class PlacementRules {
           "%s has %d hub, but needs none or at least %d".formatted(dc, hubs, Layout.LEAST_HUBS));
       for (Role store : List.of(Role.LIST, Role.ROW)) {
         if (store == Role.LIST ? !layout.hasListStore(dc) : layout.isRetired(dc)) {
-continue;
-}
-for (Sharding.Kind kind : Sharding.Kind.values()) {
+          continue;
+        }
+        for (Sharding.Kind kind : Sharding.Kind.values()) {
           int count = layout.storeNodes(dc, store, kind).length;
           int least = store == Role.LIST ? 1 : config.rowCopies();
           require(

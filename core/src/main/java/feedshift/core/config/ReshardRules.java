@@ -21,7 +21,9 @@ final class ReshardRules {
             .collect(Collectors.toSet());
     Set<String> taken = new HashSet<>();
     for (Reshard store : config.reshards()) {
-      require(store != null && store.nodes() != null && !store.nodes().isEmpty(), "each of reshards needs shards and nodes");
+      require(
+          store != null && store.nodes() != null && !store.nodes().isEmpty(),
+          "each of reshards needs shards and nodes");
       inRange("reshards: shards", store.shards(), 1, Sharding.MOST_SHARDS);
       for (String name : store.nodes()) {
         require(rowNodes.contains(name), "reshards names " + name + ", which is not a row node");
@@ -31,12 +33,18 @@ final class ReshardRules {
   }
 
   static void checkChange(ClusterConfig before, ClusterConfig after) {
-    require(after.reshards().size() >= before.reshards().size(), "a row store cannot leave reshards, since its place is its number");
+    require(
+        after.reshards().size() >= before.reshards().size(),
+        "a row store cannot leave reshards, since its place is its number");
     for (int number = 1; number <= before.reshards().size(); number++) {
-      require(before.shardingOf(number).equals(after.shardingOf(number)), "the shards of row store " + number + " cannot change");
+      require(
+          before.shardingOf(number).equals(after.shardingOf(number)),
+          "the shards of row store " + number + " cannot change");
     }
     for (Node node : before.nodes()) {
-      require(before.rowStoreOf(node) == after.rowStoreOf(node), "node " + node.name() + " cannot change its row store");
+      require(
+          before.rowStoreOf(node) == after.rowStoreOf(node),
+          "node " + node.name() + " cannot change its row store");
     }
   }
 }

@@ -15,7 +15,7 @@ public record Sharding(int count, int contentShards) {
 
   public static final int MOST_SHARDS = 4096;
 
-/** The two kinds of data, which are derived from the log independently. */
+  /** The two kinds of data, which are derived from the log independently. */
   public enum Kind {
     /** Home, user and restaurant feeds, and follows. */
     FEEDS,

@@ -21,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -158,7 +157,9 @@ public final class MigrationEndpoint {
         throw Problem.invalid(name, "is not a field of this command");
       }
     }
-    var command = new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion).following(after, nonce);
+    var command =
+        new ControlApi.Command(action, shards, cutover, throttle, origin(sender), ifVersion)
+            .following(after, nonce);
     return shards.length == 0 ? command.forAll(node.status().shardCount()) : command;
   }
 

@@ -1,6 +1,5 @@
 package feedshift.gateway.hot;
 
-import feedshift.core.config.Sharding;
 import feedshift.core.api.Cut;
 import feedshift.core.api.FlowApi;
 import feedshift.core.api.LogApi;
@@ -9,6 +8,7 @@ import feedshift.core.api.LogApi.ChangesQuery;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.Sharding;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
@@ -61,7 +61,7 @@ final class ChangesFetch {
   final Cut to;
 
   private final Source source;
-  
+
   /** That of the serving store, for which the log derives each cut's changes anyway. */
   private final Sharding sharding;
 
@@ -79,8 +79,8 @@ final class ChangesFetch {
     this.to = to;
     this.isReplay = isReplay;
     this.onChunk = onChunk;
-sharding = to.sharding(source.layout);
-shards = IntStream.range(0, sharding.count()).filter(sharding::holdsContent).toArray();
+    sharding = to.sharding(source.layout);
+    shards = IntStream.range(0, sharding.count()).filter(sharding::holdsContent).toArray();
     openPartitions = source.layout.partitions();
     for (int partition = 0; partition < source.layout.partitions(); partition++) {
       goOn(partition, Place.of(from.positions(), partition));

@@ -1,6 +1,6 @@
 package feedshift.gateway.status;
 
-import java.util.function.BiPredicate;
+import java.util.List;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Status;
@@ -20,8 +20,8 @@ import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +173,7 @@ public final class StatusBoard {
   /** A shard whose serving store has no live copy, or -1. */
   public int firstUnservedShard(Status status) {
     for (int shard = 0; shard < status.servingShards().size(); shard++) {
- ControlApi.ShardStatus state = status.servingShards().get(shard);
+      ControlApi.ShardStatus state = status.servingShards().get(shard);
       Role serving = Role.servingIn(state.epoch());
       if (Arrays.stream(state.live())
           .noneMatch(node -> layout.knows(node) && layout.node(node).roles().contains(serving))) {
@@ -262,7 +262,8 @@ public final class StatusBoard {
       return;
     }
     if (held == null
-        || status.rowStore() != held.status().rowStore() || anyShard(status, held.status(), StatusBoard::isRoutedOtherwise)) {
+        || status.rowStore() != held.status().rowStore()
+        || anyShard(status, held.status(), StatusBoard::isRoutedOtherwise)) {
       routes = new StoreRoutes(layout, dc, status);
     }
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
@@ -296,15 +297,19 @@ public final class StatusBoard {
   private static boolean isOlder(Status status, Status held) {
     return status.version() < held.version()
         || status.visible().number() < held.visible().number()
-        || (status.rowStore() == held.rowStore() && anyShard(status, held, (now, before) -> now.epoch() < before.epoch()));
+        || (status.rowStore() == held.rowStore()
+            && anyShard(status, held, (now, before) -> now.epoch() < before.epoch()));
   }
 
   /** Compares each shard in two statuses of the same move. */
-  private static boolean anyShard(Status one, Status other, BiPredicate<ControlApi.ShardStatus, ControlApi.ShardStatus> test) {
-    return anyPair(one.shards(), other.shards(), test) || anyPair(one.sourceShards(), other.sourceShards(), test);
+  private static boolean anyShard(
+      Status one, Status other, BiPredicate<ControlApi.ShardStatus, ControlApi.ShardStatus> test) {
+    return anyPair(one.shards(), other.shards(), test)
+        || anyPair(one.sourceShards(), other.sourceShards(), test);
   }
 
   private static <T> boolean anyPair(List<T> some, List<T> others, BiPredicate<T, T> test) {
-    return IntStream.range(0, Math.min(some.size(), others.size())).anyMatch(i -> test.test(some.get(i), others.get(i)));
+    return IntStream.range(0, Math.min(some.size(), others.size()))
+        .anyMatch(i -> test.test(some.get(i), others.get(i)));
   }
 }

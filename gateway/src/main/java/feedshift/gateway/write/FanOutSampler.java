@@ -91,8 +91,8 @@ final class FanOutSampler {
     for (Sample sample : samplesOf(batch)) {
       int route = known.indexOf(cut.sharding(layout).contentOf(sample.user), cut);
       if (known.get(route).nodes().length > 0) {
-byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
-}
+        byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(sample);
+      }
     }
     long[] entries = new long[Load.COUNT];
     int[] answered = new int[Load.COUNT];

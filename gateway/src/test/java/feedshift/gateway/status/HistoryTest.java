@@ -95,7 +95,9 @@ class HistoryTest {
               0,
               0,
               0,
-              0, null), now);
+              0,
+              null),
+          now);
     }
   }
 }

@@ -1,8 +1,8 @@
 package feedshift.log.serve;
 
-import feedshift.core.config.Sharding;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Sharding;
 import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +20,7 @@ public final class ChangeCache {
   private static final int ARRAY_OVERHEAD = 24;
 
   /** A range of one partition, and the shards that its changes are grouped by. */
-record Range(int partition, Place from, Place to, Sharding sharding) {}
+  record Range(int partition, Place from, Place to, Sharding sharding) {}
 
   /** The changes from a range's start to {@code reached}. */
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}

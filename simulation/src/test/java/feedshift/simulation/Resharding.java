@@ -24,12 +24,18 @@ final class Resharding {
     for (int store = 1; store <= 2; store++) {
       int content = random.nextBoolean() ? 0 : random.nextInt(1, 4);
       Sharding sharding = new Sharding(random.nextInt(1, 7) + content, content);
-      config = withStore(config, shape, sharding, store == 1 && random.nextBoolean() ? random.nextInt(4, 7) : 3);
+      config =
+          withStore(
+              config,
+              shape,
+              sharding,
+              store == 1 && random.nextBoolean() ? random.nextInt(4, 7) : 3);
     }
     return config;
   }
 
-  static ClusterConfig withStore(ClusterConfig config, Shape shape, Sharding sharding, int nodesPerDc) {
+  static ClusterConfig withStore(
+      ClusterConfig config, Shape shape, Sharding sharding, int nodesPerDc) {
     List<ClusterConfig.Node> nodes = new ArrayList<>(config.nodes());
     List<String> names = new ArrayList<>();
     for (Dc dc : Dc.values()) {
@@ -62,7 +68,8 @@ final class Resharding {
         cluster.await(
             () -> {
               Http.Reply reply = cluster.call(gateway, Operator.statusCall());
-              return reply.status() == 200 && reply.json().at("/reshard/target").asInt(0) == rowStore;
+              return reply.status() == 200
+                  && reply.json().at("/reshard/target").asInt(0) == rowStore;
             },
             Duration.ofSeconds(20),
             () -> "the " + dc + " does not open row store " + rowStore);

@@ -454,7 +454,7 @@ public final class Fleet {
 
   /** The copies on some nodes. */
   public long on(int shard, IntPredicate nodes) {
-    return where(shard, copy -> nodes.test(copy.member.node));
+    return where(shard, copy -> copy.member.node != SOURCE && nodes.test(copy.member.node));
   }
 
   /** The copies whose node has got a plan and reports no copy. */

@@ -49,6 +49,9 @@ public final class Opening {
 
   /** A store whose nodes are all drained has been given up. */
   private static int newest(Layout layout, Dc dc) {
-    return IntStream.rangeClosed(1, layout.newestRowStore()).filter(number -> !layout.ofRowStore(number).isRetired(dc)).max().orElse(0);
+    return IntStream.rangeClosed(1, layout.newestRowStore())
+        .filter(number -> !layout.ofRowStore(number).isRetired(dc))
+        .max()
+        .orElse(0);
   }
 }

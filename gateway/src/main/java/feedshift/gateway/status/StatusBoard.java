@@ -1,6 +1,5 @@
 package feedshift.gateway.status;
 
-import java.util.List;
 import feedshift.core.api.CommandOrder;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Status;
@@ -19,6 +18,7 @@ import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;

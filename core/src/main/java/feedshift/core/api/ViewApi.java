@@ -88,11 +88,11 @@ public final class ViewApi {
 
   /** Log and control nodes answer it. Those of 0.8.0 and earlier know no views, and refuse it. */
   public static final Method<View, Method.None> KNOWS =
-      Method.of(230, "knows_view", View.class, Method.None.class);
+      Method.of(235, "knows_view", View.class, Method.None.class);
 
   /** All that a read needs of one view from one node. */
   public static final Method<ReadQuery, Found> READ =
-      Method.of(231, "read_view", ReadQuery.class, Found.class).asStoreRead();
+      Method.of(236, "read_view", ReadQuery.class, Found.class).asStoreRead();
 
   /**
    * Cells, and perhaps a stretch of a list, at one cut.

@@ -286,7 +286,9 @@ final class Warden {
         newest.epochs(),
         eras,
         readsEras,
-        peerEras.ended());
+        peerEras.ended(),
+        newest.rowStore(),
+        ledger.earlierRowStore());
   }
 
   void heard(LogState state) {

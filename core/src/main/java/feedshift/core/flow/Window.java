@@ -21,6 +21,9 @@ public final class Window {
   /** The price is an average over about this much of the stores' working time. */
   private static final double MEMORY_MILLIS = 300;
 
+  /** With rarer cuts, it must still span several of them. */
+  private static final int MEMORY_SLACKS = 8;
+
   /** Stores whose lag takes this part of the limit have no time to spare. */
   private static final double BUSY = 0.75;
 
@@ -31,6 +34,7 @@ public final class Window {
 
   private final long leastWeight;
   private final long transitMillis;
+  private final double memoryMillis;
   private final ArrayDeque<Saved> unapplied = new ArrayDeque<>();
   private final long[] debts = new long[KINDS];
   private long lag;
@@ -43,7 +47,8 @@ public final class Window {
    * @param leastWeight what fits whatever the price
    * @param transitMillis how long saved work takes to enter a cut
    */
-  public Window(long leastWeight, long transitMillis) {
+  public Window(long leastWeight, long transitMillis, long slackMillis) {
+    memoryMillis = MEMORY_MILLIS + MEMORY_SLACKS * slackMillis;
     this.leastWeight = leastWeight;
     this.transitMillis = transitMillis;
   }
@@ -107,7 +112,7 @@ public final class Window {
     }
     long busySince = Math.max(appliedAt, unapplied.getFirst().inCutAt);
     long millis = Math.max(RESOLUTION_MILLIS, now - busySince);
-    double kept = StrictMath.exp(-millis / MEMORY_MILLIS);
+    double kept = StrictMath.exp(-millis / memoryMillis);
     Arrays.setAll(recentWeights, kind -> kept * recentWeights[kind]);
     recentMillis = kept * recentMillis + millis;
     recentLag = kept * recentLag + (1 - kept) * lag;

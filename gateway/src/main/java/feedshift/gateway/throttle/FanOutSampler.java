@@ -7,6 +7,7 @@ import feedshift.core.config.Layout;
 import feedshift.core.event.Counters;
 import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
+import feedshift.core.flow.Window;
 import feedshift.gateway.parse.EventBatch;
 import feedshift.gateway.routing.Countdown;
 import feedshift.gateway.routing.Route;
@@ -48,8 +49,9 @@ final class FanOutSampler {
   /**
    * @param perLoad for each {@link Load}, how many units one of the batch's counts for
    * @param popular the sampled authors with so many followers that stores write references
+   * @param kind see {@link Window#kindOf}
    */
-  record Weights(double[] perLoad, LongSet popular) {}
+  record Weights(double[] perLoad, LongSet popular, int kind) {}
 
   /** A post goes to this user's followers, and a follow brings this user's posts. */
   private record Sample(Load load, long user) {
@@ -75,6 +77,8 @@ final class FanOutSampler {
   private final double[] weights = new double[Load.COUNT];
 
   private int turn;
+  private int kind;
+  private double lastMeanWeight;
 
   FanOutSampler(Loop loop, Layout layout, Supplier<StoreRoutes> routes, Supplier<Cut> cuts) {
     this.loop = loop;
@@ -107,7 +111,7 @@ final class FanOutSampler {
                       answered[i] == 0
                           ? weights[i]
                           : 1 + entries[i] / ENTRIES_PER_UNIT / answered[i]);
-              onWeights.accept(new Weights(weights.clone(), popular));
+              onWeights.accept(new Weights(weights.clone(), popular, kindOf(batch)));
             });
     turn++;
     byRoute.forEach((route, samples) -> {
@@ -135,6 +139,20 @@ final class FanOutSampler {
     ended.run();
   }
 
+  /** A new kind starts slowly, so the samples' noise must not make one. Only a jump does. */
+  private int kindOf(EventBatch batch) {
+    double mean =
+        Arrays.stream(Load.values())
+                .mapToDouble(load -> weights[load.ordinal()] * batch.unitsOf(load) * load.assumedNanos)
+                .sum()
+            / batch.size();
+    if (mean > 2 * lastMeanWeight || mean < lastMeanWeight / 2) {
+      kind = Window.kindOf((long) mean, 1);
+    }
+    lastMeanWeight = mean;
+    return kind;
+  }
+
   private int replicaOf(Route route) {
     int[] live =
         IntStream.range(0, route.nodes().length)
@@ -146,7 +164,8 @@ final class FanOutSampler {
 
   private static List<Sample> samplesOf(EventBatch batch) {
     List<Sample> samples = new ArrayList<>();
-    int step = Math.ceilDiv(batch.size(), SAMPLES);
+    int heavy = Math.min(batch.size(), batch.unitsOf(Load.FOLLOW) + batch.unitsOf(Load.POST));
+    int step = Math.ceilDiv(heavy, SAMPLES);
     EventView event = new EventView();
     for (EventBatch.Part part : batch.parts()) {
       ByteReader events = new ByteReader(part.events().array(), 0, part.events().size());

@@ -33,12 +33,7 @@ final class Slicer {
   Slicer(EventBatch batch, FanOutSampler.Weights weights) {
     this.batch = batch;
     this.weights = weights;
-    double fanOut =
-        batch.types().stream()
-            .mapToDouble(type -> weights.perLoad()[Load.of(type).ordinal()])
-            .max()
-            .orElse(1);
-    kind = Window.kindOf((long) (fanOut * batch.assumedNanos()), batch.size());
+    kind = weights.kind();
     partOf = new int[batch.size()];
     unread = new ByteReader[batch.parts().size()];
     for (int index = 0; index < unread.length; index++) {

@@ -108,10 +108,12 @@ public final class WriteThrottle {
     peakRate = peak / 1000.0;
     long transit = FlowApi.transitMillis(layout);
     // Two seconds of the peak always fit, so the burst after an election waits for no price.
-    live = new Lane(new Window(2 * peak, transit), liveLimit, () -> true, now());
+    live = new Lane(new Window(2 * peak, transit, slack), liveLimit, () -> true, now());
+    // With rare cuts, a window would take too long to grow from so little.
+    long leastBulk = Math.max(LEAST_BULK_WEIGHT, peak * slack / 1000);
     bulk =
         new Lane(
-            new Window(LEAST_BULK_WEIGHT, transit),
+            new Window(leastBulk, transit, slack),
             0,
             () -> bulkBytesInFlight < MOST_BYTES_IN_FLIGHT,
             now());

@@ -24,7 +24,7 @@ class LaneTest {
   private static final double PEAK_RATE = PEAK_POSTS * POST / 1000.0;
 
   private final Lane lane =
-      new Lane(new Window(2 * PEAK_POSTS * POST, 0), FlowApi.LIVE_WINDOW_MILLIS, () -> true, 0);
+      new Lane(new Window(2 * PEAK_POSTS * POST, 0, 0), FlowApi.LIVE_WINDOW_MILLIS, () -> true, 0);
   private final ArrayDeque<Runnable> inTheLog = new ArrayDeque<>();
   private boolean isSideBehind;
   private long now;

@@ -63,3 +63,11 @@ The rate is an average since the heal, because cuts come in lumps. A standstill 
 
 Two gaps remain. A gateway that starts after the heal has not seen the partition, so it refuses reads until the catch-up ends. And a side that took writes as fast as
 its stores could apply them leaves an equal side no room to gain half a second each second.
+
+## A backlog gives way on log nodes
+
+### The question for separate machines
+
+In [the full run of 0.8.0](runs/full-run-of-0.8.0.md) the mirror needed 7 to 10 s for a minute's backlog, and the median acknowledgement took 150 to 360 ms for just that long.
+Do small entries with rests between them cure the acknowledgements, and how fast is the mirror then? What bounds the catch-up next?
+The answer depends on how long a thread waits for one of a log machine's three cores, beside its network's own work, which one machine cannot show. Three partitions at their full rates are the smallest cluster that has that load.

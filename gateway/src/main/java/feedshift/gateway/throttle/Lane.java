@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lets one kind of write into the log while its {@link Window} has room and it keeps to its rate.
@@ -33,8 +35,15 @@ final class Lane {
    * so an app's single events do not wait behind its own batches.
    */
   record Caller(String address, int magnitude) {
+    /** These reach past the largest request. */
+    private static final int MAGNITUDES = 14;
+
     static Caller of(String address, int events) {
       return new Caller(address, Integer.highestOneBit(events));
+    }
+
+    static Stream<Caller> allOf(String address) {
+      return IntStream.range(0, MAGNITUDES).mapToObj(bit -> new Caller(address, 1 << bit));
     }
   }
 
@@ -47,36 +56,34 @@ final class Lane {
   record Write(Caller caller, int kind, long deadline, LongUnaryOperator send, Runnable refuse) {}
 
   final Window window;
-  private final FairQueue<Caller, Write> queue = new FairQueue<>();
+  private final FairQueue<Write> queue = new FairQueue<>();
   private final BooleanSupplier hasLogRoom;
-  private long limit;
   private double rate = Double.POSITIVE_INFINITY;
 
   /** The weight that has been sent beyond the rate. */
   private double owed;
 
   private long tickedAt;
+  private int lastKind;
 
-  Lane(Window window, long limit, BooleanSupplier hasLogRoom, long now) {
+  Lane(Window window, BooleanSupplier hasLogRoom, long now) {
     this.hasLogRoom = hasLogRoom;
     this.window = window;
-    this.limit = limit;
     tickedAt = now;
   }
 
   void add(Write write) {
-    if (!isHeld() || queue.isUnderShare(write.caller, ALLOWANCE)) {
+    if ((queue.isEmpty() && hasRoom(write.kind)) || queue.isUnderShare(write.caller, ALLOWANCE)) {
       queue.charge(write.caller, send(write));
     } else {
       queue.add(write.caller, write);
     }
   }
 
-  /** Takes the window's limit and the weight allowed in a millisecond, which may be infinite. */
-  void tick(long now, long limit, double rate) {
+  /** Takes the weight allowed in a millisecond, which may be infinite. */
+  void tick(long now, double rate) {
     boolean startsAfresh = Double.isInfinite(rate) || Double.isInfinite(this.rate);
     owed = startsAfresh ? 0 : Math.max(-rate * BURST, owed - rate * (now - tickedAt));
-    this.limit = limit;
     this.rate = rate;
     tickedAt = now;
     giveTurns();
@@ -99,19 +106,19 @@ final class Lane {
   }
 
   private void giveTurns() {
-    while (!queue.isEmpty() && hasRoom()) {
+    while (!queue.isEmpty() && hasRoom(queue.peek().kind)) {
       queue.serveNext(this::send);
     }
   }
 
   /** Whether a heavy caller's next write would have to wait. */
   boolean isHeld() {
-    return !queue.isEmpty() || !hasRoom();
+    return !queue.isEmpty() || !hasRoom(lastKind);
   }
 
-  private boolean hasRoom() {
+  private boolean hasRoom(int kind) {
     return hasLogRoom.getAsBoolean()
-        && window.hasRoom(limit)
+        && window.hasRoom(kind)
         && owed <= 0;
   }
 
@@ -126,8 +133,9 @@ final class Lane {
   }
 
   private long send(Write write) {
-    long most = Math.min(window.piece(write.kind, limit, SLICES_PER_WINDOW), allowedIn(SLICE_AT_A_RATE));
+    long most = Math.min(window.piece(write.kind, SLICES_PER_WINDOW), allowedIn(SLICE_AT_A_RATE));
     long weight = write.send.applyAsLong(most);
+    lastKind = write.kind;
     window.sent(write.kind, weight);
     owed += Double.isInfinite(rate) ? 0 : (double) weight;
     return weight;

@@ -108,13 +108,12 @@ public final class WriteThrottle {
     peakRate = peak / 1000.0;
     long transit = FlowApi.transitMillis(layout);
     // Two seconds of the peak always fit, so the burst after an election waits for no price.
-    live = new Lane(new Window(2 * peak, transit, slack), liveLimit, () -> true, now());
+    live = new Lane(new Window(2 * peak, transit, slack), () -> true, now());
     // With rare cuts, a window would take too long to grow from so little.
     long leastBulk = Math.max(LEAST_BULK_WEIGHT, peak * slack / 1000);
     bulk =
         new Lane(
             new Window(leastBulk, transit, slack),
-            0,
             () -> bulkBytesInFlight < MOST_BYTES_IN_FLIGHT,
             now());
     bulkBusyAt = now() - BULK_IDLE;
@@ -151,18 +150,18 @@ public final class WriteThrottle {
     long now = now();
     StatusBoard.Seen word = recentStatus();
     if (word == null) {
-      live.window.heard(0, now);
+      live.window.heard(0, liveLimit, now);
     } else {
-      live.window.heard(word.status().lagMillis(), Math.floorDiv(word.atNanos(), 1_000_000));
+      live.window.heard(word.status().lagMillis(), liveLimit, Math.floorDiv(word.atNanos(), 1_000_000));
     }
     boolean isSideBehind = word != null && word.status().batchCutback() > 0;
-    live.tick(now, liveLimit, isSideBehind ? peakRate : live.easedRate());
+    live.tick(now, isSideBehind ? peakRate : live.easedRate());
 
     bulkBusyAt = bulk.isHeld() || !bulk.window.isEmpty() ? now : bulkBusyAt;
     if (now - bulkBusyAt < BULK_IDLE) {
       poll(true);
     } else {
-      bulk.window.forgetPrice();
+      bulk.window.forgetSpeed();
       storesSpeed = Double.POSITIVE_INFINITY;
     }
   }
@@ -213,15 +212,15 @@ public final class WriteThrottle {
   }
 
   private void paceBulk(BulkPace pace) {
-    bulk.window.heard(pace.lagMillis(), now());
+    bulk.window.heard(pace.lagMillis(), pace.windowMillis(), now());
     double rate = Double.POSITIVE_INFINITY;
     if (pace.share() < 1) {
       double stores = Math.min(storesSpeed, FlowApi.PEAKS_IN_A_CATCH_UP * peakRate);
       rate = pace.share() * Math.min(stores, mirrorBytesPerMilli * weightPerByte);
     } else {
-      storesSpeed = bulk.window.fullSpeed(pace.windowMillis());
+      storesSpeed = bulk.window.fullSpeed();
     }
-    bulk.tick(now(), pace.windowMillis(), rate);
+    bulk.tick(now(), rate);
     while (!awaitingPace.isEmpty()) {
       awaitingPace.remove().run();
     }

@@ -24,7 +24,7 @@ class LaneTest {
   private static final double PEAK_RATE = PEAK_POSTS * POST / 1000.0;
 
   private final Lane lane =
-      new Lane(new Window(2 * PEAK_POSTS * POST, 0, 0), FlowApi.LIVE_WINDOW_MILLIS, () -> true, 0);
+      new Lane(new Window(2 * PEAK_POSTS * POST, 0, 0), () -> true, 0);
   private final ArrayDeque<Runnable> inTheLog = new ArrayDeque<>();
   private boolean isSideBehind;
   private long now;
@@ -103,8 +103,8 @@ class LaneTest {
       }
       if (turn % 5 == 0) {
         eachTick.run();
-        lane.window.heard(0, now);
-        lane.tick(now, FlowApi.LIVE_WINDOW_MILLIS, isSideBehind ? PEAK_RATE : lane.easedRate());
+        lane.window.heard(0, FlowApi.LIVE_WINDOW_MILLIS, now);
+        lane.tick(now, isSideBehind ? PEAK_RATE : lane.easedRate());
       }
     }
     return callers[0];
@@ -163,8 +163,7 @@ class LaneTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBusySteadyCallerKeepsItsRateBesideSurgesOfEverySize(boolean isLimited) {
-    // The surges count as five callers, so under a limit its share is a sixth.
-    Caller steady = run(20, new Caller(isLimited ? 15 : 40));
+    Caller steady = run(20, new Caller(40));
     isSideBehind = isLimited;
     Stream<Caller> surges =
         IntStream.range(6, 100).mapToObj(n -> new Caller(n).from("other").on(5));

@@ -24,20 +24,14 @@ class BacklogPaceTest {
   }
 
   @Test
-  void aBacklogLeavesTheLoopMostOfItsTimeUntilItIsLevel() {
-    haveAnOutage();
-    assertThat(mirrorFor(1000, 1000)).isBetween(240_000L, 340_000L);
-
-    pace.answered(true);
-    assertThat(mirrorFor(1000, 1000)).isGreaterThan(990_000);
-  }
-
-  @Test
   void aBacklogKeepsAboutTwoSecondsAheadOfSlowStores() {
     haveAnOutage();
     mirrorFor(20_000, 50);
 
     assertThat(position - visible).isBetween(150_000L, 170_000L);
+
+    pace.answered(true);
+    assertThat(mirrorFor(500, 1)).as("once it is level").isEqualTo(500_000);
   }
 
   @Test
@@ -45,7 +39,7 @@ class BacklogPaceTest {
     haveAnOutage();
 
     assertThat(mirrorFor(990, 0)).isLessThan(70_000);
-    assertThat(mirrorFor(1000, 0)).isGreaterThan(200_000);
+    assertThat(mirrorFor(1000, 0)).isGreaterThan(980_000);
   }
 
   private void haveAnOutage() {
@@ -57,11 +51,10 @@ class BacklogPaceTest {
   private long mirrorFor(int millis, long shownPerMilli) {
     long before = position;
     for (int milli = 0; milli < millis; milli++) {
-      boolean begins = pace.tryBegin(position, visible);
+      boolean begins = pace.mayEnter(position, visible);
       world.runFor(Duration.ofMillis(1));
       if (begins) {
         position += 1000;
-        pace.judged();
       }
       visible = Math.min(position, visible + shownPerMilli);
     }

@@ -149,10 +149,20 @@ final class Controller {
 
   private @Nullable String objection(Command command) {
     int count = ledger.shards().size();
-    if (ledger.source() != null) {
+    StoreLedger left = ledger.source();
+    if (left != null) {
       if (command.shards().length > 0 && command.shards().length != count) {
         return "the %d shards of a second move go together, so a command must name all or none"
             .formatted(count);
+      }
+      boolean goesBack = command.action() == ControlApi.Action.ROLLBACK;
+      int goal = (goesBack ? left : ledger.target()).rowStore();
+      if ((goesBack || command.action() == ControlApi.Action.START)
+          && goal != ledger.serving().rowStore()
+          && goal <= layout.newestRowStore()
+          && layout.ofRowStore(goal).isRetired(dc)) {
+        return "the nodes of row store %d are drained; run nodes drain --undo and nodes rebalance first"
+            .formatted(goal);
       }
     } else if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
       return "this cluster has no list store to go back to";

@@ -1,5 +1,6 @@
 package feedshift.cli.admin;
 
+import feedshift.cli.cluster.RowStoreChanges;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Role;
@@ -21,7 +22,10 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
   static final NodeCopies UNKNOWN = new NodeCopies(-1, -1, 0, 0, -1);
 
   static NodeCopies of(ClusterConfig config, Node node, JsonNode status) {
-    List<JsonNode> shards = status.path("shards").valueStream().toList();
+    int rowStore = config.rowStoreOf(node);
+    boolean isOfSource = rowStore == status.at("/reshard/source").asInt(-1);
+    List<JsonNode> shards =
+        status.at(isOfSource ? "/reshard/source_shards" : "/shards").valueStream().toList();
     Predicate<JsonNode> holds = names(config, "holders", node);
     Predicate<JsonNode> isLive = names(config, "live", node);
     boolean isList = node.roles().contains(Role.LIST);
@@ -29,6 +33,7 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
     Predicate<JsonNode> serves =
         shard ->
             shard.path("serving").asString().equals("list") == isList
+                && rowStore == status.at("/reshard/serving").asInt(0)
                 && (isList || !shard.has("rows") || isSeated.test(shard));
     List<Integer> givenUp =
         status.at("/list_store/given_up").valueStream().map(JsonNode::asInt).toList();
@@ -44,12 +49,15 @@ record NodeCopies(int held, int live, int behind, int serving, int placed) {
                     !other.equals(node)
                         && other.roles().contains(Role.LIST)
                         && names(config, "live", other).test(shard));
+    boolean isRetired =
+        RowStoreChanges.activeNodes(config, rowStore).stream()
+            .noneMatch(other -> other.dc() == node.dc());
     return new NodeCopies(
         count(shards, holds),
         count(shards, isLive),
         count(shards, holds.and(isLive.negate()).and(serves.or(rests.negate()))),
         isList ? count(shards, holds.and(serves).and(hasStandIn.negate())) : 0,
-        count(shards, isSeated));
+        isRetired ? 0 : count(shards, isSeated));
   }
 
   boolean isKnown() {

@@ -17,17 +17,20 @@ final class Finish {
         (sentence, test) -> {
           BitSet shards = status.numbersOf(test);
           if (!shards.isEmpty()) {
-            lines.add(sentence.replace("SHARDS", ShardList.format(shards)));
+            lines.add(
+                sentence
+                    .replace("SHARDS", ShardList.format(shards))
+                    .replace("SOURCE", status.sourceName()));
           }
         };
     if (status.numbersOf(Finish::isReached).isEmpty()) {
       lines.add("nothing is freed");
     }
     tell.accept(
-        "frees the list copies of shards SHARDS; a rollback must now rebuild them from the log first",
+        "frees the SOURCE copies of shards SHARDS; a rollback must now rebuild them from the log first",
         shard -> isReached(shard) && !isPaused(shard));
     tell.accept(
-        "shards SHARDS are paused, and keep their list copies until migrate resume",
+        "shards SHARDS are paused, and keep their SOURCE copies until migrate resume",
         shard -> isReached(shard) && isPaused(shard));
     tell.accept(
         "warning: shards SHARDS have fewer than two live row copies",
@@ -36,11 +39,13 @@ final class Finish {
         "shards SHARDS are on the row store, but rolling back; migrate cutover calls that off",
         shard -> shard.serving().equals("row") && shard.isIn("rolling_back"));
     tell.accept(
-        "shards SHARDS are on the row store, but keep their list copies while the copies differ",
+        "shards SHARDS are on the row store, but keep their SOURCE copies while the copies differ",
         shard -> shard.isIn("moved") && shard.hasMismatch());
-    tell.accept("shards SHARDS are on the list store", shard -> shard.serving().equals("list"));
     tell.accept(
-        "keep the list nodes running: shards SHARDS are not finished",
+        "shards SHARDS are on the SOURCE store",
+        shard -> shard.serving().equals(status.sourceName()));
+    tell.accept(
+        "keep the SOURCE nodes running: shards SHARDS are not finished",
         shard -> !isReached(shard) || isPaused(shard));
     return lines;
   }

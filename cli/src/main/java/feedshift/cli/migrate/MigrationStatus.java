@@ -75,7 +75,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .map(shard ->
                 new Shard(
                     shard.path("shard").asInt(),
-                    shard.path("serving").asString(),
+                    isSourceServing(json) ? "source" : shard.path("serving").asString(),
                     shard.path("epoch").asInt(),
                     shard.path("state").asString(),
                     shard.path("goal").asString(""),
@@ -91,6 +91,15 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
+  }
+
+  private static boolean isSourceServing(JsonNode json) {
+    return !json.at("/reshard/serving").equals(json.at("/reshard/target"));
+  }
+
+  /** What the store that the move leaves is called. */
+  String sourceName() {
+    return json.has("reshard") ? "source" : "list";
   }
 
   private static long liveRowCopies(JsonNode shard) {
@@ -203,6 +212,16 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                 .formatted(failed, json.path("requests").path(kind).asLong(0), kind));
       }
     }
+    JsonNode reshard = json.path("reshard");
+    if (!reshard.isMissingNode()) {
+      out.append(
+          "  the source is row store %d with %d shards, and the target is row store %d%n"
+              .formatted(
+                  reshard.path("source").asInt(),
+                  reshard.path("source_shards").size(),
+                  reshard.path("target").asInt()));
+      sourceNotes(reshard).forEach(note -> out.append("  ").append(note).append('\n'));
+    }
     listStoreNotes().forEach(note -> out.append("  ").append(note).append('\n'));
     Map<String, BitSet> alike = new LinkedHashMap<>();
     for (Shard shard : shards) {
@@ -232,6 +251,20 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
     addLine.accept("shards", "serving  epoch  state");
     alike.forEach((line, numbers) -> addLine.accept(ShardList.format(numbers), line));
     return out.toString();
+  }
+
+  private static List<String> sourceNotes(JsonNode reshard) {
+    Map<String, BitSet> alike = new LinkedHashMap<>();
+    for (JsonNode shard : reshard.path("source_shards")) {
+      alike
+          .computeIfAbsent(Gateways.printable(shard.path("detail").asString("")), _ -> new BitSet())
+          .set(shard.path("shard").asInt());
+    }
+    alike.remove("");
+    return alike.entrySet().stream()
+        .map(detail ->
+            "source shards " + ShardList.format(detail.getValue()) + ": " + detail.getKey())
+        .toList();
   }
 
   private List<String> listStoreNotes() {

@@ -1,6 +1,7 @@
 package feedshift.cli.migrate;
 
 import feedshift.cli.console.Failure;
+import feedshift.core.config.Sharding;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +13,13 @@ final class ShardList {
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
 
   private ShardList() {}
+
+  /** However many there are, since a client file may be older than a second move. */
+  static BitSet all() {
+    BitSet all = new BitSet();
+    all.set(0, Sharding.MOST_SHARDS);
+    return all;
+  }
 
   static BitSet parse(String text, int shards) {
     BitSet chosen = new BitSet();

@@ -53,12 +53,13 @@ public final class Brake {
     return millis / BackgroundPace.PERIOD.toMillis();
   }
 
-  static String whyStopped(Shard shard) {
+  static String whyStopped(Shard shard, String sourceName) {
     return switch (shard.wish().stop()) {
       case MISMATCH ->
           "cutovers have stopped, because a shard failed its verification; cutover or resume goes on";
       case LATENCY ->
-          "cutovers have stopped, because the row store stayed much slower than the list store; cutover or resume goes on";
+          "cutovers have stopped, because the row store stayed much slower than the %s store; cutover or resume goes on"
+              .formatted(sourceName);
       case NONE -> "";
     };
   }

@@ -22,7 +22,7 @@ export function wireCommands(dcs, selection) {
       const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
       const scope = selection.isEmpty ? byId("scope").value.split(" ") : selection.dcs;
       const plans = dcs.filter((dc) => scope.includes(dc.name)).map((dc) => plan(dc, rules, selection));
-      const question = describe(plans, rules);
+      const question = (plans[0]?.dc ?? dcs[0]).say(describe(plans, rules));
       byId("outcome").replaceChildren();
       if (!question || (await confirmed(`${button.textContent}?`, question))) {
         byId("commands").ariaBusy = true;

@@ -30,6 +30,8 @@ export class DataCenter {
     // A poll that was on its way may be older than the answer to a command.
     if (status.version < this.status?.version && !this.isStale) return;
     this.status = status;
+    // In a second move, the page treats the source as it treats the list store in the first.
+    if (status.reshard?.serving !== status.reshard?.target) status.shards.forEach((shard) => (shard.serving = "list"));
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
     this.#answeredAt = now;
@@ -47,7 +49,7 @@ export class DataCenter {
   takeNodes({ nodes }) {
     const now = performance.now();
     const before = new Map(this.nodes.map((node) => [node.name, node]));
-    const holders = new Set(this.status?.shards.flatMap((shard) => [...shard.holders, ...shard.rows]));
+    const holders = new Set(this.status?.shards.concat(this.#sourceShards).flatMap((shard) => [...shard.holders, ...shard.rows]));
     const storesOnly = (node) => node.roles.every((role) => role === "list" || role === "row");
     this.nodes = nodes.map((node) => {
       const earlier = before.get(node.name);
@@ -59,8 +61,18 @@ export class DataCenter {
     this.#nodesAt = now;
   }
 
-  /** How many of a shard's copies in one store keep up. */
+  get #sourceShards() {
+    return this.status?.reshard?.source_shards ?? [];
+  }
+
+  /** Words a sentence about the first move for the move that is open. */
+  say(text) {
+    return this.status?.reshard ? text.replaceAll(/list (?=cop|store|nodes)/g, "source ").replaceAll("the row store", "the new row store") : text;
+  }
+
+  /** How many of a shard's copies in one store keep up. A second move's source has those of its worst shard. */
   liveCopies(shard, store) {
+    if (store === "list" && this.status.reshard) return Math.min(...this.#sourceShards.map((source) => source.live.length));
     const isRow = (name) => shard.rows.includes(name);
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
   }

@@ -101,7 +101,7 @@ const SHARD_RULES = [
 function* aboutShards(dc) {
   for (const { is, fits, text } of SHARD_RULES) {
     const shards = dc.status.shards.filter((shard) => fits(shard, dc));
-    if (shards.length > 0) yield finding(...is, `Shards ${ranges(shards.map((shard) => shard.shard))}: ${text(shards[0])}`);
+    if (shards.length > 0) yield finding(...is, `Shards ${ranges(shards.map((shard) => shard.shard))}: ${dc.say(text(shards[0]))}`);
   }
 }
 

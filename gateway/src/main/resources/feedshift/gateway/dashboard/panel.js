@@ -50,9 +50,9 @@ export class Panel {
     const { work, status } = this.#dc;
     const onRows = status.shards.filter((shard) => shard.serving === "row").length;
     this.#write({
-      serving: `${onRows} of ${status.shards.length} shards on the row store`,
+      serving: this.#dc.say(`${onRows} of ${status.shards.length} shards on the row store`),
       percent: percent(work.progress),
-      activity: work.activity,
+      activity: this.#dc.say(work.activity),
       timeLeft: status.seconds_left ? `about ${duration(status.seconds_left)} left` : "",
     });
     this.#parts.progress.style.width = percent(work.progress);
@@ -63,6 +63,7 @@ export class Panel {
     grid.classList.toggle("many", shards.length > MOST_LABELLED_SHARDS);
     // Tiles are kept, so that a refresh takes neither the focus nor a click away.
     shards.forEach((shard, i) => this.#paint(grid.children[i] ?? grid.appendChild(this.#newTile(i)), shard));
+    while (grid.children.length > shards.length) grid.lastChild.remove();
     this.#parts.legend.replaceChildren(
       ...STATES.map((state) => {
         const many = shards.filter((shard) => shard.state === state).length;
@@ -93,7 +94,7 @@ export class Panel {
     tile.lastChild.textContent = caption(shard, liveCopies);
     tile.title = [
       `Shard ${shard.shard}: ${words(shard.state)}`,
-      `Served by the ${shard.serving} store, epoch ${shard.epoch}`,
+      this.#dc.say(`Served by the ${shard.serving} store, epoch ${shard.epoch}`),
       `Live copies: ${shard.live.join(", ") || "none"}`,
       shard.detail,
     ].join("\n").trim();

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,7 +21,11 @@ class Node:
     dc: str
     host: str
     roles: tuple[str, ...]
-    has_content: bool = False
+    holds: str = ""
+
+    @property
+    def has_content(self) -> bool:
+        return self.holds != "feeds"
 
 
 @dataclass(frozen=True)
@@ -35,7 +40,7 @@ class Kit:
             sys.exit("use the `run` inside a kit that `pack` has made")
         cluster = json.loads((SCRIPTS / "cluster.json").read_text())
         nodes = [
-            Node(n["name"], n["dc"], n["host"], tuple(n["roles"]), n.get("holds") != "feeds")
+            Node(n["name"], n["dc"], n["host"], tuple(n["roles"]), n.get("holds", ""))
             for n in cluster["nodes"]
         ]
         for words in map(str.split, (SCRIPTS / "loads").read_text().splitlines()):
@@ -48,6 +53,17 @@ class Kit:
 
     def having(self, role: str, dc: str | None = None) -> list[Node]:
         return [node for node in self.nodes if role in node.roles and dc in (None, node.dc)]
+
+    def ask(self, dc: str, topic: str, seconds: float) -> dict[str, Any]:
+        """Gets a topic of the admin API from a data center's first gateway."""
+        gateway = self.having("gateway", dc)[0]
+        url = next(node["url"] for node in self.cluster["nodes"] if node["name"] == gateway.name)
+        token = json.loads((self.folder / "cluster.json.tokens").read_text())["admin_token"]
+        request = urllib.request.Request(
+            f"{url}/v1/admin/{topic}", headers={"Authorization": f"Bearer {token}"}
+        )
+        with urllib.request.urlopen(request, timeout=seconds) as answer:
+            return dict(json.load(answer))
 
 
 def pack(hosts: Path, folder: Path, release: Path | None, deploy_options: list[str]) -> None:

@@ -27,7 +27,7 @@ def parse(words: list[str]) -> argparse.Namespace:
     play.add_argument("--rate", type=float, default=1, help="bare messages' share of full scale")
     play.add_argument(
         "--steps",
-        default="tune,wipe,bare,start,bench",
+        default="tune,wipe,bare,start,ready,bench",
         help=f"any of {','.join(steps.STEPS)}; default: %(default)s",
     )
 

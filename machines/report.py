@@ -74,7 +74,9 @@ def quantile(seconds: list[Counter[int]], share: float) -> float:
 
 
 def samples_of(outs: Path, node: Node, start: float, end: float) -> list[Sample]:
-    lines = (outs / node.host / "samples").read_text().splitlines()
+    file = outs / node.host / "samples"
+    # A machine that was lost in the run has left no output.
+    lines = file.read_text().splitlines() if file.exists() else []
     return [sample for sample in map(json.loads, lines) if start <= sample["time"] <= end]
 
 
@@ -90,11 +92,11 @@ def usage(kit: Kit, outs: Path, start: float, end: float) -> None:
     for node in kit.nodes:
         samples = samples_of(outs, node, start, end)
         if len(samples) > 1:
-            groups["+".join(node.roles), node.dc].append(samples)
+            groups[f"{'+'.join(node.roles)} {node.holds}", node.dc].append(samples)
     for (role, dc), machines in sorted(groups.items()):
         samples = [sample for machine in machines for sample in machine]
         print(
-            f"  {role:7} {dc}: cores {rate(machines, 'busy')}, stolen {rate(machines, 'steal')};"
+            f"  {role:12} {dc}: cores {rate(machines, 'busy')}, stolen {rate(machines, 'steal')};"
             f" MB/s in {rate(machines, 'in', 1e6)}, out {rate(machines, 'out', 1e6)},"
             f" read {rate(machines, 'read', 1e6)}, written {rate(machines, 'written', 1e6)};"
             f" GB most memory {max(sample['memory'] for sample in samples) / 1e9:.1f},"

@@ -21,6 +21,7 @@ PID_FILES = Path("/run/feedshift-bench")
 COORDINATOR_PORT = 9500
 
 MOST_STOLEN_CORES = 0.5
+READY_SECONDS = 180
 
 BARE_PORTS = {"list": 7300, "row": 7310}
 BARE_SECONDS = 33
@@ -137,6 +138,24 @@ def start(part: Part) -> None:
         launch(node.name, [RELEASE / "bin/feedshift", *words], part.out / f"{node.name}.log", USER)
 
 
+def ready(part: Part) -> None:
+    """Waits for each side's nodes, on its first load machine. Hundreds take a while to connect."""
+    deadline = time.time() + READY_SECONDS
+    for dc in SIDES:
+        while part.kit.having("load", dc)[0] in part.loads() and (late := unready(part.kit, dc)):
+            if time.time() > deadline:
+                sys.exit(f"not ready after {READY_SECONDS} s: {late}")
+            time.sleep(2)
+
+
+def unready(kit: Kit, dc: str) -> str:
+    try:
+        nodes = kit.ask(dc, "nodes", 5)["nodes"]
+    except OSError as failure:
+        return f"the {dc}'s first gateway ({failure})"
+    return ", ".join(node["name"] for node in nodes if not node["ready"])
+
+
 def bench(part: Part) -> None:
     """Runs this machine's load generator to its end. The first of each side also notes the move."""
     loads = part.kit.having("load")
@@ -214,5 +233,5 @@ def birth(pid: int) -> str:
 
 
 STEPS: dict[str, Callable[[Part], None]] = {
-    step.__name__: step for step in (tune, wipe, vet, bare, start, bench, stop, leave)
+    step.__name__: step for step in (tune, wipe, vet, bare, start, ready, bench, stop, leave)
 }

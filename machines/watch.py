@@ -3,7 +3,6 @@
 import json
 import sys
 import time
-import urllib.request
 from collections import Counter
 from typing import Any
 
@@ -24,16 +23,9 @@ def summary(status: dict[str, Any]) -> dict[str, Any]:
 
 def main() -> None:
     kit = Kit.around_script()
-    gateway = kit.having("gateway", sys.argv[1])[0]
-    url = next(node["url"] for node in kit.cluster["nodes"] if node["name"] == gateway.name)
-    token = json.loads((kit.folder / "cluster.json.tokens").read_text())["admin_token"]
-    request = urllib.request.Request(
-        f"{url}/v1/admin/migration", headers={"Authorization": f"Bearer {token}"}
-    )
     while True:
         try:
-            with urllib.request.urlopen(request, timeout=PERIOD_SECONDS) as answer:
-                line = summary(json.load(answer))
+            line = summary(kit.ask(sys.argv[1], "migration", PERIOD_SECONDS))
         except OSError as failure:
             line = {"time": round(time.time()), "failure": str(failure)}
         print(json.dumps(line), flush=True)

@@ -11,7 +11,7 @@ package feedshift.core.config;
  */
 public record Sharding(int count, int contentShards) {
   /** A page makes at most one call for each content shard, and one for its feed. */
-  public static final int MOST_CONTENT_SHARDS = 8;
+  public static final int MOST_CONTENT_SHARDS = 16;
 
   /** The two kinds of data, which are derived from the log independently. */
   public enum Kind {

@@ -52,8 +52,8 @@ public final class NodeChanges {
   private static Sharding.@Nullable Kind holds(
       ClusterConfig config, Machine machine, List<Role> roles) {
     boolean isDivided =
-        config.nodes().stream()
-            .filter(node -> node.dc() == machine.dc() && node.roles().contains(Role.ROW))
+        RowStoreChanges.activeNodes(config, RowStoreChanges.newestInUse(config)).stream()
+            .filter(node -> node.dc() == machine.dc())
             .anyMatch(node -> node.holds() != null);
     return machine.holds() == null && isDivided && roles.contains(Role.ROW)
         ? Sharding.Kind.FEEDS
@@ -63,7 +63,7 @@ public final class NodeChanges {
   static ClusterConfig append(ClusterConfig config, Node node) {
     List<Node> nodes = new ArrayList<>(config.nodes());
     nodes.add(node);
-    return config.withNodes(nodes);
+    return RowStoreChanges.join(config, node).withNodes(nodes);
   }
 
   /** The node keeps its number, and with it its place in every group and shard. */

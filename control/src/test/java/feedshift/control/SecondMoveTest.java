@@ -1,0 +1,207 @@
+package feedshift.control;
+
+import static feedshift.control.Layouts.ROW_A;
+import static feedshift.control.Layouts.ROW_B;
+import static feedshift.control.Layouts.ROW_C;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import feedshift.control.ledger.Checkpoint;
+import feedshift.control.ledger.Ledger;
+import feedshift.core.api.ControlApi.Action;
+import feedshift.core.api.ControlApi.Command;
+import feedshift.core.api.ControlApi.ShardState;
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
+import feedshift.core.config.Sharding;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The target has six nodes. Its even shards are on the first three, and the odd on the others. */
+class SecondMoveTest {
+  private static final List<Integer> SOURCE = List.of(ROW_A, ROW_B, ROW_C);
+  private static final List<Integer> EVEN = List.of(16, 17, 18);
+  private static final List<Integer> TARGET = List.of(16, 17, 18, 19, 20, 21);
+
+  private final Bench bench = new Bench();
+
+  @BeforeEach
+  void finishTheFirstMoveAndOpenTheSecond() {
+    ClusterConfig first = bench.layout.config();
+    List<Node> nodes = new ArrayList<>(first.nodes());
+    List<String> names = TARGET.stream().map(node -> "row-" + node).toList();
+    names.forEach(name -> nodes.add(Node.unplaced(name, Dc.EAST, List.of(Role.ROW), 1, 1)));
+    var store = new ClusterConfig.Reshard(Sharding.unsplit(Layouts.SHARDS), names);
+    bench.layout.update(first.withNodes(nodes).withReshards(List.of(store)));
+    TARGET.forEach(bench::restart);
+    move();
+    assertThat(bench.status().reshard()).as("before the first move is finished").isNull();
+    bench.command(Action.FINISH);
+    bench.runUntil(() -> bench.status().rowStore() == 1);
+  }
+
+  @Test
+  void copiesThatAgreeButDoNotAddUpToTheSourceNeverServe() {
+    EVEN.forEach(node -> bench.store(node).spoiledShard = 2);
+    bench.command(Action.START);
+    bench.runUntil(ShardState.FAILED);
+    assertThat(bench.shard(2).mismatch()).contains("the source store");
+    assertThat(serving()).isZero();
+
+    EVEN.forEach(node -> bench.store(node).spoiledShard = -1);
+    move();
+    assertThat(serving()).isOne();
+  }
+
+  @Test
+  void oneWrongCopyStopsAllShards() {
+    bench.store(18).spoiledShard = 4;
+    bench.command(Action.START);
+    bench.run(20_000);
+    assertThat(bench.shard(4).state()).isEqualTo(ShardState.FAILED);
+    bench.command(Action.CUTOVER);
+    bench.run(20_000);
+    assertThat(bench.shardsOnRowStore()).isZero();
+
+    bench.store(18).spoiledShard = -1;
+    move();
+  }
+
+  @Test
+  void aWrongSourceCopyIsOutvotedAndMended() {
+    bench.store(ROW_A).damage(3);
+    move();
+    bench.runUntil(() -> bench.store(ROW_A).serves(3) && !bench.store(ROW_A).isWrong(3));
+  }
+
+  @Test
+  void theLogDecidesWhenTheStoresDifferAfterTheCutover() {
+    move();
+    EVEN.forEach(node -> bench.store(node).damage(2));
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> bench.plan(2).barred().length == 3);
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    assertThat(EVEN).noneMatch(node -> bench.store(node).isWrong(2));
+  }
+
+  @Test
+  void noShardCutsOverWhileAnotherLacksItsCopies() {
+    bench.frozen.addAll(List.of(16, 17));
+    bench.command(Action.START);
+    bench.run(20_000);
+    assertThat(bench.shardsOnRowStore()).isZero();
+    assertThat(bench.shard(0).blocked()).isTrue();
+    assertThat(bench.store(19).digests).isZero();
+
+    bench.frozen.remove(16);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void aHeldMoveCutsOverAlthoughItsNodesDigestAtUnequalSpeeds() {
+    TARGET.forEach(node -> bench.store(node).digestMillis = EVEN.contains(node) ? 1500 : 100);
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.run(20_000);
+    bench.command(Action.CUTOVER);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  @Test
+  void aTargetThatHarmsPagesIsSentBack() {
+    bench.rowCapacity = 0;
+    move();
+    bench.runUntil(ShardState.READY);
+    assertThat(serving()).isZero();
+  }
+
+  @Test
+  void aRollbackDoesNotWaitForShardsThatHaveLostTheirCopies() {
+    move();
+    bench.frozen.addAll(EVEN);
+    bench.command(Action.ROLLBACK);
+    assertThat(bench.runUntil(ShardState.IDLE)).isLessThan(2000);
+  }
+
+  @Test
+  void aVerifiedTargetTakesOverFromALostSource() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.frozen.addAll(SOURCE);
+    bench.command(Action.CUTOVER);
+    assertThat(bench.runUntil(ShardState.MOVED)).isLessThan(6000);
+  }
+
+  @Test
+  void aSourceThatOnlyRestartsIsStillTheWitness() {
+    EVEN.forEach(node -> bench.store(node).spoiledShard = 2);
+    for (int node : SOURCE) {
+      bench.store(node).replayMillis = 6000;
+      bench.store(node).reopen(bench.now);
+    }
+    bench.command(Action.START);
+    bench.runUntil(ShardState.FAILED);
+  }
+
+  @Test
+  void aRebuiltSourceIsComparedBeforeItServes() {
+    move();
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    assertThat(SOURCE).noneMatch(node -> bench.store(node).holds(5));
+    SOURCE.forEach(node -> bench.store(node).spoiledShard = 5);
+    bench.command(Action.ROLLBACK);
+    bench.run(20_000);
+    assertThat(serving()).isOne();
+    assertThat(bench.shard(0).mismatch()).isNotEmpty();
+  }
+
+  @Test
+  void refusesSingleShardsAndARollbackToDrainedNodes() {
+    Command ofOne = new Command(Action.START, new int[] {1}, true, true, "test", 0);
+    assertThatThrownBy(() -> bench.commands(ofOne)).hasMessageContaining("go together");
+    bench.commands(ofOne.forAll(3));
+    bench.runUntil(ShardState.MOVED);
+    SOURCE.forEach(bench::drain);
+    assertThatThrownBy(() -> bench.command(Action.ROLLBACK)).hasMessageContaining("are drained");
+  }
+
+  /** Texts are erased on the word of any store node that no verification needs them. */
+  @Test
+  void eachStoresPlanNamesTheCutsThatTheOtherVerifies() {
+    bench.restart(ROW_A);
+    bench.runUntil(() -> bench.controller.plan(ROW_A, bench.now).of(0).verifyCut() > 0);
+    long cut = bench.controller.plan(ROW_A, bench.now).of(0).verifyCut();
+    assertThat(bench.controller.plan(16, bench.now).verifyCuts()).containsExactly(cut);
+  }
+
+  @Test
+  void aReplicaNeedsNeitherTheLogNorTheNewFileToFollow() {
+    move();
+    byte[] saved = Checkpoint.CODEC.encode(bench.ledger.checkpoint(1));
+    Ledger restored = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.CODEC.decode(saved));
+    assertThat(restored.newest()).usingRecursiveComparison().isEqualTo(bench.ledger.newest());
+
+    bench.ledger.restore(Checkpoint.CODEC.decode(saved));
+    bench.visible = restored.newest().number();
+    bench.controller =
+        new Controller(Layouts.SMALL, Dc.EAST, bench.ledger, (_, _, _) -> "", bench.now);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+    assertThat(serving()).isZero();
+  }
+
+  private void move() {
+    bench.command(Action.START);
+    bench.runUntil(ShardState.MOVED);
+  }
+
+  private int serving() {
+    return bench.ledger.newest().rowStore();
+  }
+}

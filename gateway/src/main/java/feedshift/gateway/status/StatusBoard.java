@@ -63,7 +63,7 @@ public final class StatusBoard {
     dc = layout.node(host.node()).dc();
     stalls = new Stalls(host.nanoTime());
     finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
-    routes = new StoreRoutes(layout, dc, null);
+    routes = new StoreRoutes(layout, dc);
     control = new Route(layout.nodes(dc, Role.CONTROL));
   }
 
@@ -264,7 +264,7 @@ public final class StatusBoard {
     if (held == null
         || status.rowStore() != held.status().rowStore()
         || anyShard(status, held.status(), StatusBoard::isRoutedOtherwise)) {
-      routes = new StoreRoutes(layout, dc, status);
+      routes = routes().by(status);
     }
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
       lastCommandSeenAt = host.nanoTime();

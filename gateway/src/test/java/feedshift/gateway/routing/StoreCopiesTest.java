@@ -90,6 +90,16 @@ class StoreCopiesTest {
   }
 
   @Test
+  void sevenCopiesShareTheReadsOfALostOneEvenly() {
+    Route withoutTheFirst = new Route(IntStream.range(0, 7).toArray(), ~1);
+    int[] reads = new int[7];
+    for (int turn = 0; turn < 420; turn++) {
+      reads[untied.choose(withoutTheFirst, 0, turn, world.nanoTime())]++;
+    }
+    assertThat(reads).containsExactly(0, 70, 70, 70, 70, 70, 70);
+  }
+
+  @Test
   void copiesOfAnOlderReleaseStillAnswer() {
     start(false);
     run(1000, this::read, _ -> {});

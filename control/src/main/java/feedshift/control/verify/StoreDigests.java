@@ -96,13 +96,13 @@ public final class StoreDigests {
     return reports.stream().filter(report -> Arrays.equals(report.digest(), with.digest())).count();
   }
 
-  private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
+  /** Tables that not every shard has yet are at a digest's end, and are left out. */
+private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
     int buckets =
         Stream.concat(added.stream(), taken.stream())
             .mapToInt(it -> it.digest().length)
-            .max()
-            .orElse(0);
-    long[] difference = new long[buckets];
+            .min().orElse(0);
+long[] difference = new long[buckets];
     Arrays.setAll(
         difference,
         bucket ->
@@ -112,8 +112,7 @@ public final class StoreDigests {
 
   private static long sum(Collection<CopyReport> reports, int bucket) {
     return reports.stream()
-        .map(CopyReport::digest)
-        .mapToLong(digest -> bucket < digest.length ? digest[bucket] : 0)
+        .mapToLong(report -> report.digest()[bucket])
         .sum();
   }
 
@@ -129,7 +128,9 @@ public final class StoreDigests {
       return new long[0];
     }
     long[] expected = Objects.requireNonNull(ofTarget.get(shard)).digest().clone();
-    Arrays.setAll(expected, bucket -> expected[bucket] + lacking[bucket]);
+    for (int bucket = 0; bucket < lacking.length; bucket++) {
+expected[bucket] += lacking[bucket];
+}
     return expected;
   }
 

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class Purger {
   private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
   private static final Duration ROUTINE = Duration.ofMinutes(20);
+
+  /** A round calls every node, so gateways that started together take turns. */
+  private static final Duration STAGGER = Duration.ofSeconds(5);
+
   private static final Duration QUICKEST_ROUND = Duration.ofMillis(250);
 
   /** Unless a purge waits for it, a candidate is at least this old when it becomes the horizon. */
@@ -72,7 +76,10 @@ public final class Purger {
             (_, _) ->
                 CompletableFuture.completedFuture(
                     new ErasureApi.GatewayReport(node.exportedCuts().oldest())));
-    loop.execute(() -> loop.every(ROUTINE, this::round));
+    int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
+    loop.execute(() ->
+        loop.schedule(
+            STAGGER.multipliedBy(Math.max(0, rank)), () -> loop.every(ROUTINE, this::round)));
   }
 
   String obstacle() {

@@ -28,6 +28,8 @@
         <include>deploy/**</include>
         <include>journal/**</include>
         <include>results/**</include>
+        <include>typescript/*.json</include>
+        <include>typescript/src/**</include>
       </includes>
     </fileSet>
   </fileSets>

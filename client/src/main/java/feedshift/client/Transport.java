@@ -71,7 +71,11 @@ final class Transport {
 
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
   Outcome writeFirst(List<Event> events, String header, String value) {
-    return send(EVENTS_PATH, events, header, value);
+    Outcome outcome;
+    do {
+      outcome = send(EVENTS_PATH, events, header, value);
+    } while (outcome.answer().status() == 413 && outcome.events() > 1);
+    return outcome;
   }
 
   /** How many of the first events a request would take now. */
@@ -236,6 +240,8 @@ final class Transport {
       // A refusal can come before the body has arrived, so it says nothing about the link.
       if (answer.status() == 200) {
         size.saved(lines.length, Duration.ofNanos(System.nanoTime() - start));
+      } else if (answer.status() == 413 && events.size() > 1) {
+        size.wasTooLarge(lines.length);
       }
       return answer;
     } catch (TimeoutException e) {

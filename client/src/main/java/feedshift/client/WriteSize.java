@@ -16,6 +16,7 @@ final class WriteSize {
 
   private final Duration attemptTimeout;
   private volatile int mostBytes = MAX_BYTES;
+  private volatile int ceiling = MAX_BYTES;
 
   WriteSize(Duration attemptTimeout) {
     this.attemptTimeout = attemptTimeout;
@@ -27,7 +28,7 @@ final class WriteSize {
     int count = 0;
     for (Event event : events) {
       bytes += event.json().length + 1;
-      if (count == MAX_EVENTS || (count > 0 && bytes > mostBytes)) {
+      if (count == MAX_EVENTS || (count > 0 && bytes > Math.min(mostBytes, ceiling))) {
         break;
       }
       count++;
@@ -39,6 +40,11 @@ final class WriteSize {
     if (bytes > LEAST_BYTES) {
       mostBytes = Math.max(LEAST_BYTES, Math.min(mostBytes, bytes / SHRINKAGE));
     }
+  }
+
+  /** A proxy's limit is lower than the gateway's, and will stay so. */
+  synchronized void wasTooLarge(int bytes) {
+    ceiling = Math.min(ceiling, bytes / 2);
   }
 
   synchronized void saved(int bytes, Duration took) {

@@ -1,0 +1,42 @@
+import type { Event, Id, PostId } from "./types.js";
+
+/** An event as one line of a request. */
+export interface Line {
+  actor: string;
+  bytes: Uint8Array<ArrayBuffer>;
+}
+
+const UTF8 = new TextEncoder();
+const ID_FIELDS = new Set(["id", "actor", "author", "restaurant", "user"]);
+
+/** An id's one spelling. It throws for a number that may have lost digits, and so be another's. */
+export function digits(id: Id, name = "an id"): string {
+  if (typeof id === "number" && id > Number.MAX_SAFE_INTEGER) {
+    throw new RangeError(`${name} is too large for a number: pass it as a string or a bigint`);
+  }
+  if (!/^\d+$/.test(String(id))) {
+    throw new RangeError(`${name} must be an integer from 0 up`);
+  }
+  return BigInt(id).toString();
+}
+
+export function postKey(post: PostId): string {
+  return `${digits(post.author, "author")}:${digits(post.id)}`;
+}
+
+export function joined(ids: readonly Id[] = []): string {
+  return ids.map((id) => digits(id)).join(",");
+}
+
+export function lineOf(event: Event): Line {
+  const json = JSON.stringify(event, (name, value) => {
+    if (value === null || value === undefined) {
+      return value;
+    }
+    if (name === "post") {
+      return { author: value.author, id: value.id };
+    }
+    return ID_FIELDS.has(name) ? digits(value, name) : value;
+  });
+  return { actor: digits(event.actor, "actor"), bytes: UTF8.encode(`${json}\n`) };
+}

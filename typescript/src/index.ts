@@ -1,0 +1,38 @@
+import { Batcher } from "./batcher.js";
+import { digits } from "./encoding.js";
+import { RefusedTokens } from "./refused-tokens.js";
+import { Session, type SessionOptions } from "./session.js";
+import { type Options, Transport } from "./transport.js";
+import type { Id } from "./types.js";
+
+export { FeedshiftError, RefusedError, UnavailableError } from "./errors.js";
+export type { Feed, FeedOptions, Refresh } from "./feed.js";
+export type * from "./types.js";
+export type { Batcher, Options, Session, SessionOptions };
+
+/** A client of one cluster. Keep one for the whole app, since it learns which gateways are quick. */
+export class Feedshift {
+  private readonly transport: Transport;
+  private readonly refused = new RefusedTokens();
+
+  constructor(options: Options) {
+    this.transport = new Transport(options);
+  }
+
+  /** A session, such as one user's visit. */
+  session(options: SessionOptions = {}): Session {
+    return new Session(this.transport, this.refused, options);
+  }
+
+  batcher(): Batcher {
+    return new Batcher(this.transport, this.refused);
+  }
+
+  /**
+   * Tells this client's batchers that a read of the user's with this token got status 409 in
+   * another process, so that the user's later tokens no longer report that loss.
+   */
+  noteLossHeard(user: Id, refusedToken: string): void {
+    this.refused.add(refusedToken, digits(user));
+  }
+}

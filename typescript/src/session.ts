@@ -1,0 +1,161 @@
+import { type Answer, SESSION_HEADER } from "./answer.js";
+import { digits, joined, lineOf, postKey } from "./encoding.js";
+import { conflict } from "./errors.js";
+import { Feed, type FeedOptions, type Query } from "./feed.js";
+import type { RefusedTokens } from "./refused-tokens.js";
+import type { Transport } from "./transport.js";
+import type { Counters, Entry, Event, Id, PostId, Rating, Receipt } from "./types.js";
+import { MAX_EVENTS } from "./write-size.js";
+
+export interface SessionOptions {
+  /** The reader, who then sees their own writes at once, whichever session made them. */
+  viewer?: Id;
+  /** The {@link Session.token} to go on from, as the app has kept it. */
+  token?: string | null;
+}
+
+/** A cookie can hold anything, and the gateway must be the one to judge it. */
+const SENDABLE = /^[!-~]{0,16000}$/;
+
+/**
+ * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
+ * center. Its calls take turns, so give each user their own.
+ */
+export class Session {
+  private readonly viewer?: string;
+  private state: string;
+  private behind = 0;
+  private lastCall: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly transport: Transport,
+    private readonly refused: RefusedTokens,
+    { viewer, token }: SessionOptions,
+  ) {
+    this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
+    this.state = SENDABLE.test(token ?? "") ? (token ?? "") : "damaged";
+  }
+
+  /** The state of this session, which fits in a cookie. */
+  get token(): string {
+    return this.state;
+  }
+
+  /** For how long the last read's data center had lacked the other's events. 0 if it was fresh. */
+  get behindSeconds(): number {
+    return this.behind;
+  }
+
+  /** Saves one event, and throws a `RefusedError` if it is invalid or in conflict. */
+  async save(event: Event): Promise<void> {
+    if ((await this.saveAll([event])).conflicts.length > 0) {
+      throw conflict();
+    }
+  }
+
+  /**
+   * Saves events in their order, in as few requests as the limits and the link allow. If it throws,
+   * earlier requests may be saved, and passing all the events again is safe.
+   */
+  async saveAll(events: readonly Event[]): Promise<Receipt> {
+    const lines = events.map(lineOf);
+    return this.inTurn(async () => {
+      const total: Receipt = { saved: 0, duplicates: 0, conflicts: [] };
+      for (let first = 0; first < lines.length;) {
+        const rest = lines.slice(first, first + MAX_EVENTS);
+        const header = [SESSION_HEADER, this.state] as const;
+        const { answer, sent } = await this.transport.writeFirst(rest, header);
+        this.keepToken(answer);
+        const receipt = answer.receipt(first);
+        total.saved += receipt.saved;
+        total.duplicates += receipt.duplicates;
+        total.conflicts.push(...receipt.conflicts);
+        first += sent;
+      }
+      return total;
+    });
+  }
+
+  /** The posts by a user and by everyone they follow. */
+  homeFeed(user: Id, options?: FeedOptions): Feed {
+    return this.feed(`/v1/users/${digits(user)}/feed`, options, digits(user));
+  }
+
+  postsBy(user: Id, options?: FeedOptions): Feed {
+    return this.feed(`/v1/users/${digits(user)}/posts`, options);
+  }
+
+  restaurantFeed(restaurant: Id, options?: FeedOptions): Feed {
+    return this.feed(`/v1/restaurants/${digits(restaurant)}/feed`, options);
+  }
+
+  /** A post, or null if it is unknown or deleted. */
+  async post(post: PostId): Promise<Entry | null> {
+    const answer = await this.read(`/v1/users/${digits(post.author)}/posts/${digits(post.id)}`);
+    return answer.saysPostIsAbsent() ? null : answer.expect();
+  }
+
+  /** Up to 200 posts from one snapshot, in the given order. An unknown or deleted one is null. */
+  async posts(posts: readonly PostId[]): Promise<(Entry | null)[]> {
+    const keys = posts.map(postKey);
+    const answer = await this.read("/v1/posts", { ids: keys.join(",") });
+    const found = answer.expect<{ posts: Record<string, Entry | null> }>().posts;
+    return keys.map((key) => found[key] ?? null);
+  }
+
+  async rating(restaurant: Id): Promise<Rating> {
+    return (await this.read(`/v1/restaurants/${digits(restaurant)}/rating`)).expect();
+  }
+
+  /** Whether a user now follows another. It includes that user's own writes. */
+  async follows(user: Id, other: Id): Promise<boolean> {
+    const path = `/v1/users/${digits(user)}/follows/${digits(other)}`;
+    return (await this.read(path, {}, digits(user))).expect<{ follows: boolean }>().follows;
+  }
+
+  /** The counters of up to 500 subjects in all, from one snapshot. */
+  async counters(subjects: {
+    users?: readonly Id[];
+    restaurants?: readonly Id[];
+    posts?: readonly PostId[];
+  }): Promise<Counters> {
+    const answer = await this.read("/v1/counters", {
+      users: joined(subjects.users),
+      restaurants: joined(subjects.restaurants),
+      posts: subjects.posts?.map(postKey).join(","),
+    });
+    return answer.expect();
+  }
+
+  private feed(path: string, options?: FeedOptions, owner?: string): Feed {
+    return new Feed((query) => this.read(path, query, owner), options);
+  }
+
+  /** `owner` is the user in the path of a home feed or a follow, who is its viewer. */
+  private read(path: string, query: Query = {}, owner?: string): Promise<Answer> {
+    const parameters = Object.entries({ ...query, viewer: this.viewer })
+      .filter(([, value]) => value !== undefined && value !== null)
+      .map(([name, value]) => [name, String(value)]);
+    return this.inTurn(async () => {
+      const url = `${path}?${new URLSearchParams(parameters)}`;
+      const answer = await this.transport.read(url, this.state);
+      if (answer.status === 409) {
+        this.refused.add(this.state, this.viewer ?? owner);
+      }
+      this.keepToken(answer);
+      this.behind = answer.seconds("Feedshift-Behind");
+      return answer;
+    });
+  }
+
+  /** Tokens cannot be merged, so each call must start from the last one's. */
+  private inTurn<T>(call: () => Promise<T>): Promise<T> {
+    const outcome = this.lastCall.then(call);
+    this.lastCall = outcome.catch(() => {});
+    return outcome;
+  }
+
+  private keepToken(answer: Answer): void {
+    this.state = answer.headers.get(SESSION_HEADER) ?? this.state;
+  }
+}

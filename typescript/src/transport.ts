@@ -1,0 +1,243 @@
+import { Answer, SESSION_HEADER } from "./answer.js";
+import { inOrder } from "./choice.js";
+import type { Line } from "./encoding.js";
+import { UnavailableError } from "./errors.js";
+import { Gateway, type Traffic } from "./gateway.js";
+import { Hedges } from "./hedges.js";
+import { WriteSize } from "./write-size.js";
+
+export interface Options {
+  /** All the gateways of the nearest data center. A URL may have a path, as behind a proxy. */
+  gateways: readonly (string | URL)[];
+  /** The cluster's app token. It may act for any user, so it belongs on a server. */
+  token: string;
+  /** The other data center's gateways, used only while the nearest ones fail. */
+  fallbacks?: readonly (string | URL)[];
+  /** For one gateway's whole answer. The default is 10 s. */
+  attemptTimeoutMs?: number;
+  /** When to stop beginning new rounds of the gateways. The default is 60 s. */
+  retryForMs?: number;
+  /** Takes the place of the global `fetch`. */
+  fetch?: typeof fetch;
+}
+
+/** A header is left out if its value is empty. */
+type Header = readonly [name: string, value: string];
+
+interface Reply {
+  gateway: Gateway;
+  answer: Answer;
+}
+
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 2000;
+
+/**
+ * Sends a request until some gateway gives a final answer. That is safe for every call, since an
+ * event's identity is saved only once.
+ */
+export class Transport {
+  readonly #token: string;
+  private readonly gateways: Gateway[];
+  private readonly fetch: typeof fetch;
+  private readonly attemptTimeoutMs: number;
+  private readonly retryForMs: number;
+  private readonly size: WriteSize;
+  private readonly hedges = new Hedges();
+  private readonly turns = { reads: 0, writes: 0 };
+
+  constructor(options: Options) {
+    if (options.gateways.length === 0) {
+      throw new TypeError("name at least one gateway");
+    }
+    // Otherwise fetch would refuse the header later, with the token in its message.
+    if (!/^[!-~]+$/.test(options.token ?? "")) {
+      throw new TypeError("a token is printable ASCII, without spaces or a line end");
+    }
+    this.#token = options.token;
+    this.gateways = [
+      ...options.gateways.map((url) => new Gateway(url, true)),
+      ...(options.fallbacks ?? []).map((url) => new Gateway(url, false)),
+    ];
+    this.fetch = options.fetch ?? ((url, request) => fetch(url, request));
+    this.attemptTimeoutMs = options.attemptTimeoutMs ?? 10_000;
+    this.retryForMs = options.retryForMs ?? 60_000;
+    this.size = new WriteSize(this.attemptTimeoutMs);
+  }
+
+  async read(path: string, session: string): Promise<Answer> {
+    const ask = (gateway: Gateway) => this.get(gateway, path, session);
+    return (await this.retry("reads", (gateway) => this.hedged(gateway, ask))).answer;
+  }
+
+  /** Sends the first of the lines and as many more as fit, and says how many that were. */
+  async writeFirst(
+    lines: readonly Line[],
+    header: Header,
+  ): Promise<{ answer: Answer; sent: number }> {
+    const reply = await this.retry("writes", async (gateway) => {
+      const sent = this.size.fitting(lines);
+      return { gateway, answer: await this.post(gateway, sent, header), sent: sent.length };
+    });
+    return reply.answer.status === 413 && reply.sent > 1 ? this.writeFirst(lines, header) : reply;
+  }
+
+  private async retry<R extends Reply>(
+    traffic: Traffic,
+    attempt: (gateway: Gateway) => Promise<R>,
+  ): Promise<R> {
+    const start = performance.now();
+    for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+      this.checkIdleGateways();
+      const troubles: string[] = [];
+      let waitMs = pause;
+      let untrusted = 0;
+      let staysNear = false;
+      for (const gateway of inOrder(this.gateways, traffic, this.turns[traffic]++)) {
+        if (staysNear && !gateway.isNear) {
+          continue;
+        }
+        try {
+          const reply = await attempt(gateway);
+          if (reply.answer.isFinal) {
+            reply.gateway.answered();
+            return reply;
+          }
+          const refusal = reply.answer.refusal();
+          troubles.push(`${gateway.url}: ${refusal.message}`);
+          waitMs = Math.max(waitMs, 1000 * reply.answer.seconds("Retry-After"));
+          if (refusal.status === 429) {
+            break; // The cluster asks for less load, and another gateway would only add to it.
+          }
+          if (reply.answer.headers.has("Feedshift-Ready")) {
+            gateway.answered();
+            // The other side may lack the reader's own writes, unless its session asks for that side.
+            staysNear ||= traffic === "reads" && gateway.isNear && refusal.field !== SESSION_HEADER;
+            continue;
+          }
+        } catch (error) {
+          const cause = causeOf(error);
+          troubles.push(`${gateway.url}: ${cause.message || cause.code}`);
+          untrusted += /CERT|UNABLE_TO_VERIFY/.test(`${cause.code}`) ? 1 : 0;
+        }
+        gateway.failed();
+      }
+      // Waiting does not mend a certificate, but one bad gateway must not hide the others.
+      if (untrusted === this.gateways.length) {
+        throw new UnavailableError(
+          `no gateway's certificate is trusted; name the cluster's authority in NODE_EXTRA_CA_CERTS, or renew the certificate (${troubles.join("; ")})`,
+        );
+      }
+      if (performance.now() - start + waitMs > this.retryForMs) {
+        throw new UnavailableError(`no gateway could answer (${troubles.join("; ")})`);
+      }
+      await new Promise((resolve) => setTimeout(resolve, waitMs + Math.random() * pause));
+    }
+  }
+
+  private checkIdleGateways(): void {
+    for (const gateway of this.gateways) {
+      if (gateway.isNear && gateway.takeDueCheck()) {
+        // Without an answer, the gateway's last word stands.
+        this.call(gateway, "/healthz", []).catch(() => {});
+      }
+    }
+  }
+
+  /**
+   * Asks a second gateway too if the first is late, and takes its answer if that is a success. It is
+   * never one of the other data center, which may lack the reader's own writes.
+   */
+  private hedged(first: Gateway, ask: (gateway: Gateway) => Promise<Reply>): Promise<Reply> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        const second = inOrder(this.gateways, "reads", this.turns.reads).find(
+          (other) => other !== first && other.isNear && !other.isShunned,
+        );
+        if (first.isNear && second && this.hedges.tryTake()) {
+          ask(second).then(
+            (reply) => reply.answer.status === 200 && resolve(reply),
+            () => {},
+          );
+        }
+      }, this.hedges.delayMs);
+      ask(first)
+        .finally(() => clearTimeout(timer))
+        .then(resolve, reject);
+    });
+  }
+
+  /** The gateway is judged by the read even if its caller has left with another's answer. */
+  private async get(gateway: Gateway, path: string, session: string): Promise<Reply> {
+    const ended = gateway.readBegan();
+    try {
+      const answer = await this.call(gateway, path, [[SESSION_HEADER, session]]);
+      const tookMs = ended(answer.isFinal);
+      if (gateway.isNear) {
+        this.hedges.timed(tookMs);
+      }
+      return { gateway, answer };
+    } catch (error) {
+      ended(false);
+      gateway.failed();
+      throw error;
+    }
+  }
+
+  private async post(gateway: Gateway, lines: Line[], header: Header): Promise<Answer> {
+    const body = new Uint8Array(lines.reduce((sum, line) => sum + line.bytes.length, 0));
+    let end = 0;
+    for (const line of lines) {
+      body.set(line.bytes, end);
+      end += line.bytes.length;
+    }
+    const start = performance.now();
+    gateway.openWrites++;
+    try {
+      const type = ["Content-Type", "application/x-ndjson"] as const;
+      const answer = await this.call(gateway, "/v1/events", [header, type], body);
+      // A refusal can come before the body has arrived, so it says nothing about the link.
+      if (answer.status === 200) {
+        this.size.saved(body.length, performance.now() - start);
+      } else if (answer.status === 413 && lines.length > 1) {
+        this.size.wasTooLarge(body.length);
+      }
+      return answer;
+    } catch (error) {
+      if (causeOf(error).name === "TimeoutError") {
+        this.size.timedOut(body.length);
+      }
+      throw error;
+    } finally {
+      gateway.openWrites--;
+    }
+  }
+
+  private async call(
+    gateway: Gateway,
+    path: string,
+    headers: Header[],
+    body?: Uint8Array<ArrayBuffer>,
+  ): Promise<Answer> {
+    const response = await this.fetch(gateway.url + path, {
+      method: body ? "POST" : "GET",
+      headers: {
+        ...Object.fromEntries(headers.filter(([, value]) => value !== "")),
+        Authorization: `Bearer ${this.#token}`,
+      },
+      body,
+      redirect: "manual",
+      signal: AbortSignal.timeout(this.attemptTimeoutMs),
+    });
+    gateway.heard(response.headers);
+    return new Answer(response.status, response.headers, await response.text());
+  }
+}
+
+/** Node.js wraps every network error in one that says only "fetch failed". */
+function causeOf(error: unknown): Error & { code?: unknown } {
+  if (!(error instanceof Error)) {
+    return new Error(String(error));
+  }
+  return error.cause === undefined ? error : causeOf(error.cause);
+}

@@ -1,0 +1,140 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Chains } from "../dist/chains.js";
+import { RefusedTokens } from "../dist/refused-tokens.js";
+import { follow, scripted } from "./scripted.js";
+
+test("an invalid or conflicting event fails only its own promise", async () => {
+  const replies = [
+    { status: 400, json: { detail: "event 1: bad", position: 1, also: [3] } },
+    { status: 409, json: { saved: 2, duplicates: 0, conflicts: [1] } },
+  ];
+  const { client, seen } = scripted((_, number) => replies[number - 1]);
+  const batcher = client.batcher();
+  const outcomes = Promise.allSettled([0, 1, 2, 3, 4, -5].map((it) => batcher.add(follow(it))));
+  await batcher.flush();
+  assert.equal(seen.length, 2);
+  assert.deepEqual(
+    (await outcomes).map(({ value, reason }) => value ?? reason.status ?? reason.name),
+    ["after-2", 400, 409, 400, "after-2", "RangeError"],
+  );
+});
+
+test("an answer that lacks the chains gives no token", async () => {
+  const batcher = scripted().client.batcher();
+  assert.equal(await batcher.add(follow(1)), "after-1");
+  await assert.rejects(batcher.add(follow(1)), /Feedshift-Chains/);
+});
+
+test("a loss is in an actor's tokens until their own read has reported it", async () => {
+  const { client } = scripted(({ events }, number) => ({
+    status: events.length > 0 ? 200 : 409,
+    headers: { "Feedshift-Chains": number === 3 ? "lost" : "continued" },
+  }));
+  const batcher = client.batcher();
+  const saveAll = (actors) => Promise.all(actors.map((actor) => batcher.add(follow(actor))));
+  const [token] = await saveAll([1, 2, 3]);
+  await assert.rejects(client.session({ token }).homeFeed(1).page(), { status: 409 });
+  client.noteLossHeard(2n, token);
+  assert.deepEqual(await saveAll([1, 2, 3, 4]), [
+    "after-3",
+    "after-3",
+    "after-3.after-1",
+    "after-3",
+  ]);
+});
+
+/** Two data centers that can lose their latest writes. A token is the number of a write. */
+class Model {
+  refused = new RefusedTokens();
+  chains = new Chains(this.refused);
+  writes = [];
+  tokens = new Map();
+  /** The actors who have lost a write, and have had no read refused since. */
+  untold = new Set();
+
+  write(side, actors) {
+    const heads = this.chains.heads().split(",").filter(Boolean);
+    const fates = heads
+      .map((head) => this.writes[head])
+      .map((last) => (last.isLost ? "lost" : last.side === side ? "continued" : "open"));
+    const headers = new Headers({
+      "Feedshift-Session": this.writes.push({ side, actors }) - 1,
+      "Feedshift-Chains": fates.join(","),
+    });
+    for (const [actor, token] of this.chains.saved(headers, new Set(actors))) {
+      this.tokens.set(actor, token);
+    }
+  }
+
+  /** It loses no more of a chain that is lost already, since an actor hears of each chain once. */
+  lose(side, count) {
+    const latest = this.writes.filter((write) => write.side === side).slice(-count);
+    for (const write of latest.slice(latest.findLastIndex((it) => it.isLost) + 1)) {
+      write.isLost = true;
+      for (const actor of write.actors) {
+        this.untold.add(actor);
+      }
+    }
+  }
+
+  partsOf(actor) {
+    return (this.tokens.get(actor)?.split(".") ?? []).map((part) => this.writes[part]);
+  }
+
+  /** Says whether the read was refused. */
+  read(actor) {
+    const isRefused = this.partsOf(actor).some((write) => write.isLost);
+    if (isRefused) {
+      this.refused.add(this.tokens.get(actor), actor);
+      this.untold.delete(actor);
+    }
+    return isRefused;
+  }
+}
+
+test("no order of writes, losses and reads hides a loss or ties an actor to a side", () => {
+  for (let seed = 1; seed <= 300; seed++) {
+    let state = seed;
+    const random = (bound) => {
+      state = (state * 48271) % 2147483647;
+      return state % bound;
+    };
+    const model = new Model();
+    for (let step = 0; step < 200; step++) {
+      const [action, side, actors] = [random(8), random(2), [`${random(30)}`, `${random(30)}`]];
+      if (action === 0) {
+        model.lose(side, 1 + random(3));
+      } else if (action < 4) {
+        model.read(actors[0]);
+      } else {
+        model.write(side, actors);
+        for (const actor of actors) {
+          const parts = model.partsOf(actor);
+          const own = model.writes.filter((write) => write.actors.includes(actor));
+          const where = `seed ${seed}, step ${step}`;
+          assert(!model.untold.has(actor) || parts.some((part) => part.isLost), where);
+          const isOwnSide = (part) => own.some((write) => write.side === part.side);
+          assert(
+            parts.every((part) => part.isLost || isOwnSide(part)),
+            where,
+          );
+        }
+      }
+    }
+  }
+});
+
+test("an actor whom the batcher has forgotten is told of a loss once", () => {
+  const model = new Model();
+  model.write(0, ["0"]);
+  model.write(
+    0,
+    Array.from({ length: 300_000 }, (_, actor) => `${actor + 1}`),
+  );
+  model.lose(0, 2);
+  model.write(0, ["0"]);
+  assert.equal(model.read("0"), true);
+  model.write(0, ["0"]);
+  assert.equal(model.read("0"), false);
+});

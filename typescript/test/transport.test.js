@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { UnavailableError } from "../dist/index.js";
+import { follow, scripted } from "./scripted.js";
+
+const TWO_SIDES = { gateways: ["http://a", "http://b"], fallbacks: ["http://z"] };
+const times = (count, make) => Array.from({ length: count }, (_, index) => make(index));
+
+async function read(client, count) {
+  for (let i = 0; i < count; i++) {
+    await client.session().rating(7);
+  }
+}
+
+test("failed gateways are tried last, and the other side only when the near ones fail", async () => {
+  const { client, hosts } = scripted(({ url }) => url.host !== "z" && { status: 502 }, TWO_SIDES);
+  await read(client, 2);
+  assert.equal(hosts(), "abzz");
+});
+
+test("after a ready gateway's 503, a read leaves its side only for its session", async () => {
+  for (const [field, expected] of [
+    ["", "ab"],
+    ["Feedshift-Session", "abz"],
+  ]) {
+    const refusal = { status: 503, headers: { "Feedshift-Ready": "1" }, json: { field } };
+    const { client, hosts } = scripted(() => refusal, { ...TWO_SIDES, retryForMs: 0 });
+    await assert.rejects(read(client, 1), UnavailableError);
+    assert.equal(hosts(), expected);
+  }
+});
+
+test("a 429 goes to no other gateway, and its Retry-After counts against the time", async () => {
+  const refusal = { status: 429, headers: { "Retry-After": "9" }, json: { detail: "too many" } };
+  const { client, hosts } = scripted(() => refusal, { ...TWO_SIDES, retryForMs: 8000 });
+  await assert.rejects(client.session().save(follow(1)), /too many/);
+  assert.equal(hosts(), "a");
+});
+
+test("an untrusted certificate fails at once", async () => {
+  const cause = Object.assign(new Error("unable"), { code: "UNABLE_TO_VERIFY_LEAF_SIGNATURE" });
+  const fail = () => Promise.reject(new TypeError("fetch failed", { cause }));
+  const { client, hosts } = scripted(fail, TWO_SIDES);
+  await assert.rejects(read(client, 1), /NODE_EXTRA_CA_CERTS/);
+  assert.equal(hosts(), "abz");
+});
+
+test("each kind of request goes to the gateways that ask for it", async () => {
+  const says = {
+    a: { "Feedshift-Serves": "writes" },
+    b: { "Feedshift-Serves": "reads", "Feedshift-Avoid": "starved" },
+    c: { "Feedshift-Serves": "reads" },
+  };
+  const gateways = Object.keys(says).map((host) => `http://${host}/prefix/`);
+  const { client, seen } = scripted(({ url }) => ({ headers: says[url.host] }), { gateways });
+  await Promise.all(times(3, () => client.session().save(follow(1))));
+  await read(client, 3);
+  await client.session().save(follow(1));
+  const calls = seen.slice(3).filter(({ url }) => url.pathname.startsWith("/prefix/v1/"));
+  assert.equal(calls.map(({ url }) => url.host).join(""), "ccca");
+});
+
+test("a frozen gateway does not hold a read until its timeout", async () => {
+  let thaw;
+  const frozen = new Promise((resolve) => {
+    thaw = resolve;
+  });
+  const { client, seen } = scripted((_, number) => number === 41 && frozen, TWO_SIDES);
+  await read(client, 41);
+  thaw();
+  assert.deepEqual(new Set(seen.slice(40).map(({ url }) => url.host)), new Set("ab"));
+});
+
+for (const [trouble, reply] of [
+  ["a proxy's 413", { status: 413, text: "<html>" }],
+  ["a timeout", { freezes: true }],
+]) {
+  test(`after ${trouble}, a write goes on in smaller requests and in order`, async () => {
+    const fits = ({ bytes }) => bytes < 40_000;
+    const { client, seen } = scripted((it) => !fits(it) && reply, { attemptTimeoutMs: 20 });
+    const receipt = await client.session().saveAll(times(2000, (id) => follow(1, id)));
+    assert.equal(receipt.saved, 2000);
+    const ids = seen.filter(fits).flatMap(({ events }) => events.map(({ id }) => id));
+    assert.deepEqual(ids, times(2000, String));
+  });
+}

@@ -32,17 +32,17 @@ class Pki:
     def read(self, *names):
         return "".join(open(os.path.join(self.c.top, n if "." in n else n + ".pem")).read() for n in names)
 
-    def issue(self, name, by, seconds, extensions=None, key="rsa:2048"):
+    def issue(self, name, by, seconds, extensions=None, key="rsa:2048", begins=-30 * DAY):
         """`by` is None for a root. Without extensions it is for the gateways."""
         self.put("ext", (extensions or self.hosts) + "\nsubjectKeyIdentifier=hash\n" + ("authorityKeyIdentifier=keyid\n" if by else ""))
         self.openssl("req -newkey %s -nodes -keyout %s.key -out csr -subj /CN=%s" % (key, name, name))
-        start, end = (time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + s)) for s in (-30 * DAY, seconds))
+        start, end = (time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + s)) for s in (begins, seconds))
         signer = "-cert %s.pem -keyfile %s.key" % (by, by) if by else "-selfsign -keyfile %s.key" % name
         self.openssl("ca -batch -notext -config ca.cnf %s -in csr -startdate %s -enddate %s -extfile ext -out %s.pem" % (signer, start, end, name))
 
-    def serve(self, authority, chain, key=None):
+    def serve(self, authority, chain, key=None, field="gateway_tls"):
         tls = {"authority": self.read(*authority), "certificate": self.read(*chain), "key": self.read(key or chain[0] + ".key")}
-        self.c.edit(lambda f: f.update(gateway_tls=tls))
+        self.c.edit(lambda f: f.update({field: tls}))
         self.c.spread()
         time.sleep(2.5)
 

@@ -36,21 +36,23 @@ def warm(c):
                 raise RuntimeError(g + " does not serve")
 
 
+def java(bin, source):
+    """The command that runs one of this folder's programs with a release's client."""
+    top = os.path.dirname(os.path.dirname(bin))
+    folders = [os.path.join(top, p) for p in ("lib/client", "cli/target/feedshift/lib/client")]
+    jars = next(j for j in (glob.glob(f + "/*.jar") for f in folders) if j)
+    home = os.environ.get("JAVA_HOME")
+    program = os.path.join(os.path.dirname(os.path.abspath(__file__)), source)
+    return [os.path.join(home, "bin/java") if home else "java", "-Xmx300m", "-cp", ":".join(jars), program]
+
+
 class App:
     """The program gets the east's and the west's URLs. It answers each line with one line."""
 
     def __init__(self, c, source):
-        top = os.path.dirname(os.path.dirname(c.bin))
-        folders = [os.path.join(top, p) for p in ("lib/client", "cli/target/feedshift/lib/client")]
-        jars = next(j for j in (glob.glob(f + "/*.jar") for f in folders) if j)
-        home = os.environ.get("JAVA_HOME")
         self.process = subprocess.Popen(
             [
-                os.path.join(home, "bin/java") if home else "java",
-                "-Xmx300m",
-                "-cp",
-                ":".join(jars),
-                os.path.join(os.path.dirname(os.path.abspath(__file__)), source),
+                *java(c.bin, source),
                 urls(c, "east"),
                 urls(c, "west"),
             ],

@@ -4,14 +4,12 @@ Usage: SCRIPT bin/feedshift [control]. Needs nginx.
 Each case gives the west's URL in a client file. The control run uses the west's own proxy in all of them.
 """
 
-import contextlib
 import json
 import os
-import socket
-import subprocess
 
 from fs import until
-from operator_lib import Deployed, SetUp, main, say
+from operator_lib import Deployed, main, say
+from proxy_lib import nginx, servers
 
 EIGHT = ["%s%d %s 1" % (dc[0], i, dc) for dc in ("east", "west") for i in (1, 2, 3, 4)]
 SERVERS = """
@@ -30,27 +28,8 @@ server { listen 127.0.0.1:%(port)d2; location / { proxy_pass http://west; } }
 """
 
 
-def listens(port):
-    with socket.socket() as s:
-        return s.connect_ex(("127.0.0.1", port)) == 0
-
-
-@contextlib.contextmanager
-def nginx(c, port):
-    def servers(dc, suffix=""):
-        return "".join("server %s %s;" % (c.node(g)["url"].split("//")[1], suffix) for g in c.names(dc, "gateway"))
-
-    http = SERVERS % {"east": servers("east"), "west": servers("west"), "backups": servers("east", "backup"), "port": port}
-    http += "".join("%s_temp_path %s/nginx-%s;" % (k, c.top, k) for k in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    c.put(c.top + "/nginx.conf", "daemon off; master_process off; pid %s/nginx.pid; events {} http { access_log off; %s }" % (c.top, http))
-    process = subprocess.Popen(["nginx", "-e", c.top + "/nginx.log", "-c", c.top + "/nginx.conf"])
-    try:
-        if not until(lambda: listens(port), 20):
-            raise SetUp("nginx does not listen")
-        yield
-    finally:
-        process.terminate()
-        process.wait()
+def proxy(c, port):
+    return nginx(c, port, SERVERS % {"east": servers(c, "east"), "west": servers(c, "west"), "backups": servers(c, "east", "backup"), "port": port})
 
 
 def body(bin, is_control):
@@ -78,7 +57,7 @@ def body(bin, is_control):
             if stores["east"] != {"row"} or (code == 0 and stores["west"] != {"list"}) or (must_work and code != 0):
                 wrong.append("a rollback through %s exited with %d and left %s" % (url, code, stores))
 
-        with nginx(c, port):
+        with proxy(c, port):
             until(lambda: c.run("migrate", "status", config=client).returncode == 0, 20)
             rolls_back(root + "/west/", True)
             rolls_back(root, True)

@@ -36,7 +36,14 @@ class TypeScriptClientIT {
     Files.writeString(
         app.resolve("node.d.ts"), "declare const process: {env: Record<string, string|undefined>}");
     Files.copy(Shell.ROOT.resolve("system-tests/src/test/apps/packed.mts"), app.resolve("app.mts"));
-    run(compiler.getPath(), "--strict", "--module", "nodenext", "node.d.ts", "manual.mts", "app.mts");
+    run(
+        compiler.getPath(),
+        "--strict",
+        "--module",
+        "nodenext",
+        "node.d.ts",
+        "manual.mts",
+        "app.mts");
 
     assertThat(run("node", "manual.mjs")).containsExactly("Best ramen in town: 1 like");
     assertThat(run("node", "app.mjs"))

@@ -10,15 +10,12 @@ import feedshift.host.tls.Authority;
 import feedshift.host.tls.CertificateCheck;
 import feedshift.host.tls.Pem;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -35,7 +32,7 @@ public final class Certificates {
 
   /** Makes an authority, saves its key, and adds whichever certificates the cluster needs. */
   public static ClusterConfig create(ClusterConfig config, Path clusterFile, boolean forMembers) {
-    boolean forGateways = !httpsHosts(config).isEmpty();
+    boolean forGateways = !config.httpsHosts().isEmpty();
     if (!forMembers && !forGateways) {
       return config;
     }
@@ -43,7 +40,7 @@ public final class Certificates {
     ClusterConfig secured =
         config.withTls(
             forMembers ? authority.issueForMembers() : null,
-            forGateways ? authority.issueForGateways(httpsHosts(config)) : null);
+            forGateways ? authority.issueForGateways(config.httpsHosts()) : null);
     ClusterFile.check(secured); // before the key of an earlier cluster is replaced
     PrivateFiles.replace(keyFile(clusterFile), authority.key());
     return secured;
@@ -65,10 +62,10 @@ public final class Certificates {
    */
   public static ClusterConfig renewGateways(ClusterConfig config, Path clusterFile) {
     Tls gateways = config.gatewayTls();
-    return gateways == null || !Authority.isOwn(gateways) || httpsHosts(config).isEmpty()
+    return gateways == null || !Authority.isOwn(gateways) || config.httpsHosts().isEmpty()
         ? config
         : config.withTls(
-            config.tls(), authority(gateways, clusterFile).issueForGateways(httpsHosts(config)));
+            config.tls(), authority(gateways, clusterFile).issueForGateways(config.httpsHosts()));
   }
 
   /** Why a gateway could not start with its certificate for apps. */
@@ -113,16 +110,5 @@ public final class Certificates {
       throw Failure.usage(
           "issuing a certificate needs " + keyFile(clusterFile) + ", which deploy wrote");
     }
-  }
-
-  private static List<String> httpsHosts(ClusterConfig config) {
-    return config.nodes().stream()
-        .filter(Node::servesHttps)
-        .map(node ->
-            Objects.requireNonNullElse(
-                    URI.create(Objects.requireNonNull(node.url())).getHost(), node.host())
-                .replaceAll("[\\[\\]]", ""))
-        .distinct()
-        .toList();
   }
 }

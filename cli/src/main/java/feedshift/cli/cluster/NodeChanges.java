@@ -6,6 +6,7 @@ import feedshift.cli.sizing.Heaps;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.Hosts;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import java.net.URI;
@@ -71,7 +72,8 @@ public final class NodeChanges {
     int number = Target.nodeNumber(config, name);
     List<Node> nodes = new ArrayList<>(config.nodes());
     Node old = nodes.get(number);
-    nodes.set(number, placed(config, old, host).withIncarnation(old.incarnation() + 1));
+    nodes.set(
+        number, placed(config, old, Hosts.parse(host)).withIncarnation(old.incarnation() + 1));
     return config.withNodes(nodes);
   }
 

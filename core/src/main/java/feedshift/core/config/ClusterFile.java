@@ -54,8 +54,15 @@ public final class ClusterFile {
   private ClusterFile() {}
 
   /** A cluster that cannot work as described. The message is one line for an operator. */
-  public static final class Invalid extends RuntimeException {
+  public static class Invalid extends RuntimeException {
     public Invalid(String message) {
+      super(message);
+    }
+  }
+
+  /** The file will become usable as it is, such as when the clock has been set. */
+  public static final class NotYetValid extends Invalid {
+    public NotYetValid(String message) {
       super(message);
     }
   }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -100,7 +101,9 @@ public final class Authority {
 
   /** What gateways present to apps, good for the given names and addresses. */
   public Tls issueForGateways(List<String> hosts) {
-    return issue("CN=Feedshift gateway", ISSUED_LIFE, hosts, KeyPurposeId.id_kp_serverAuth);
+    // nginx matches no IP address, and only one name for all the servers of a group.
+    List<String> names = Stream.concat(hosts.stream(), Stream.of("feedshift-gateway")).toList();
+    return issue("CN=Feedshift gateway", ISSUED_LIFE, names, KeyPurposeId.id_kp_serverAuth);
   }
 
   private Tls issue(String subject, Duration life, List<String> hosts, KeyPurposeId... purposes) {

@@ -5,7 +5,6 @@ import feedshift.core.config.ClusterFile;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathBuilder;
 import java.security.cert.CertStore;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXCertPathBuilderResult;
@@ -18,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
 
 /**
  * Finds the mistakes in a certificate that a TLS library accepts, and that would then fail every
@@ -35,7 +33,10 @@ public record CertificateCheck(String field, Tls tls) {
     Instant now = Instant.now();
     require(
         !now.isAfter(end), "the certificate ended at " + end + "; " + Authority.howToRenew(tls));
-    require(!now.isBefore(start), "the certificate starts only at " + start + "; check the clock");
+    if (now.isBefore(start)) {
+      throw new ClusterFile.NotYetValid(
+          unusable("the certificate starts only at " + start + "; check the clock"));
+    }
     require(Pem.isKeyOf(tls.key(), own), "the key does not belong to the certificate");
     require(
         pathToAuthority().isPresent(),
@@ -142,20 +143,6 @@ public record CertificateCheck(String field, Tls tls) {
     return one.isBefore(other) ? one : other;
   }
 
-  /** A node presents its certificate both as a server and as a client. */
-  void requireFitForMembers() {
-    try {
-      List<String> purposes = Pem.certificate(tls.certificate()).getExtendedKeyUsage();
-      require(
-          purposes == null
-              || (purposes.contains(KeyPurposeId.id_kp_serverAuth.getId())
-                  && purposes.contains(KeyPurposeId.id_kp_clientAuth.getId())),
-          "the certificate is not for use between nodes, which need serverAuth and clientAuth");
-    } catch (CertificateParsingException e) {
-      require(false, "the certificate's purposes cannot be read");
-    }
-  }
-
   private Optional<PKIXCertPathBuilderResult> pathToAuthority() {
     List<X509Certificate> chain = Pem.certificates(tls.certificate());
     X509CertSelector target = new X509CertSelector();
@@ -179,7 +166,11 @@ public record CertificateCheck(String field, Tls tls) {
 
   private void require(boolean holds, String otherwise) {
     if (!holds) {
-      throw new ClusterFile.Invalid(field + " in the cluster file is unusable: " + otherwise);
+      throw new ClusterFile.Invalid(unusable(otherwise));
     }
+  }
+
+  String unusable(String why) {
+    return field + " in the cluster file is unusable: " + why;
   }
 }

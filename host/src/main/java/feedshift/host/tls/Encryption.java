@@ -3,6 +3,7 @@ package feedshift.host.tls;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Tls;
 import feedshift.core.config.ClusterFile;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -40,7 +41,7 @@ public final class Encryption {
   public Encryption(ClusterConfig config, boolean servesHttps) {
     contexts = contexts(config);
     if (config.tls() != null) {
-      new CertificateCheck("tls", config.tls()).requireUsable();
+      requireFitForMembers(config.tls(), contexts);
     }
     if (config.gatewayTls() != null && servesHttps) {
       new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsable();
@@ -57,15 +58,45 @@ public final class Encryption {
     boolean sameGateways = Objects.equals(next.gatewayTls(), current.gatewayTls());
     Contexts fresh = samePeers && sameGateways ? contexts : contexts(next);
     if (!samePeers && next.tls() != null) {
-      CertificateCheck check = new CertificateCheck("tls", next.tls());
-      check.requireUsable();
-      check.requireFitForMembers();
+      requireFitForMembers(next.tls(), fresh);
     }
     if (!sameGateways && next.gatewayTls() != null) {
-      new CertificateCheck("gateway_tls", next.gatewayTls()).requireUsableForApps();
+      requireFitForApps(next.gatewayTls(), fresh);
     }
     accept.run();
     contexts = fresh;
+  }
+
+  private static void requireFitForMembers(Tls tls, Contexts contexts) {
+    CertificateCheck check = new CertificateCheck("tls", tls);
+    check.requireUsable();
+    TrialHandshake.require(
+        handler(contexts.caller()),
+        handler(contexts.server()),
+        check.unusable(
+            "the certificate is not for use between nodes, which need serverAuth, clientAuth and an RSA, P-256 or P-384 key"));
+  }
+
+  private static void requireFitForApps(Tls tls, Contexts contexts) {
+    CertificateCheck check = new CertificateCheck("gateway_tls", tls);
+    check.requireUsableForApps();
+    SslContext app =
+        build(
+            "gateway_tls",
+            () ->
+                SslContextBuilder.forClient()
+                    .trustManager(Pem.stream(tls.authority()))
+                    .sslProvider(SslProvider.JDK));
+    for (String host : contexts.config().httpsHosts()) {
+      TrialHandshake.require(
+          app.newHandler(ByteBufAllocator.DEFAULT, host, -1),
+          handler(contexts.http()),
+          check.unusable("no app could connect to " + host));
+    }
+  }
+
+  private static SslHandler handler(@Nullable SslContext context) {
+    return Objects.requireNonNull(context).newHandler(ByteBufAllocator.DEFAULT);
   }
 
   public void secureCaller(Channel channel) {
@@ -115,6 +146,7 @@ public final class Encryption {
                 "tls",
                 () ->
                     SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.OPENSSL)
                         .keyManager(Pem.stream(peers.certificate()), Pem.stream(peers.key()))
                         .trustManager(Pem.stream(peers.authority()))
                         // Members share a certificate. Which one has answered is for Handshake to
@@ -137,12 +169,13 @@ public final class Encryption {
 
   private static SslContextBuilder server(Tls tls) {
     InputStream certificate = Pem.stream(tls.certificate());
-    return SslContextBuilder.forServer(certificate, Pem.stream(tls.key()));
+    return SslContextBuilder.forServer(certificate, Pem.stream(tls.key()))
+        .sslProvider(SslProvider.OPENSSL);
   }
 
   private static SslContext build(String field, Supplier<SslContextBuilder> builder) {
     try {
-      return builder.get().sslProvider(SslProvider.OPENSSL).build();
+      return builder.get().build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new ClusterFile.Invalid(field + " in the cluster file is unusable: " + e.getMessage());
     }

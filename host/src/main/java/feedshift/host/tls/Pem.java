@@ -16,6 +16,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -24,6 +25,10 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Certificates and keys as text. */
 public final class Pem {
+  /** One file often has both a certificate and its key. */
+  private static final Pattern OTHER_BLOCK =
+      Pattern.compile("(?s)-----BEGIN ([A-Z ]*(KEY|PARAMETERS))-----.*?-----END \\1-----\\s*");
+
   private Pem() {}
 
   /** The first certificate in the text. */
@@ -48,7 +53,9 @@ public final class Pem {
   public static List<X509Certificate> certificates(String text) {
     try {
       List<X509Certificate> all =
-          CertificateFactory.getInstance("X.509").generateCertificates(stream(text)).stream()
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(stream(OTHER_BLOCK.matcher(text).replaceAll("")))
+              .stream()
               .map(X509Certificate.class::cast)
               .toList();
       if (all.isEmpty()) {

@@ -83,13 +83,14 @@ class DashboardIT {
     click("#confirm-no");
     confirm("rollback", "east: 2", "west: 2");
     awaitCount(".shard.idle", 2 * Cluster.SHARDS);
+    assertThat(text("#east .headline")).isEqualTo("rolled back; the list store serves");
     assertThat(text("#audit tr:first-child")).contains("rollback");
     assertThat(text("#audit tr:nth-child(3)")).contains("cutover");
 
     cluster.partition();
     cluster.kill("east-row-2");
     eventually(
-        () -> assertThat(text("#west .alert")).contains("No news from west", "last known state"));
+        () -> assertThat(text("#west .alert")).contains("No news from west", "the link may be cut", "last known state"));
     eventually(() -> assertThat(text("#east .node.down")).contains("east-row-2"));
     click("[data-action=pause]");
     eventually(() ->
@@ -251,8 +252,10 @@ class DashboardIT {
     cluster.kill("east-list-1");
     awaitCount("#east .node.down", 1);
     browser.executeScript("document.getElementById('scope').value = 'east'");
-    confirm("rollback", "east: 0");
+    eventually(() -> assertThat(text("#east")).contains(left.formatted(0, Cluster.SHARDS)));
+    confirm("rollback", "east: 0", "a list node is down");
     awaitCount("#east .shard.rolling_back", Cluster.SHARDS);
+    eventually(() -> assertThat(text("#east .headline")).matches("0%\\s+the rollback waits"));
     click("[data-action=pause]");
     eventually(() -> assertThat(text("#outcome")).contains("pause does not stop the rollback"));
     awaitCount(".about-unpaused-rollback.in-east", 1);
@@ -262,11 +265,15 @@ class DashboardIT {
   }
 
   @Test
-  void aLimitIsNamedInTheAuditTrailAndBannersStandOverTheirSide() {
-    cluster.ask("limit", "{\"percent\":10}");
+  void aLimitIsSetAndNamedInTheAuditTrailAndBannersStandOverTheirSide() {
+    open();
+    awaitCount(".shard.idle", 2 * Cluster.SHARDS);
+    browser.findElement(By.id("percent")).sendKeys("10\n");
     try {
+      eventually(() -> assertThat(text("#outcome")).contains("east: limit 10%", "west: limit 10%"));
+      assertThat(text("#west [data-part=limit]")).isEqualToIgnoringCase("limit 10%");
       cluster.admin("west").post("/v1/admin/migration/pause", "{}").is(202);
-      open();
+      eventually(() -> assertThat(text("#outcome")).isEqualTo("east: limit 10% is recorded"));
       eventually(() -> assertThat(text("#audit")).containsPattern("limit 10%\\s+all"));
       awaitCount(".about-paused.in-west", 1);
       assertThat(leftOf(".about-paused.in-west")).isCloseTo(leftOf("#west"), within(2.0));
@@ -286,7 +293,45 @@ class DashboardIT {
       cluster.east().get("/v1/users/1/feed").problem(503);
       assertThat(text(".about-failed-reads.in-east")).contains("100% of reads at one gateway");
       assertThat(text("figure.reads figcaption")).contains("east 100%");
+      assertThat(text(".about-down.in-east")).contains("Start east-log-1, east-log-2");
     });
+    assertThat(text("#east .alert")).endsWith("Start the nodes that are down.");
+    click("#sign-out");
+    assertThat(browser.getTitle()).isEqualTo("Feedshift");
+  }
+
+  @Test
+  void aVerificationSaysThatItPassedAndAShortHistorySaysSo() {
+    cluster.east().save(List.of(Events.checkin(Events.newId())));
+    cluster.moveToRowStore();
+    open();
+    awaitCount(".shard.moved", 2 * Cluster.SHARDS);
+    click("[data-action=verify]");
+    eventually(() -> assertThat(text("#outcome")).contains("east: the verification has passed"));
+    click("#span [value='86400']");
+    eventually(() -> assertThat(text("figure.reads figcaption")).contains("knows nothing before"));
+  }
+
+  @Test
+  void aNewLeadersFirstStatusRaisesNoAlarmAndTheWorstIncludesThePresent() {
+    open();
+    awaitCount("#findings .about-well", 2);
+    // Both states last only a moment on a real cluster, so its real status is edited into them.
+    Object shown =
+        browser.executeScript(
+            """
+            const load = (name) => import(new URL(`dashboard/${name}.js`, location));
+            const status = await (await load("api")).call("migration", {});
+            const dc = new (await load("datacenter")).DataCenter("east");
+            dc.takeStatus(status);
+            dc.takeStatus({ ...status, shards: status.shards.map((shard) => ({ ...shard, live: [] })) });
+            const sample = (time, phase, page_p99_ms) => ({ time, phase, page_p99_ms, lag_ms: 0 });
+            dc.takeHistory({ now: 1000, step_ms: 1000, samples: [sample(0, "rollback", 175), sample(1000, "idle", 278)] });
+            const plots = document.createElement("div");
+            (await load("plot")).renderPlots(plots, [dc], 0);
+            return (await load("findings")).findings(dc).map((it) => it.kind) + ": " + plots.textContent;
+            """);
+    assertThat((String) shown).startsWith("well: ").contains("278 ms, worst 278 ms");
   }
 
   @Test
@@ -332,6 +377,8 @@ class DashboardIT {
     eventually(() ->
         assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
             .isLessThanOrEqualTo(375));
+    String hidden = "const it = document.querySelector('.nodes'); return it.scrollHeight - it.clientHeight";
+    assertThat(browser.executeScript(hidden)).isEqualTo(0L);
     screenshot("narrow");
   }
 

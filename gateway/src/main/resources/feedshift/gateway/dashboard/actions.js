@@ -84,7 +84,7 @@ export const ACTIONS = {
       },
       { kind: "lifts the hold", fits: isHeld, asks: "This lifts the hold on these shards, which cut over once they are verified." },
     ],
-    otherwise: "none of these shards is held or stopped",
+    otherwise: "none of these shards is held or stopped. Start begins a move",
   },
   finish: {
     effects: [
@@ -109,6 +109,12 @@ export const ACTIONS = {
       {
         fits: (shard) => !isIn(shard, "idle") && shard.goal !== "list",
         asks: "This returns these shards to the list store and frees their row copies. A later start copies them again.",
+      },
+    ],
+    warnings: [
+      {
+        fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "list") === 0 && dc.isAListNodeDown,
+        text: "Careful: a list node is down. The shards that it holds stay on the row store until it has started and rebuilt them.",
       },
     ],
     otherwise: "these shards are on the list store, or on their way back",

@@ -7,30 +7,84 @@ import { byId, element, ranges } from "./dom.js";
 /** How often a command is sent, if shards make progress or another command comes first while it is on its way. */
 const TRIES = 4;
 const OVERTAKEN = 412;
+const UNREACHED = "was not sent, since it cannot be reached";
 
 const numbers = (shards) => shards.map((shard) => shard.shard);
 
+/** By data center, the command that this page has had recorded last, and the text that says so. */
+const recorded = new Map();
+
 export function wireCommands(dcs, selection) {
-  byId("selection").addEventListener("click", () => selection.clear());
+  const picked = () => {
+    const scope = selection.isEmpty ? byId("scope").value.split(" ") : selection.dcs;
+    return dcs.filter((dc) => scope.includes(dc.name));
+  };
   let isBusy = false;
+  // One command at a time, so that they arrive in the order of the clicks.
+  const inTurn = (command) => async (event) => {
+    event.preventDefault();
+    if (isBusy) return;
+    isBusy = true;
+    byId("outcome").replaceChildren();
+    await command();
+    isBusy = false;
+  };
+  byId("selection").addEventListener("click", () => selection.clear());
+  byId("limit").addEventListener("submit", inTurn(() => showOutcomes(picked().map(sendLimit))));
   for (const button of document.querySelectorAll("[data-action]")) {
-    button.addEventListener("click", async () => {
-      // One command at a time, so that they arrive in the order of the clicks.
-      if (isBusy) return;
-      isBusy = true;
-      const name = button.dataset.action;
-      const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
-      const scope = selection.isEmpty ? byId("scope").value.split(" ") : selection.dcs;
-      const plans = dcs.filter((dc) => scope.includes(dc.name)).map((dc) => plan(dc, rules, selection));
-      const question = describe(plans, rules);
-      byId("outcome").replaceChildren();
-      if (!question || (await confirmed(`${button.textContent}?`, question))) {
-        byId("commands").ariaBusy = true;
-        byId("outcome").replaceChildren(...(await Promise.all(plans.map((each) => send(each, name, rules)))).flat());
-        byId("commands").ariaBusy = false;
-      }
-      isBusy = false;
-    });
+    button.addEventListener("click", inTurn(() => steer(button, picked(), selection)));
+  }
+}
+
+async function steer(button, dcs, selection) {
+  const name = button.dataset.action;
+  const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
+  const plans = dcs.map((dc) => plan(dc, rules, selection));
+  const question = describe(plans, rules);
+  if (!question || (await confirmed(`${button.textContent}?`, question))) {
+    await showOutcomes(plans.map((each) => send(each, name, rules)));
+  }
+}
+
+async function showOutcomes(sending) {
+  byId("commands").ariaBusy = true;
+  byId("outcome").replaceChildren(...(await Promise.all(sending)).flat());
+  byId("commands").ariaBusy = false;
+}
+
+/** Says how a verification has ended, and takes back what a later command may have undone. */
+export function reviseOutcomes() {
+  for (const [dc, { id, text, verified }] of recorded) {
+    const shards = dc.status.shards.filter((shard) => verified.includes(shard.shard));
+    if (dc.status.last_command !== id) {
+      text.remove();
+    } else if (shards.length > 0 && !shards.some((shard) => shard.verifying)) {
+      const failed = numbers(shards.filter((shard) => shard.mismatch || !shard.verified_cut));
+      const [tone, verdict, named] = failed.length > 0 ? ["bad", "has not passed", failed] : ["good", "has passed", verified];
+      text.className = tone;
+      text.textContent = `${dc.name}: the verification ${verdict} for shards ${ranges(named)}`;
+      verified.length = 0;
+    }
+  }
+}
+
+function noteRecorded(dc, words, verified = []) {
+  const text = element("span", "good", `${dc.name}: ${words}`);
+  recorded.set(dc, { id: dc.status.last_command, text, verified: [...verified] });
+  return text;
+}
+
+const fateOf = (failure) => `${[0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused"}: ${failure.message}`;
+
+async function sendLimit(dc) {
+  const percent = byId("percent").valueAsNumber;
+  const trouble = (text) => element("span", "bad", `${dc.name}: limit ${text}`);
+  if (dc.isStale || !dc.status) return trouble(UNREACHED);
+  try {
+    const isRecorded = await record(dc, "limit", { percent });
+    return isRecorded ? noteRecorded(dc, `limit ${percent}% is recorded`) : trouble("did nothing, since another command came first");
+  } catch (failure) {
+    return trouble(fateOf(failure));
   }
 }
 
@@ -77,7 +131,7 @@ function describe(plans, rules) {
 async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
   const outcome = (tone, text) => element("span", tone, `${dc.name}: ${name} ${text}`);
   // A command sent into a cut link might arrive long after the operator has changed their mind.
-  if (isBlind || dc.isStale) return [outcome("bad", "was not sent, since it cannot be reached")];
+  if (isBlind || dc.isStale) return [outcome("bad", UNREACHED)];
   if (shards.length === 0) return [outcome("warn", `did nothing: ${rules.otherwise}`)];
   const { action, fields } = rules.sends ?? { action: name };
   // Pause and Verify mean the same in every state, and a pause must never lose a race.
@@ -96,15 +150,15 @@ async function send({ dc, shards, isAsShown, isBlind }, name, rules) {
     }
     if (left.size > 0) trouble = outcome("warn", `did nothing to shards ${ranges(left)}, which had changed meanwhile`);
   } catch (failure) {
-    const fate = [0, 503].includes(failure.status) ? "may or may not be recorded" : "was refused";
-    trouble = outcome("bad", `${fate}: ${failure.message}`);
+    trouble = outcome("bad", fateOf(failure));
   }
   const done = numbers(shards).filter((number) => !left.has(number));
   const notes = (rules.notes ?? []).map(({ fits, text }) => {
     const noted = done.filter((number) => fits(dc.status.shards[number]));
     return noted.length > 0 && outcome("warn", `${text} ${ranges(noted)}`);
   });
-  return [done.length > 0 && outcome("good", `is recorded for shards ${ranges(done)}`), ...notes, trouble].filter(Boolean);
+  const success = done.length > 0 && noteRecorded(dc, `${name} is recorded for shards ${ranges(done)}`, name === "verify" ? done : []);
+  return [success, ...notes, trouble].filter(Boolean);
 }
 
 /** Returns the shards that the command changed, or null if another command came first. */

@@ -3,9 +3,13 @@
 export const PAGE_LIMIT_MS = 30;
 const STALE_MS = 4000;
 const RECENT_MS = 20_000;
+const UNHEARD_MS = 3000;
 
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
-const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
+const mean = (shards) => shards.reduce((sum, shard) => sum + progressOf(shard), 0) / shards.length;
+
+/** A list node that is down has rebuilt nothing, whatever it reported last. */
+export const progressOf = (shard) => (shard.state === "rolling_back" && shard.blocked ? 0 : shard.progress);
 
 /** A pause does not hold up the way back to the list store. */
 export const isOnWayBack = (shard) => shard.state === "rolling_back" || (shard.goal === "list" && shard.state !== "idle");
@@ -35,7 +39,7 @@ export class DataCenter {
     this.#answeredAt = now;
     this.#heardAt = now - status.age_ms;
     this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
-    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms });
+    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, shards: status.shards });
   }
 
   takeHistory({ now, step_ms, samples }) {
@@ -65,6 +69,22 @@ export class DataCenter {
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
   }
 
+  /** The same for the serving store, with those that were live a moment ago. A new leader of control has heard from none yet. */
+  servingCopies(shard) {
+    const lately = this.#recent.filter(({ at }) => this.#answeredAt - at < UNHEARD_MS);
+    const live = new Set([...shard.live, ...lately.flatMap(({ shards }) => shards[shard.shard]?.live ?? [])]);
+    return this.liveCopies({ ...shard, live: [...live] }, shard.serving);
+  }
+
+  /** A gateway lists the nodes even while its data center is down. */
+  get knowsNodes() {
+    return this.#nodesAt > this.#heardAt + UNHEARD_MS || this.hasGateway;
+  }
+
+  get isAListNodeDown() {
+    return this.nodes.some((node) => node.roles.includes("list") && !node.up);
+  }
+
   /** Whether a command has changed a shard since an entry of the audit trail. A verification changes no wish. */
   wasSteeredSince(entry, number) {
     const { audit } = this.status;
@@ -88,6 +108,11 @@ export class DataCenter {
     return performance.now() - this.#heardAt;
   }
 
+  get whySilent() {
+    if (this.hasGateway) return this.failure || "its control nodes have no leader";
+    return [this.failure, "the link may be cut"].filter(Boolean).join(", so ");
+  }
+
   get isStale() {
     return this.silentMs > STALE_MS;
   }
@@ -97,10 +122,14 @@ export class DataCenter {
     const { shards } = this.status;
     const returning = inState(shards, "rolling_back");
     if (returning.length > 0) {
-      return { activity: "rolling back", progress: mean(returning) };
+      const activity = returning.every((shard) => shard.blocked) ? "the rollback waits" : "rolling back";
+      return { activity, progress: mean(returning) };
     }
     const started = shards.filter((shard) => shard.state !== "idle");
-    if (started.length === 0) return { activity: "not started", progress: 0 };
+    if (started.length === 0) {
+      const wasRolledBack = this.status.audit.some((entry) => entry.action === "rollback" && entry.shards.length > 0);
+      return { activity: `${wasRolledBack ? "rolled back" : "not started"}; the list store serves`, progress: null };
+    }
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
     const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
     return { activity: activityOf(started, replaying, (shard) => this.liveCopies(shard, "list") > 0) + scope, progress: mean(started) };

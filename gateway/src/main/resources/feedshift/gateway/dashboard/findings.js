@@ -10,12 +10,11 @@ const MOST_NAMES = 5;
 /** Each has a `kind` that stays the same while it lasts, a `tone`, a `headline` and a `text`. */
 export function findings(dc) {
   if (dc.isStale) {
-    const cause = dc.failure || "the link may be cut";
-    const silence = finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${cause}.`);
-    return [...(dc.hasGateway ? aboutFailures(dc, " at one gateway") : []), silence];
+    const silence = finding("bad", "silent", "No news", `for ${duration(dc.silentMs / 1000)}: ${dc.whySilent}.`);
+    return [...(dc.hasGateway ? aboutFailures(dc, " at one gateway") : []), silence, ...(dc.knowsNodes ? aboutNodes(dc, "bad") : [])];
   }
   if (!dc.status) return [];
-  const all = [...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc)];
+  const all = [...aboutListStore(dc), ...aboutFailures(dc, ""), ...aboutDelays(dc), ...aboutShards(dc), ...aboutNodes(dc, "warn")];
   return all.length > 0 ? all : [allIsWell(dc.status)];
 }
 
@@ -61,7 +60,7 @@ function* aboutDelays(dc) {
 const SHARD_RULES = [
   {
     is: ["bad", "unserved", "No live copy"],
-    fits: (shard, dc) => dc.liveCopies(shard, shard.serving) === 0,
+    fits: (shard, dc) => dc.servingCopies(shard) === 0,
     text: () => "Their reads fail.",
   },
   { is: ["bad", "mismatch", "Copies differ"], fits: (shard) => shard.mismatch, text: (shard) => shard.mismatch },
@@ -73,7 +72,7 @@ const SHARD_RULES = [
   { is: ["bad", "blocked", "Stuck"], fits: (shard) => shard.blocked, text: (shard) => shard.detail },
   {
     is: ["bad", "one-copy", "One live copy"],
-    fits: (shard, dc) => shard.serving === "row" && dc.liveCopies(shard, "row") === 1,
+    fits: (shard, dc) => shard.serving === "row" && dc.servingCopies(shard) === 1,
     text: () => "One more fault stops their reads.",
   },
   {
@@ -105,15 +104,15 @@ function* aboutShards(dc) {
   }
 }
 
-function* aboutNodes({ nodes }) {
+function* aboutNodes({ nodes }, tone) {
   const troubles = [
-    ["down", "Nodes are down", (node) => !node.up && node.isNeeded],
-    ["behind", "Nodes are not ready", (node) => node.up && !node.ready],
+    ["down", "Nodes are down", "Start ", (node) => !node.up && node.isNeeded],
+    ["behind", "Nodes are not ready", "", (node) => node.up && !node.ready],
   ];
-  for (const [kind, headline, fits] of troubles) {
+  for (const [kind, headline, advice, fits] of troubles) {
     const names = nodes.filter(fits).map((node) => node.name);
     const more = names.length > MOST_NAMES ? ` and ${names.length - MOST_NAMES} more` : "";
-    if (names.length > 0) yield finding("warn", kind, headline, names.slice(0, MOST_NAMES).join(", ") + more);
+    if (names.length > 0) yield finding(tone, kind, headline, advice + names.slice(0, MOST_NAMES).join(", ") + more);
   }
 }
 

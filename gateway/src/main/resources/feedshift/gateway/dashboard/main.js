@@ -2,7 +2,7 @@
 
 import { call, pollOnce, token } from "./api.js";
 import { AuditTrail } from "./audit.js";
-import { wireCommands } from "./commands.js";
+import { reviseOutcomes, wireCommands } from "./commands.js";
 import { DataCenter } from "./datacenter.js";
 import { byId, element } from "./dom.js";
 import { findings } from "./findings.js";
@@ -23,11 +23,13 @@ const panels = dcs.map((dc) => new Panel(dc, selection));
 const audit = new AuditTrail(dcs);
 
 function render() {
+  if (!token.get()) return;
+  reviseOutcomes();
   byId("selection").textContent = selection;
-  byId("scope").hidden = !selection.isEmpty;
+  byId("scope").hidden = !selection.isEmpty || dcs.length === 1;
   renderFindings();
   panels.forEach((panel) => panel.render());
-  renderPlots(byId("plots"), dcs, byId("span").value === "");
+  renderPlots(byId("plots"), dcs, Number(byId("span").value));
   audit.render();
 }
 
@@ -104,6 +106,7 @@ function watch() {
 
 function signOut(why) {
   token.forget();
+  document.title = "Feedshift";
   document.querySelector("main").hidden = true;
   byId("who").textContent = "";
   byId("sign-out").hidden = true;

@@ -1,6 +1,6 @@
 // One data center's card: progress, shards, throttle and nodes.
 
-import { isHeldByPause } from "./datacenter.js";
+import { isHeldByPause, progressOf } from "./datacenter.js";
 import { byId, bytes, count, duration, element, percent, ranges } from "./dom.js";
 
 const STATES = ["idle", "backfilling", "verifying", "ready", "moved", "finished", "rolling_back", "failed"];
@@ -51,11 +51,11 @@ export class Panel {
     const onRows = status.shards.filter((shard) => shard.serving === "row").length;
     this.#write({
       serving: `${onRows} of ${status.shards.length} shards on the row store`,
-      percent: percent(work.progress),
+      percent: work.progress === null ? "" : percent(work.progress),
       activity: work.activity,
       timeLeft: status.seconds_left ? `about ${duration(status.seconds_left)} left` : "",
     });
-    this.#parts.progress.style.width = percent(work.progress);
+    this.#parts.progress.style.width = percent(work.progress ?? 0);
   }
 
   #renderShards(shards) {
@@ -85,10 +85,10 @@ export class Panel {
   }
 
   #paint(tile, shard) {
-    const liveCopies = this.#dc.liveCopies(shard, shard.serving);
+    const liveCopies = this.#dc.servingCopies(shard);
     const isAtRisk = liveCopies === 0 || (liveCopies === 1 && shard.serving === "row") || shard.mismatch;
     tile.className = `shard ${shard.state}${isHeldByPause(shard) ? " paused" : ""}${isAtRisk ? " at-risk" : ""}`;
-    tile.style.setProperty("--filled", percent(shard.progress));
+    tile.style.setProperty("--filled", percent(progressOf(shard)));
     tile.setAttribute("aria-pressed", this.#selection.has(this.#dc.name, shard.shard));
     tile.lastChild.textContent = caption(shard, liveCopies);
     tile.title = [
@@ -100,12 +100,13 @@ export class Panel {
     tile.ariaLabel = tile.title;
   }
 
-  #renderFigures({ pace, pace_held_by, visible_events, shards }) {
+  #renderFigures({ pace, pace_held_by, limit_percent, visible_events, shards }) {
     const isWorking = shards.some((shard) => !isHeldByPause(shard) && (isReplaying(shard) || shard.state === "verifying"));
     const isThrottled = isWorking || pace_held_by !== "";
     this.#write({
       pace: isThrottled ? `${percent(pace)} pace` : "no backfill",
       heldBy: pace_held_by ? `held by ${pace_held_by}` : "",
+      limit: limit_percent < 100 ? `limit ${limit_percent}%` : "no limit",
       events: count(visible_events),
       entries: count(shards.reduce((sum, shard) => sum + shard.entries, 0)),
     });
@@ -129,7 +130,7 @@ function caption(shard, liveCopies) {
   if (shard.mismatch) return "differs";
   if (liveCopies === 1 && shard.serving === "row") return "one copy";
   if (isHeldByPause(shard)) return "paused";
-  if (isReplaying(shard)) return percent(shard.progress);
+  if (isReplaying(shard)) return percent(progressOf(shard));
   return (shard.state === "ready" && { ready: "held", stopped: "stopped" }[shard.goal]) || shard.state;
 }
 
@@ -165,7 +166,7 @@ function healthOf(node) {
 }
 
 function staleWarning(dc) {
-  const cause = dc.failure || "the link may be cut";
+  const advice = dc.knowsNodes ? "Start the nodes that are down." : "To steer it, open this page on a gateway that can reach it.";
   const shown = dc.status ? " Below is its last known state." : "";
-  return `No news from ${dc.name} for ${duration(dc.silentMs / 1000)} (${cause}).${shown} To steer it, open this page on a gateway that can reach it.`;
+  return `No news from ${dc.name} for ${duration(dc.silentMs / 1000)} (${dc.whySilent}).${shown} ${advice}`;
 }

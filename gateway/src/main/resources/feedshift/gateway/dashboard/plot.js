@@ -23,17 +23,19 @@ const PLOTS = [
   { id: "writes", title: "Failed writes", unit: "%", value: failures("writes"), leastTop: 1 },
 ];
 
-/** Draws at the size on the screen, so that the labels keep theirs. */
-export function renderPlots(container, dcs, isOfMove) {
+/** Draws at the size on the screen, so that the labels keep theirs. Without `seconds` it shows the whole move. */
+export function renderPlots(container, dcs, seconds) {
   const now = Date.now();
   const from = Math.min(now - LEAST_SPAN_MS, ...dcs.map((dc) => dc.history.samples[0]?.at ?? now));
+  const isOfMove = !seconds;
+  const wantedFrom = isOfMove ? from : now - 1000 * seconds;
   PLOTS.forEach((plot, i) => {
     const figure = container.children[i] ?? container.appendChild(element("figure", plot.id));
-    figure.replaceChildren(...draw(plot, dcs, { from, now, isOfMove, width: Math.max(figure.clientWidth, 200) }));
+    figure.replaceChildren(...draw(plot, dcs, { from, wantedFrom, now, isOfMove, width: Math.max(figure.clientWidth, 200) }));
   });
 }
 
-function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, now, width, isOfMove }) {
+function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, wantedFrom, now, width, isOfMove }) {
   const series = dcs.map((dc) => dc.history.samples.filter((sample) => value(sample) !== null));
   const top = roundUp(Math.max(leastTop, ...series.flat().map(value)));
   const right = width - 4;
@@ -46,8 +48,9 @@ function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, now
   const parts = dcs.map((dc, i) => {
     const { stepMs } = dc.history;
     const samples = series[i];
-    const ofMove = isOfMove ? samples.filter((sample) => sample.phase !== "idle") : [];
-    const candidates = ofMove.length > 0 ? ofMove : samples;
+    const candidates = samples.slice(isOfMove ? Math.max(0, samples.findIndex((sample) => sample.phase !== "idle")) : 0);
+    const knownFrom = dc.history.samples[0]?.at;
+    const shortText = knownFrom > wantedFrom + 2 * stepMs + 4000 ? `; its gateway knows nothing before ${clock(knownFrom)}` : "";
     const worst = candidates.reduce((a, b) => (value(b) > value(a) ? b : a), candidates[0]);
     const isCurrent = now - samples.at(-1)?.at < 2 * stepMs + 4000;
     const steps = samples.map((sample, n) => {
@@ -62,6 +65,7 @@ function draw({ title, unit, value, leastTop, limit, ceiling }, dcs, { from, now
         dc.name,
         `${dc.name} ${isCurrent ? shown(samples.at(-1)) : "no data"}`,
         element("span", hasWorst && value(worst) > limit ? "bad" : "muted", worstText),
+        element("span", "muted", shortText),
       ),
       shapes: [
         ...phaseBand(dc, x, BOTTOM + 4 + i * (BAND + 2)),

@@ -15,6 +15,7 @@ import feedshift.control.recovery.Refilling;
 import feedshift.control.recovery.Rewind;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.Cut;
+import feedshift.core.api.DcApi;
 import feedshift.core.api.DcApi.LogState;
 import feedshift.core.api.DcApi.Loss;
 import feedshift.core.api.DcState;
@@ -114,7 +115,14 @@ final class Warden {
   /** Whether the data center may answer, as far as this replica knows. Safe on any thread. */
   boolean isServing() {
     Origin origin = ledger.origin();
-    return origin != null && origin.isServing();
+    return origin != null && origin.isServing() && !lacksPeer(origin);
+  }
+
+  /**
+   * A replica that started alone would vouch for its own disks, and never ask for the other's cuts.
+   */
+  private boolean lacksPeer(Origin origin) {
+    return others.length == 0 && origin.peer() != 0;
   }
 
   /** That of the ledger. Safe on any thread. */
@@ -200,6 +208,13 @@ final class Warden {
     Origin origin = ledger.origin();
     if (origin == null || !log.isCurrent()) {
       return;
+    }
+    if (lacksPeer(origin) && now() >= complainAt) {
+      complainAt = now() + COMPLAINT_PERIOD_MILLIS;
+      LOG.warn(
+          "Restarting: the {} has joined, which this node's cluster file lacked at its start",
+          dc.other());
+      loop.send(host.node(), DcApi.RESTART, Method.NONE);
     }
     if ((!origin.isServing() || isWaiting()) && now() >= complainAt) {
       complainAt = now() + COMPLAINT_PERIOD_MILLIS;

@@ -89,8 +89,9 @@ class DashboardIT {
 
     cluster.partition();
     cluster.kill("east-row-2");
-    eventually(
-        () -> assertThat(text("#west .alert")).contains("No news from west", "the link may be cut", "last known state"));
+    eventually(() ->
+        assertThat(text("#west .alert"))
+            .contains("No news from west", "the link may be cut", "last known state"));
     eventually(() -> assertThat(text("#east .node.down")).contains("east-row-2"));
     click("[data-action=pause]");
     eventually(() ->
@@ -377,7 +378,8 @@ class DashboardIT {
     eventually(() ->
         assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
             .isLessThanOrEqualTo(375));
-    String hidden = "const it = document.querySelector('.nodes'); return it.scrollHeight - it.clientHeight";
+    String hidden =
+        "const it = document.querySelector('.nodes'); return it.scrollHeight - it.clientHeight";
     assertThat(browser.executeScript(hidden)).isEqualTo(0L);
     screenshot("narrow");
   }

@@ -60,6 +60,7 @@ class DevIT {
       second.east().withSession(session).get("/v1/users/1/feed").ok();
       second.east().save(town.next(50));
       town.awaitIn(second);
+      Shell.run(launcher, "purge", "--wait", "--dir", temp.resolve("my data")).succeeded();
     }
   }
 

@@ -35,7 +35,7 @@ public final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     List<Order> orders = new ArrayList<>();
     for (Dc dc : Dc.values()) {
-      if (!target.client().gateways(dc).isEmpty()) {
+      if (dc == Dc.EAST || !target.client().westGateways().isEmpty()) {
         Gateways gateways =
             new Gateways(
                 dc,

@@ -70,6 +70,13 @@ public final class LocalPlan {
     return resized(config, memoryGb == null ? defaultMemoryGb() : memoryGb);
   }
 
+  /** A new cluster whose other nodes share the list nodes' memory. */
+  public static ClusterConfig withoutListNodes(ClusterConfig config) {
+    List<Node> others =
+        config.nodes().stream().filter(node -> !node.roles().contains(Role.LIST)).toList();
+    return resized(config.withNodes(others), totalMb(config) / 1024.0);
+  }
+
   public static boolean isLocal(ClusterConfig config) {
     return config.runsLocally();
   }

@@ -3,9 +3,11 @@ package feedshift.cli.cluster;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
+import feedshift.cli.sizing.JoinPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.ClusterConfig.Reshard;
 import feedshift.core.config.Hosts;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +37,40 @@ public final class NodeChanges {
     if (!List.of(Role.ROW, Role.GATEWAY).containsAll(roles)) {
       throw Failure.usage("only row nodes and gateways can be added, unlike " + machine.name());
     }
+    return append(config, machine, roles, holds(config, machine, roles));
+  }
+
+  /** Adds the machines of a second data center, whose row nodes are of the newest row store. */
+  public static ClusterConfig join(ClusterConfig config, List<Machine> unassigned) {
+    List<Machine> machines = JoinPlanner.assign(config, unassigned);
+    ClusterConfig joined = config;
+    for (Machine machine : machines) {
+      joined = append(joined, machine, machine.roles(), machine.holds());
+    }
+    List<Reshard> stores = new ArrayList<>(config.reshards());
+    if (!stores.isEmpty()) {
+      Reshard newest = stores.removeLast();
+      Stream<String> rows =
+          machines.stream().filter(it -> it.roles().contains(Role.ROW)).map(Machine::name);
+      stores.add(
+          new Reshard(newest.sharding(), Stream.concat(newest.nodes().stream(), rows).toList()));
+    }
+    List<String> forWrites = new ArrayList<>(config.writeGateways());
+    forWrites.addAll(JoinPlanner.writeGateways(machines));
+    return joined.withReshards(stores).withWriteGateways(forWrites);
+  }
+
+  private static ClusterConfig append(
+      ClusterConfig config, Machine machine, List<Role> roles, Sharding.@Nullable Kind holds) {
     Node model =
         config.nodes().stream()
             .filter(node -> node.roles().contains(roles.getFirst()))
             .findFirst()
-            .orElseThrow();
+            .orElse(config.nodes().getFirst());
     int heapMb = Heaps.of(machine, roles, Map.of());
     Node unplaced =
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
-            .holding(holds(config, machine, roles))
+            .holding(holds)
             .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
     return append(config, placed(config, machine.bound(unplaced), machine.host()));
   }

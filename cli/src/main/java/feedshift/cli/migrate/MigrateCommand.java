@@ -43,7 +43,7 @@ public final class MigrateCommand {
     boolean json;
 
     Migration open() {
-      return new Migration(target, dc == null ? List.of(Dc.values()) : List.of(dc), shards, json);
+      return new Migration(target, target.dcs(dc), shards, json);
     }
   }
 

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Hands a running node each new version of its cluster file. A bad version changes nothing. */
 public final class ClusterWatch {
   public static final String REFUSED_GAUGE = "feedshift_node_cluster_file_refused";
+  public static final String RESTART_GAUGE = "feedshift_node_restart_needed";
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterWatch.class);
 
@@ -48,6 +49,12 @@ public final class ClusterWatch {
         .name(REFUSED_GAUGE)
         .help("1 while the node cannot read or follow its cluster file, and keeps an earlier one")
         .callback(out -> out.call(lastTrouble.isEmpty() ? 0 : 1))
+        .register(host.metrics());
+    boolean startedAlone = followed.needsRestartForJoin(followed.nodes().get(host.node()));
+    GaugeWithCallback.builder()
+        .name(RESTART_GAUGE)
+        .help("1 while the node must restart before the second data center can join")
+        .callback(out -> out.call(startedAlone && this.followed.dcs().size() > 1 ? 1 : 0))
         .register(host.metrics());
     GaugeWithCallback.builder()
         .name("feedshift_node_cluster_file_generation")

@@ -28,7 +28,7 @@ final class PlacementRules {
               + node.name()
               + ": holds is only for list and row nodes, in a cluster with content_shards");
     }
-    for (Dc dc : Dc.values()) {
+    for (Dc dc : config.dcs()) {
       int hubs = layout.nodes(dc, Role.HUB).length;
       require(
           hubs == 0 || hubs >= Layout.LEAST_HUBS,

@@ -33,6 +33,10 @@ public final class DcWatch {
   private final Loop loop;
   private final Layout layout;
   private final LeaderFinder control;
+
+  /** Such a node waits for nothing from the other data center, so it must not serve beside one. */
+  private final boolean startedAlone;
+
   private volatile @Nullable DcState state;
 
   private volatile long askedNanos;
@@ -65,6 +69,7 @@ public final class DcWatch {
     this.loop = loop;
     this.layout = layout;
     askedNanos = host.nanoTime();
+    startedAlone = layout.config().needsRestartForJoin(layout.node(host.node()));
     control = new LeaderFinder(layout.nodes(layout.node(host.node()).dc(), Role.CONTROL));
   }
 
@@ -141,7 +146,9 @@ public final class DcWatch {
       eraHeardOf = eras.newest();
     }
 
-    if (before == null || !heard.isServing()) {
+    if (startedAlone && heard.peerLineage() != 0) {
+      restart(heard, "a second data center has joined, which its cluster file lacked at its start");
+    } else if (before == null || !heard.isServing()) {
       take(heard);
     } else if (heard.lineage() != before.lineage()) {
       restart(heard, "its data center has been refilled");

@@ -1,9 +1,7 @@
 package feedshift.gateway.erase;
 
 import feedshift.core.api.ErasureApi;
-import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import feedshift.gateway.http.JsonOut;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
@@ -33,9 +31,8 @@ public final class PurgeEndpoint {
   /** Orders a purge of all that either data center has saved by now. */
   public void start(Exchange exchange) {
     long[] saved = new long[layout.streams()];
-    boolean isAlone = layout.nodes(node.dc().other(), Role.LOG).length == 0;
     LogPoll poll = new LogPoll(layout, loop);
-    poll.addSaved(isAlone ? List.of(node.dc()) : List.of(Dc.values()), saved);
+    poll.addSaved(layout.config().dcs(), saved);
     poll.run(
         () ->
             purger.order(

@@ -5,7 +5,6 @@ import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Layout;
-import feedshift.core.config.Role;
 import feedshift.core.event.ExportStamp;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
@@ -65,8 +64,7 @@ public final class Export implements VisibleCuts.Reader {
       throw Problem.invalid("since", "comes from " + since.dc() + ", and works only there");
     }
     isLocal =
-        parameters.choice("scope", "all", "local").equals("local")
-            || layout.nodes(node.dc().other(), Role.LOG).length == 0;
+        parameters.choice("scope", "all", "local").equals("local") || layout.isAlone(node.dc());
   }
 
   public void start() {

@@ -41,7 +41,7 @@ public final class Encryption {
   public Encryption(ClusterConfig config, boolean servesHttps) {
     contexts = contexts(config);
     if (config.tls() != null) {
-      requireFitForMembers(config.tls(), contexts);
+      new CertificateCheck("tls", config.tls()).requireUsable();
     }
     if (config.gatewayTls() != null && servesHttps) {
       new CertificateCheck("gateway_tls", config.gatewayTls()).requireUsable();

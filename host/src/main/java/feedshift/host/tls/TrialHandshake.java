@@ -4,7 +4,6 @@ import feedshift.core.config.ClusterFile;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
-import java.util.Objects;
 
 /**
  * Runs one handshake in memory. No list of checks can foresee every key, name and purpose that the
@@ -23,8 +22,11 @@ final class TrialHandshake {
         deliver(far, near);
       }
     } catch (DecoderException e) {
-      throw new ClusterFile.Invalid(
-          trouble + " (" + Objects.requireNonNullElse(e.getCause(), e).getMessage() + ")");
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new ClusterFile.Invalid(trouble + " (" + cause.getMessage() + ")");
     } finally {
       near.finishAndReleaseAll();
       far.finishAndReleaseAll();

@@ -74,9 +74,10 @@ public final class RecordSorter implements AutoCloseable {
     records = new Records(width, 0);
     List<RecordRun> runs = new ArrayList<>();
     byte[] buffer = new byte[blockRecords * width * Long.BYTES];
+    long readAhead = space.memoryBytes() / runEnds.size() - buffer.length;
     for (int run = 0; run < runEnds.size(); run++) {
       int first = run == 0 ? 0 : runEnds.getInt(run - 1);
-      runs.add(new RecordRun(file.new Reader(first, runEnds.getInt(run)), buffer));
+      runs.add(new RecordRun(file.new Reader(first, runEnds.getInt(run), readAhead), buffer));
     }
     return new RecordCursor(runs, width, keys);
   }
@@ -90,12 +91,14 @@ public final class RecordSorter implements AutoCloseable {
     MemorySegment all = MemorySegment.ofArray(records.fields());
     byte[] block = new byte[blockRecords * width * Long.BYTES];
     long end = (long) records.size() * width * Long.BYTES;
+    ScratchFile.Writer out = file.new Writer(space.memoryBytes() / 8);
     for (long at = 0; at < end; at += block.length) {
       int length = (int) Math.min(block.length, end - at);
       MemorySegment.copy(all, at, MemorySegment.ofArray(block), 0, length);
-      file.append(block, length);
+      out.append(block, length);
       space.pacer().step();
     }
+    out.flush();
     runEnds.add(file.blocks());
     records.truncate(0);
   }

@@ -7,6 +7,7 @@ import feedshift.engine.Runs;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,15 +21,18 @@ public final class ScratchCells implements CellSink, AutoCloseable {
 
   private final Workspace space;
   private final ScratchFile file;
+  private final ScratchFile.Writer writer;
   private final long blockBytes;
   private final ByteWriter block = new ByteWriter();
-  private final List<Run> runs = new ArrayList<>();
-  private int firstBlock;
+
+  /** The first block of each run, and then that of the next. */
+  private final IntArrayList bounds = IntArrayList.of(0);
 
   /** Takes a workspace that has scratch files. */
   public ScratchCells(Workspace space) {
     this.space = space;
     file = Objects.requireNonNull(space.scratch()).newFile();
+    writer = file.new Writer(space.memoryBytes() / 32);
     blockBytes = Math.min(MOST_BLOCK_BYTES, space.memoryBytes() / BLOCKS_IN_MEMORY);
   }
 
@@ -42,7 +46,7 @@ public final class ScratchCells implements CellSink, AutoCloseable {
 
   private void endBlock() {
     if (block.size() > 0) {
-      file.append(block.array(), block.size());
+      writer.append(block.array(), block.size());
       block.clear();
       space.pacer().step();
     }
@@ -50,12 +54,17 @@ public final class ScratchCells implements CellSink, AutoCloseable {
 
   public void endRun() {
     endBlock();
-    runs.add(new Stretch(firstBlock, file.blocks()));
-    firstBlock = file.blocks();
+    writer.flush();
+    bounds.add(file.blocks());
   }
 
   /** Passes on the sum of the runs, in order. */
   public void sumTo(Table table, CellSink out) {
+    long readAhead = space.memoryBytes() / bounds.size() - blockBytes;
+    List<Run> runs = new ArrayList<>();
+    for (int run = 1; run < bounds.size(); run++) {
+      runs.add(new Stretch(file.new Reader(bounds.getInt(run - 1), bounds.getInt(run), readAhead)));
+    }
     Runs.scan(table, runs, false, out, space.pacer());
   }
 
@@ -73,8 +82,8 @@ public final class ScratchCells implements CellSink, AutoCloseable {
     private long column;
     private int length;
 
-    Stretch(int firstBlock, int endBlock) {
-      blocks = file.new Reader(firstBlock, endBlock);
+    Stretch(ScratchFile.Reader blocks) {
+      this.blocks = blocks;
     }
 
     @Override

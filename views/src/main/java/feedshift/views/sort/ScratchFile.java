@@ -1,5 +1,6 @@
 package feedshift.views.sort;
 
+import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
@@ -28,6 +29,12 @@ public final class ScratchFile implements AutoCloseable {
 
   /** Shorter blocks would each wait longer for the disk than they take to copy. */
   private static final int LEAST_UNCACHED_BYTES = 16 << 10;
+
+  /**
+   * On a virtual machine each call to the disk costs more than its bytes do. A longer one than this
+   * is split by the usual driver anyway.
+   */
+  private static final int TRANSFER_BYTES = 960 << 10;
 
   private final Disk folder;
   private final String name;
@@ -63,16 +70,59 @@ public final class ScratchFile implements AutoCloseable {
   }
 
   public void append(byte[] block, int length) {
+    addBlock(write(block, length), block, 0, length);
+  }
+
+  /** Returns where in the file the bytes start. */
+  private long write(byte[] bytes, int length) {
     long start = isUncached(end, length) ? DiskFile.inWholePages(end) : end;
     if (isUncached(end, length)) {
-      file.writeUncached(start, block, 0, length);
+      file.writeUncached(start, bytes, 0, length);
     } else {
-      file.write(start, block, 0, length);
+      file.write(start, bytes, 0, length);
     }
     end = start + length;
+    return start;
+  }
+
+  private void addBlock(long start, byte[] bytes, int offset, int length) {
     starts.add(start);
     lengths.add(length);
-    checksums.add(Bytes.checksum(block, 0, length));
+    checksums.add(Bytes.checksum(bytes, offset, length));
+  }
+
+  /** Appends several blocks with each write. They count as the file's once they are flushed. */
+  final class Writer {
+    private final long mostBytes;
+    private final ByteWriter pending = new ByteWriter(0);
+    private final IntArrayList pendingLengths = new IntArrayList();
+
+    /** Takes how much it may hold back. */
+    Writer(long mostBytes) {
+      this.mostBytes = Math.min(mostBytes, TRANSFER_BYTES);
+    }
+
+    void append(byte[] block, int length) {
+      if (pending.size() + length > mostBytes) {
+        flush();
+      }
+      pending.put(block, 0, length);
+      pendingLengths.add(length);
+    }
+
+    void flush() {
+      if (pendingLengths.isEmpty()) {
+        return;
+      }
+      long start = write(pending.array(), pending.size());
+      int offset = 0;
+      for (int length : pendingLengths) {
+        addBlock(start + offset, pending.array(), offset, length);
+        offset += length;
+      }
+      pending.clear();
+      pendingLengths.clear();
+    }
   }
 
   /** Replaces bytes of a file that is to be mapped, where the blocks' checksums are not used. */
@@ -90,12 +140,24 @@ public final class ScratchFile implements AutoCloseable {
 
   /** Reads a block to the start of the array. */
   public void read(int block, byte[] into) {
-    if (isUncached(starts.getLong(block), length(block))) {
-      file.readUncached(starts.getLong(block), into, 0, length(block));
+    read(starts.getLong(block), into, length(block));
+    verify(block, into);
+  }
+
+  private void read(long position, byte[] into, int length) {
+    if (isUncached(position, length)) {
+      file.readUncached(position, into, 0, length);
     } else {
-      file.read(starts.getLong(block), into, 0, length(block));
+      file.read(position, into, 0, length);
     }
-    if (Bytes.checksum(into, 0, length(block)) != checksums.getInt(block)) {
+  }
+
+  private long endOf(int block) {
+    return starts.getLong(block) + length(block);
+  }
+
+  private void verify(int block, byte[] bytes) {
+    if (Bytes.checksum(bytes, 0, length(block)) != checksums.getInt(block)) {
       throw new DamagedData("scratch file " + name + " fails its checksum");
     }
   }
@@ -105,11 +167,24 @@ public final class ScratchFile implements AutoCloseable {
     private static final long DISCARD_BYTES = 4 << 20;
 
     private final int endBlock;
+    private final long mostBytesAhead;
     private int firstKept;
     private int next;
 
+    /** The file's bytes from {@code windowStart} to {@code windowEnd}. */
+    private byte[] window = {};
+
+    private long windowStart;
+    private long windowEnd;
+
     public Reader(int firstBlock, int endBlock) {
+      this(firstBlock, endBlock, 0);
+    }
+
+    /** It takes several blocks from the disk at once, as far as they fit in so many bytes. */
+    Reader(int firstBlock, int endBlock, long mostBytesAhead) {
       this.endBlock = endBlock;
+      this.mostBytesAhead = Math.min(mostBytesAhead, TRANSFER_BYTES);
       firstKept = firstBlock;
       next = firstBlock;
     }
@@ -125,9 +200,32 @@ public final class ScratchFile implements AutoCloseable {
     /** Reads the next block to the start of the array, and returns its length. */
     public int read(byte[] into) {
       int length = nextLength();
-      ScratchFile.this.read(next, into);
+      if (endOf(next) <= windowEnd || readAhead()) {
+        System.arraycopy(window, (int) (starts.getLong(next) - windowStart), into, 0, length);
+        verify(next, into);
+      } else {
+        ScratchFile.this.read(next, into);
+      }
       skip();
       return length;
+    }
+
+    /** Fills the window from the next block on. False if it would hold no more than that one. */
+    private boolean readAhead() {
+      long start = starts.getLong(next);
+      int last = next;
+      while (last + 1 < endBlock && endOf(last + 1) - start <= mostBytesAhead) {
+        last++;
+      }
+      if (last == next) {
+        return false;
+      }
+      int length = (int) (endOf(last) - start);
+      window = window.length < length ? new byte[length] : window;
+      ScratchFile.this.read(start, window, length);
+      windowStart = start;
+      windowEnd = start + length;
+      return true;
     }
 
     /** Passes the next block without reading it. */

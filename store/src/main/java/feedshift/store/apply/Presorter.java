@@ -13,10 +13,10 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the first pass of a replay's builds while it still fetches, on cores that would be idle. It
- * reads the {@link Spool}'s files behind the fetch, so it never holds that up. The spool keeps
- * everything, so this work can be dropped at any time, and a build then does it again. See
- * journal/move-pipeline.md. The step's loop owns it.
+ * Runs the first pass of a replay's builds while it still fetches or sorts its posts, on cores that
+ * would be idle. It reads the {@link Spool}'s files behind the fetch, so it never holds that up.
+ * The spool keeps everything, so this work can be dropped at any time, and a build then does it
+ * again. See journal/move-pipeline.md. The step's loop owns it.
  */
 final class Presorter implements AutoCloseable {
   /** Shards take turns at the threads after so many blocks. */
@@ -34,6 +34,7 @@ final class Presorter implements AutoCloseable {
     final Spool.Shard slices;
     @Nullable ShardChanges changes;
     boolean isBusy;
+    boolean isTaken;
 
     Shard(int index, int number, Spool.Shard slices) {
       this.index = index;
@@ -92,7 +93,11 @@ final class Presorter implements AutoCloseable {
     int[] backlog = shards.stream().mapToInt(shard -> shard.slices.blocksToTake()).toArray();
     Comparator<Shard> byBacklog = Comparator.comparingInt(shard -> -backlog[shard.index]);
     for (Shard shard : shards.stream().sorted(byBacklog).toList()) {
-      if (tasks() < mostTasks && !shard.isBusy && backlog[shard.index] > 0 && findMemory(shard)) {
+      if (tasks() < mostTasks
+          && !shard.isBusy
+          && !shard.isTaken
+          && backlog[shard.index] > 0
+          && findMemory(shard)) {
         start(shard);
       }
     }
@@ -102,10 +107,14 @@ final class Presorter implements AutoCloseable {
     return shards.stream().filter(shard -> shard.isBusy).count();
   }
 
+  /** A shard with only feeds leaves the content's half of its workspace unused. */
+  static double workspaceUse(Sharding sharding, int shard) {
+    return sharding.isSplit() && sharding.holdsFeeds(shard) ? 0.5 : 1;
+  }
+
   private boolean findMemory(Shard shard) {
     Sharding sharding = node.layout().sharding();
-    // A shard with only feeds leaves the content's half of its workspace unused.
-    double need = sharding.isSplit() && sharding.holdsFeeds(shard.number) ? 0.5 : 1;
+    double need = workspaceUse(sharding, shard.number);
     if (shard.changes == null && need <= spareBuilders) {
       spareBuilders -= need;
       shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index));
@@ -147,6 +156,11 @@ final class Presorter implements AutoCloseable {
     return tasks() == 0;
   }
 
+  /** Undoes a stop, for the shards that have not been taken. */
+  void restart() {
+    isStopped = mustDrop;
+  }
+
   /**
    * Once it has stopped, gives what it has sorted of the shard at a place, if anything. The spool
    * gives the rest. The caller closes it.
@@ -154,6 +168,7 @@ final class Presorter implements AutoCloseable {
   @Nullable ShardChanges take(int index) {
     ShardChanges changes = shards.get(index).changes;
     shards.get(index).changes = null;
+    shards.get(index).isTaken = true;
     return changes;
   }
 

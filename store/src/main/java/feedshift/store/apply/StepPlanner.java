@@ -2,6 +2,7 @@ package feedshift.store.apply;
 
 import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
+import feedshift.core.config.Sharding;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
@@ -13,6 +14,7 @@ import feedshift.store.fetch.ChangeSource;
 import feedshift.store.fetch.LogClient;
 import feedshift.store.fetch.Relays;
 import feedshift.store.pace.Throttle;
+import feedshift.store.pace.Waves;
 import feedshift.store.space.Room;
 import feedshift.views.feeds.FanOutLimits;
 import feedshift.views.sort.Scratch;
@@ -84,9 +86,10 @@ final class StepPlanner {
       return manner(false, log, host.workers(), liveBuilders(behind, group), null, scratch);
     }
     boolean isRead = copies.all().stream().anyMatch(copy -> copy.isLive && serves(copy, newest));
-    // A builder waits for the disk a quarter of its time, so an idle machine gets one more.
-    int most = isRead ? threads() : allThreads() + (throttle.isHarmless() ? 1 : 0);
-    int builders = Math.min(most, group.size());
+    int builders =
+        !isRead && throttle.isHarmless()
+            ? Waves.onIdleMachine(group.size(), allThreads())
+            : Math.min(isRead ? threads() : allThreads(), group.size());
     if (node.role() == Role.LIST) {
       builders = Math.clamp(CacheBudget.sorting(host, true) / LEAST_BUILDER_BYTES, 1, builders);
     }
@@ -129,7 +132,17 @@ final class StepPlanner {
         room,
         scratch,
         CacheBudget.sorting(host, isReplay)
-            / (isReplay ? builders : Math.min(builders, host.cores())));
+            / (isReplay ? workspacesFor(builders) : Math.min(builders, host.cores())));
+  }
+
+  /** Into how many parts a replay's memory is divided. Builders that fill half of one share it. */
+  private int workspacesFor(int builders) {
+    Sharding sharding = node.layout().sharding();
+    double filled =
+        copies.all().stream()
+            .mapToDouble(copy -> Presorter.workspaceUse(sharding, copy.shard))
+            .sum();
+    return Math.min(builders, Math.max(allThreads() + 1, (int) Math.ceil(filled)));
   }
 
   /** Later rounds chase live traffic, and might never catch it at a low pace. */

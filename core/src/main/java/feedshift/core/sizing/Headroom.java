@@ -33,12 +33,19 @@ public final class Headroom {
 
   private final LongSupplier clock;
   private final Supplier<CpuTimes> machine;
+  private final double wantedIdle;
   private CpuTimes earlier = CpuTimes.UNKNOWN;
   private double spare;
   private volatile long lookedAt;
   private volatile double pace = START;
 
   public Headroom(LongSupplier clock, Supplier<CpuTimes> machine) {
+    this(clock, machine, WANTED_IDLE);
+  }
+
+  /** One that leaves another part of the machine idle. */
+  public Headroom(LongSupplier clock, Supplier<CpuTimes> machine, double wantedIdle) {
+    this.wantedIdle = wantedIdle;
     this.clock = clock;
     this.machine = machine;
     lookedAt = clock.getAsLong() - 2 * FORGET_NANOS;
@@ -68,7 +75,7 @@ public final class Headroom {
     } else if (total > 0) {
       double idle = (now.idle() - earlier.idle()) / total;
       double leftByRequests = idle + (now.background() - earlier.background()) / total;
-      double wanted = Math.min(WANTED_IDLE, (1 - LEAST_PART) * leftByRequests);
+      double wanted = Math.min(wantedIdle, (1 - LEAST_PART) * leftByRequests);
       spare += SMOOTHING * (idle - wanted - spare);
       pace = Math.clamp(pace * StrictMath.exp(GAIN * spare), FLOOR, 1);
     }

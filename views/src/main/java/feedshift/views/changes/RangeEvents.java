@@ -1,0 +1,111 @@
+package feedshift.views.changes;
+
+import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Sharding;
+import feedshift.core.event.EventView;
+import feedshift.runtime.ByteReader;
+import feedshift.runtime.ByteWriter;
+import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.PostRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Packs all that a {@link ChangeWriter} needs for a range, so that another node can derive the
+ * changes. Copying events costs a log node a fraction of what deriving them does. The format is in
+ * docs/formats/wire.md, and the reasons are in journal/relays-derive.md.
+ */
+public final class RangeEvents {
+  /** The collector gives larger arrays a costlier kind of page. */
+  private static final int PIECE_BYTES = 224 << 10;
+
+  /** In the place of an event's size, this says that the place of the next event follows. */
+  private static final int JUMP = 0;
+
+  private static final Dc[] STREAMS = Dc.values();
+
+  private final List<byte[]> pieces = new ArrayList<>();
+  private final ByteWriter piece = new ByteWriter();
+
+  /** The code of an event that needs no jump. */
+  private long expected = -1;
+
+  /** Takes a directory that covers the range's end. It is not used afterwards. */
+  public RangeEvents(PostDirectory directory, Place from, Place to) {
+    for (Dc stream : STREAMS) {
+      Long2ObjectMap<List<PostRecord>> siblings = directory.siblings(stream, from, to);
+      piece.putVarLong(siblings.size());
+      for (var entry : siblings.long2ObjectEntrySet()) {
+        piece
+            .putVarLong(entry.getLongKey())
+            .putSized(PostRecord.write(entry.getValue(), new ByteWriter()).toArray());
+      }
+    }
+    endPiece();
+  }
+
+  /** Takes what {@link ChangeWriter#add} takes. */
+  public void add(EventView event, Dc stream, long offset, boolean counts) {
+    long code = offset << 2 | stream.ordinal() << 1 | (counts ? 1 : 0);
+    if (code != expected) {
+      piece.putVarLong(JUMP).putVarLong(code);
+    }
+    expected = following(code);
+    if (piece.putSized(event.array(), event.offset(), event.length()).size() >= PIECE_BYTES) {
+      endPiece();
+    }
+  }
+
+  /** The code of the same stream's next event, if it counts alike. */
+  private static long following(long code) {
+    return code + (1 << 2);
+  }
+
+  private void endPiece() {
+    pieces.add(piece.toArray());
+    piece.clear();
+  }
+
+  /** There is always more than one piece. */
+  public List<byte[]> finish() {
+    endPiece();
+    return pieces;
+  }
+
+  /** Gives a writer that has had all of the range's events. */
+  public static ChangeWriter unpack(List<byte[]> pieces, Sharding sharding, Place from, Place to) {
+    ChangeWriter writer = new ChangeWriter(sharding, siblingsIn(pieces.getFirst()), from, to);
+    EventView event = new EventView();
+    long code = 0;
+    for (byte[] piece : pieces.subList(1, pieces.size())) {
+      for (ByteReader in = new ByteReader(piece); in.hasRemaining(); ) {
+        int size = in.getSize();
+        if (size == JUMP) {
+          code = in.getVarLong();
+        } else {
+          event.wrap(piece, in.skip(size), size);
+          writer.add(event, STREAMS[(int) (code >> 1) & 1], code >> 2, (code & 1) != 0);
+          code = following(code);
+        }
+      }
+    }
+    return writer;
+  }
+
+  private static List<Long2ObjectMap<List<PostRecord>>> siblingsIn(byte[] piece) {
+    ByteReader in = new ByteReader(piece);
+    List<Long2ObjectMap<List<PostRecord>>> byStream = new ArrayList<>();
+    while (byStream.size() < STREAMS.length) {
+      Long2ObjectMap<List<PostRecord>> siblings = new Long2ObjectOpenHashMap<>();
+      for (long left = in.getVarLong(); left > 0; left--) {
+        siblings.put(
+            in.getVarLong(), PostRecord.readInto(new ArrayList<>(), new ByteReader(in.getSized())));
+      }
+      byStream.add(siblings);
+    }
+    return byStream;
+  }
+}

@@ -6,6 +6,7 @@ import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
 import feedshift.control.ledger.Shard.Wish;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A {@link Shard} as the control log and its checkpoint store it. Every release must be able to
@@ -78,6 +79,12 @@ public record StoredShard(
             case NONE -> wish.acceptsLatency() ? StoredGoal.ROW_THOUGH_SLOW : StoredGoal.ROW;
           };
     };
+  }
+
+  static List<Shard> restore(List<StoredShard> stored, List<Addendum> addenda) {
+    return IntStream.range(0, stored.size())
+        .mapToObj(place -> stored.get(place).with(addenda, place))
+        .toList();
   }
 
   /** The shard, given the addenda of its record and its own place in that record. */

@@ -100,6 +100,7 @@ final class StepPlanner {
     // Nodes end their builds at different times, so later rounds share the log's cache instead.
     ChangeSource source = first.replayRounds == 0 && isMoving(group, target) ? relays : log;
     relays.prepareFor(target.events());
+    relays.setMayDerive(throttle.isHarmless() && node.view() == null);
     // The other copies carry a returning one's reads, so slowing it for their sake would not end.
     boolean isReturning = serves(first, target) && Arrays.stream(first.positions).sum() > 0;
     Throttle pace =

@@ -200,7 +200,8 @@ final class RelayedChunks {
         whole.ends(),
         sums.length == 0
             ? sums
-            : IntStream.concat(IntStream.of(0), places).map(place -> sums[place]).toArray());
+            : IntStream.concat(IntStream.of(0), places).map(place -> sums[place]).toArray(),
+        List.of());
   }
 
   private boolean covers(ChangesQuery query) {

@@ -57,7 +57,7 @@ class ForecastTest {
     assertThat(bench.status().secondsLeft()).isZero();
     PlanApi.Stages left = plan(0).stages();
     assertThat(left.cutOver()).isEqualTo(7.75);
-    assertThat(left.verify()).as("one list digest of 512 MiB").isBetween(5.36, 5.37);
+    assertThat(left.verify()).as("one row digest of 512 MiB").isBetween(1.724, 1.727);
     assertThat(left.total()).isEqualTo(left.verify() + 7.75);
     bench.command(Action.CUTOVER);
     bench.runUntil(ShardState.MOVED);
@@ -107,7 +107,7 @@ class ForecastTest {
     bench.command(Action.ROLLBACK);
     bench.run(3000);
     assertThat(bench.shard(0).verifying()).isTrue();
-    assertThat(plan(0).stages().verify()).as("7.5 list digests of 512 MiB").isBetween(40.0, 41.0);
+    assertThat(plan(0).stages().verify()).as("7.5 list digests of 512 MiB").isBetween(10.0, 10.25);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package feedshift.views.sort;
 
-import feedshift.runtime.DamagedData;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.simhost.SimWorld;

@@ -43,7 +43,9 @@ class ReshardIT {
       cluster.command("nodes", "drain", "west-row-1", "west-row-2", "west-row-3").succeeded();
       List.of("west-row-1", "west-row-2", "west-row-3").forEach(cluster::kill);
 
-      Answer after = app.read(rest);
+      cluster.command("purge", "--wait").succeeded();
+
+Answer after = app.read(rest);
       assertThat(after.ids()).hasSize(1).isEqualTo(older);
       assertThat(after.header("Feedshift-Store")).isEqualTo("row");
       assertThat(after.header("Feedshift-Epoch"))

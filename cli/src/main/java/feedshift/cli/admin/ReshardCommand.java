@@ -126,7 +126,7 @@ public final class ReshardCommand implements Callable<Integer> {
   private Set<Integer> storesAtRest(ClusterConfig config) throws InterruptedException {
     Set<Integer> serving = new HashSet<>();
     try (Inventory inventory = new Inventory(target)) {
-      for (Dc dc : dcs(config)) {
+      for (Dc dc : config.dcs()) {
         JsonNode status = inventory.requireStatus(dc);
         if (!areAll(status, "finished") && !(status.has("reshard") && areAll(status, "idle"))) {
           throw Failure.failed(
@@ -150,7 +150,7 @@ public final class ReshardCommand implements Callable<Integer> {
   private void awaitOpening(ClusterConfig config, List<Node> nodes) throws InterruptedException {
     Deadline deadline = Deadline.after(LOCAL_WAIT);
     try (Inventory inventory = new Inventory(target)) {
-      for (Dc dc : dcs(config)) {
+      for (Dc dc : config.dcs()) {
         while (!isOpen(inventory, dc, config.reshards().size(), nodes)) {
           if (deadline.hasPassed()) {
             throw Failure.failed(
@@ -182,9 +182,6 @@ public final class ReshardCommand implements Callable<Integer> {
         .allMatch(shard -> shard.path("state").asString().equals(state));
   }
 
-  private static List<Dc> dcs(ClusterConfig config) {
-    return config.nodes().stream().map(Node::dc).distinct().toList();
-  }
 
   private static List<String> names(List<Node> nodes) {
     return nodes.stream().map(Node::name).toList();

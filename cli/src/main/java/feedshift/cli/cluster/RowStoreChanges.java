@@ -1,5 +1,6 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.Dc;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.ShardPlanner;
@@ -29,17 +30,14 @@ public final class RowStoreChanges {
       }
     }
     List<Machine> machines = lines.stream().map(line -> line.with(List.of(Role.ROW))).toList();
-    config.nodes().stream()
-        .map(Node::dc)
-        .distinct()
-        .forEach(dc -> {
+    for (Dc dc : config.dcs()) {
           if (machines.stream().filter(machine -> machine.dc() == dc).count()
               < config.rowCopies()) {
             throw Failure.usage(
                 "the hosts file needs at least %d machines in the %s"
                     .formatted(config.rowCopies(), dc));
           }
-        });
+        }
     int content =
         contentShards != null
             ? contentShards

@@ -134,7 +134,8 @@ final class StoreKeeper {
     Shard[] alone = stepEach(wished, visibleCut, lagMillis);
     Shard[] stepped = fleet.isSecondMove() ? Lockstep.apply(fleet, wished, alone) : alone;
     for (int number = 0; number < next.length; number++) {
-      if (!stepped[number].equals(alone[number]) && stepped[number].phase() == wished[number].phase()) {
+      if (!stepped[number].equals(alone[number])
+          && stepped[number].phase() == wished[number].phase()) {
         waitsFor[number] = "waiting for the other shards";
       }
     }

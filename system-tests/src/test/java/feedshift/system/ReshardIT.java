@@ -45,7 +45,7 @@ class ReshardIT {
 
       cluster.command("purge", "--wait").succeeded();
 
-Answer after = app.read(rest);
+      Answer after = app.read(rest);
       assertThat(after.ids()).hasSize(1).isEqualTo(older);
       assertThat(after.header("Feedshift-Store")).isEqualTo("row");
       assertThat(after.header("Feedshift-Epoch"))

@@ -182,7 +182,6 @@ public final class ReshardCommand implements Callable<Integer> {
         .allMatch(shard -> shard.path("state").asString().equals(state));
   }
 
-
   private static List<String> names(List<Node> nodes) {
     return nodes.stream().map(Node::name).toList();
   }

@@ -7,7 +7,6 @@ import feedshift.cli.sizing.JoinPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
-import feedshift.core.config.ClusterConfig.Reshard;
 import feedshift.core.config.Hosts;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
@@ -22,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

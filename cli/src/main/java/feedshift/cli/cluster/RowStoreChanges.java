@@ -1,12 +1,12 @@
 package feedshift.cli.cluster;
 
-import feedshift.core.config.Dc;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.ShardPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterConfig.Reshard;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import java.util.ArrayList;
@@ -31,13 +31,12 @@ public final class RowStoreChanges {
     }
     List<Machine> machines = lines.stream().map(line -> line.with(List.of(Role.ROW))).toList();
     for (Dc dc : config.dcs()) {
-          if (machines.stream().filter(machine -> machine.dc() == dc).count()
-              < config.rowCopies()) {
-            throw Failure.usage(
-                "the hosts file needs at least %d machines in the %s"
-                    .formatted(config.rowCopies(), dc));
-          }
-        }
+      if (machines.stream().filter(machine -> machine.dc() == dc).count() < config.rowCopies()) {
+        throw Failure.usage(
+            "the hosts file needs at least %d machines in the %s"
+                .formatted(config.rowCopies(), dc));
+      }
+    }
     int content =
         contentShards != null
             ? contentShards

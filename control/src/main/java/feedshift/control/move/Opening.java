@@ -46,5 +46,4 @@ public final class Opening {
         0,
         new RowStores(source.rowStore(), source.sharding(), target.rowStore(), target.sharding()));
   }
-
 }

@@ -97,12 +97,13 @@ public final class StoreDigests {
   }
 
   /** Tables that not every shard has yet are at a digest's end, and are left out. */
-private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
+  private static long[] subtract(Collection<CopyReport> added, Collection<CopyReport> taken) {
     int buckets =
         Stream.concat(added.stream(), taken.stream())
             .mapToInt(it -> it.digest().length)
-            .min().orElse(0);
-long[] difference = new long[buckets];
+            .min()
+            .orElse(0);
+    long[] difference = new long[buckets];
     Arrays.setAll(
         difference,
         bucket ->
@@ -111,9 +112,7 @@ long[] difference = new long[buckets];
   }
 
   private static long sum(Collection<CopyReport> reports, int bucket) {
-    return reports.stream()
-        .mapToLong(report -> report.digest()[bucket])
-        .sum();
+    return reports.stream().mapToLong(report -> report.digest()[bucket]).sum();
   }
 
   /** As {@link CopyReport#digestCut}: negative while digests are still awaited. */
@@ -129,8 +128,8 @@ long[] difference = new long[buckets];
     }
     long[] expected = Objects.requireNonNull(ofTarget.get(shard)).digest().clone();
     for (int bucket = 0; bucket < lacking.length; bucket++) {
-expected[bucket] += lacking[bucket];
-}
+      expected[bucket] += lacking[bucket];
+    }
     return expected;
   }
 

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ReshardIT {
   @Test
   void aFinishedClusterMovesToOtherShardsWithItsCursorsAndSessions(@TempDir Path dir) {
-    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir).up()) {
+    try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir)) {
+cluster.command("local", "up", "--store", "row").succeeded();
       Town town = new Town();
       cluster.east().save(town.next(100));
       long author = newId();
@@ -25,12 +26,6 @@ class ReshardIT {
       String rest = posts + "&cursor=" + app.read(posts).ok().path("next").asString();
       List<Long> older = app.read(rest).ids();
 
-      Shell.Result early = cluster.command("reshard", "--shards", 5);
-      assertThat(early.exit()).isOne();
-      assertThat(early.err()).contains("not every shard in the east is finished");
-      cluster.moveToRowStore();
-      cluster.command("migrate", "finish", "--wait").succeeded();
-
       cluster.command("reshard", "--shards", 5, "--content-shards", 2).succeeded();
       cluster.command("reshard", "--shards", 5).succeeded();
       assertThat(cluster.file().path("reshards")).hasSize(1);
@@ -38,6 +33,9 @@ class ReshardIT {
       assertThat(cluster.command("migrate", "start", "--shards", 1).err()).contains("go together");
 
       cluster.command("migrate", "start", "--wait").succeeded();
+      Shell.Result early = cluster.command("reshard", "--shards", 9);
+      assertThat(early.exit()).isOne();
+      assertThat(early.err()).contains("not every shard in the east is finished");
       assertThat(cluster.command("migrate", "finish", "--wait").succeeded().err())
           .contains("frees the source copies of shards 0-4");
       cluster.command("nodes", "drain", "west-row-1", "west-row-2", "west-row-3").succeeded();

@@ -43,6 +43,9 @@ final class SalvagedSegment implements Records {
     boolean hasPassedBadBytes = false;
     for (long size = size(); cursor.offset() < size; ) {
       if (!cursor.hasHeader()) {
+        if (!hasPassedBadBytes && Filler.reachesEnd(this, cursor.offset())) {
+          break;
+        }
         hasPassedBadBytes = true;
         cursor.nextByte();
       } else if (cursor.index() < wanted || !cursor.hasBody()) {

@@ -38,6 +38,7 @@ public final class Segment implements Records {
   private final long firstIndex;
   private final Consumer<Segment> onOpen;
   private final ReadWriteLock shrinking = new ReentrantReadWriteLock();
+  private final Filler filler = new Filler();
   private volatile @Nullable DiskFile file;
   private volatile @Nullable SparseIndex index;
   private volatile long size;
@@ -171,10 +172,12 @@ public final class Segment implements Records {
     return readError;
   }
 
-  void append(List<Entry> entries) {
+  /** {@code fullBytes} is the size from which the segment counts as full. */
+  void append(List<Entry> entries, long fullBytes) {
     SparseIndex marks = index();
     long offset = size();
     write(offset, entries, 0);
+    filler.renew(file(), offset, size, fullBytes);
     for (Entry entry : entries) {
       marks.offer(entry.index(), offset);
       offset += entry.size();
@@ -222,6 +225,7 @@ public final class Segment implements Records {
 
   /** Makes the file durably hold its header and its records, and nothing more. */
   void settle() {
+    filler.forget();
     DiskFile open = file();
     if (!headerIsIntact) {
       ByteWriter header = new ByteWriter();
@@ -253,6 +257,7 @@ public final class Segment implements Records {
   void replaceWith(SegmentDraft draft) {
     DiskFile replaced = file();
     isRenameUnsynced = true;
+    filler.forget();
     try {
       draft.finish(replaced::read, size, name());
     } finally {

@@ -78,6 +78,9 @@ final class SegmentDraft implements AutoCloseable {
     RecordCursor cursor = new RecordCursor(records, end);
     while (cursor.offset() < size && index < lastIndex) {
       if (!cursor.hasHeader()) {
+        if (cursor.offset() == end && Filler.reachesEnd(records, end)) {
+          break;
+        }
         cursor.nextByte();
       } else if (!cursor.hasBody() || cursor.index() > lastIndex) {
         cursor.nextRecord();

@@ -249,7 +249,7 @@ public final class SegmentLog {
     for (long size = newest().size(); count < entries.size() && size < segmentBytes; count++) {
       size += entries.get(count).size();
     }
-    newest().append(entries.subList(0, count));
+    newest().append(entries.subList(0, count), segmentBytes);
     settled = true;
     Entry end = entries.get(count - 1);
     last = new Position(end.term(), end.index());

@@ -95,7 +95,8 @@ class HistoryTest {
               0,
               0,
               0,
-              0),
+              0,
+              null),
           now);
     }
   }

@@ -70,6 +70,11 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
         && !problem().path("detail").asString("").equals("there is no such path");
   }
 
+  /** Whether another try would get the same. A view that is off, or being built, gives 501. */
+  boolean isFinal() {
+    return (status < 500 && status != 429) || status == 501;
+  }
+
   /** Whether the gateway has refused only this call, and serves others. */
   boolean isFromReadyGateway() {
     return headers.firstValue("Feedshift-Ready").isPresent();

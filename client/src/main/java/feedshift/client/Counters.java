@@ -42,7 +42,7 @@ public record Counters(
     return asked(posts, post.toString());
   }
 
-  private static <K, V> V asked(Map<K, V> answers, K subject) {
+  static <K, V> V asked(Map<K, V> answers, K subject) {
     V answer = answers.get(subject);
     if (answer == null) {
       throw new NoSuchElementException(subject + " was not asked for");

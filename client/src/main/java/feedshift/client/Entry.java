@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A post as a feed shows it.
  *
  * @param type {@code review}, {@code photo} or {@code checkin}
+ * @param likers how many users like it now; null without {@link Session#includeLikes}
+ * @param liked whether the viewer does; null without that, or without a viewer
  */
 public record Entry(
     long id,
@@ -17,7 +19,24 @@ public record Entry(
     @Nullable Integer rating,
     @Nullable String url,
     @Nullable String text,
-    Around counters) {
+    Around counters,
+    @Nullable Long likers,
+    @Nullable Boolean liked) {
+
+  /** An entry without its likes. */
+  public Entry(
+      long id,
+      long author,
+      Instant time,
+      String type,
+      long restaurant,
+      @Nullable Integer rating,
+      @Nullable String url,
+      @Nullable String text,
+      Around counters) {
+    this(id, author, time, type, restaurant, rating, url, text, counters, null, null);
+  }
+
   /** The counters of the post, its author and its restaurant, from the page's snapshot. */
   public record Around(Counters.Reactions post, Counters.Posts author, Counters.Posts restaurant) {}
 

@@ -1,11 +1,6 @@
 package feedshift.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
-import java.util.Collections;
 import java.util.Iterator;
-import java.util.NoSuchElementException;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +40,10 @@ public final class Feed implements Iterable<Entry> {
 
   /** The page at a cursor from {@link Page#next}, or the first page for null. */
   public Page page(@Nullable String cursor) {
-    String place = parameter("cursor", cursor) + parameter("newer_than", newerThan);
-    return session.read(path, "limit=" + pageSize + place, owner).expect(Page.class);
-  }
-
-  private static String parameter(String name, @Nullable String value) {
-    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, UTF_8);
+    String place = Pages.parameter("cursor", cursor) + Pages.parameter("newer_than", newerThan);
+    return session
+        .read(path, "limit=" + pageSize + place + session.included(), owner)
+        .expect(Page.class);
   }
 
   public Stream<Entry> stream() {
@@ -59,29 +52,6 @@ public final class Feed implements Iterable<Entry> {
 
   @Override
   public Iterator<Entry> iterator() {
-    return new Iterator<>() {
-      private Iterator<Entry> entries = Collections.emptyIterator();
-      private @Nullable String cursor;
-      private boolean ended;
-
-      @Override
-      public boolean hasNext() {
-        while (!entries.hasNext() && !ended) {
-          Page page = page(cursor);
-          entries = page.entries().iterator();
-          cursor = page.next();
-          ended = cursor == null;
-        }
-        return entries.hasNext();
-      }
-
-      @Override
-      public Entry next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        return entries.next();
-      }
-    };
+    return new Pages<>(this::page, Page::entries, Page::next);
   }
 }

@@ -26,6 +26,7 @@ public final class Session {
   private volatile String token;
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
+  private volatile String included = "";
   private volatile Duration behind = Duration.ZERO;
 
   Session(Transport transport, String token) {
@@ -38,6 +39,16 @@ public final class Session {
     viewer = user;
     viewerParameter = "&viewer=" + user;
     return this;
+  }
+
+  /** Has each entry say how many like it, and whether the viewer does. It needs the view likes. */
+  public Session includeLikes() {
+    included = "&include=likes";
+    return this;
+  }
+
+  String included() {
+    return included;
   }
 
   /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
@@ -95,14 +106,14 @@ public final class Session {
 
   /** A post, unless it is unknown or deleted. */
   public Optional<Entry> post(PostId post) {
-    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), "");
+    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), included);
     return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(Entry.class));
   }
 
   /** Up to 200 posts from one snapshot, in the given order, less the unknown and deleted ones. */
   public Map<PostId, Entry> posts(Collection<PostId> posts) {
     Map<String, @Nullable Entry> answers =
-        read("/v1/posts", "ids=" + joined(posts)).expect(PostBatch.class).posts();
+        read("/v1/posts", "ids=" + joined(posts) + included).expect(PostBatch.class).posts();
     Map<PostId, Entry> found = new LinkedHashMap<>();
     posts.forEach(post -> found.computeIfAbsent(post, id -> answers.get(id.toString())));
     return Collections.unmodifiableMap(found);
@@ -117,6 +128,31 @@ public final class Session {
     return read("/v1/users/" + user + "/follows/" + other, "", user)
         .expect(Follows.class)
         .follows();
+  }
+
+  /** The users who like a post now. It needs the view likes. */
+  public Users likers(PostId post) {
+    return new Users(
+        this,
+        "/v1/users/" + post.author() + "/posts/" + post.id() + "/likers",
+        RefusedTokens.ANYONE,
+        PAGE_SIZE);
+  }
+
+  /** The users who follow a user. It needs the view graph. */
+  public Users followers(long user) {
+    return new Users(this, "/v1/users/" + user + "/followers", RefusedTokens.ANYONE, PAGE_SIZE);
+  }
+
+  /** The users whom a user follows, with that user's own writes. It needs the view graph. */
+  public Users following(long user) {
+    return new Users(this, "/v1/users/" + user + "/following", user, PAGE_SIZE);
+  }
+
+  /** The totals of up to 500 subjects in all. It needs the view graph. */
+  public Totals totals(Collection<Long> users, Collection<Long> restaurants) {
+    return read("/v1/totals", "users=" + joined(users) + "&restaurants=" + joined(restaurants))
+        .expect(Totals.class);
   }
 
   /** The counters of up to 500 subjects in all. */

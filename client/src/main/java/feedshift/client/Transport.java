@@ -118,7 +118,7 @@ final class Transport {
           List<Event> sent = events.subList(0, size.fitting(events));
           Attempt read = isRead ? get(gateway, request, path) : null;
           Answer answer = read != null ? read.await() : post(gateway, request, sent);
-          if (answer.status() != 429 && answer.status() < 500) {
+          if (answer.isFinal()) {
             gateways.answered(read != null ? read.gateway() : gateway);
             return new Outcome(answer, sent.size());
           }

@@ -115,7 +115,8 @@ public final class Balancer {
   public synchronized void readEnded(int number, long beganAt, int status) {
     long now = clock.getAsLong();
     Gateway gateway = gateways.get(number);
-    gateway.cost.ended(beganAt, now, status >= 100 && status < 500 && status != 429);
+    gateway.cost.ended(
+        beganAt, now, (status >= 100 && status < 500 && status != 429) || status == 501);
     gateway.tail.add(now - beganAt);
   }
 

@@ -85,6 +85,28 @@ final class Admin {
             .toList());
   }
 
+  /** Enables both optional views in both data centers, and waits until they serve. */
+  void enableViews() {
+    for (String view : List.of("likes", "graph")) {
+      IntStream.range(0, 2).forEach(dc -> post(dc, "/v1/admin/views/" + view + "/enable", "{}"));
+    }
+    for (long movedAt = System.nanoTime(); ; Threads.sleep(Duration.ofMillis(200))) {
+      List<JsonNode> waiting =
+          getBoth("/v1/admin/views", POLL_TIMEOUT).stream()
+              .flatMap(side -> side.path("views").valueStream())
+              .filter(view -> !view.path("state").asString().equals("serving"))
+              .toList();
+      if (waiting.isEmpty()) {
+        return;
+      } else if (waiting.stream().noneMatch(view -> view.path("blocked").asBoolean())) {
+        movedAt = System.nanoTime();
+      } else if (System.nanoTime() - movedAt > STALL.toNanos()) {
+        throw new RunFailed("the views cannot be built: " + waiting);
+      }
+      rig.progress().tick(() -> "building the views");
+    }
+  }
+
   /** Posts to {@code /v1/admin/nodes/NAME/VERB}. */
   void onNode(String verb, ClusterFile.Node node) {
     post(Share.DC_NAMES.indexOf(node.dc()), "/v1/admin/nodes/" + node.name() + "/" + verb, "{}");

@@ -51,14 +51,17 @@ record Extremes(int posts, int factor) {
     return posts / 10;
   }
 
-  /** Request bodies with each admirer's follow and review. */
+  /**
+   * Request bodies with each admirer's follow, review, and like of the tied author's first post.
+   */
   Stream<String> admiration() {
     String review =
         "\"restaurant\":%d,\"rating\":%d,\"text\":\"good\"".formatted(POPULAR, ADMIRERS_RATING);
     return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
         .mapToObj(user ->
             event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
-                + event(user, 2, EPOCH, "review", review))
+                + event(user, 2, EPOCH, "review", review)
+                + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}"))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }

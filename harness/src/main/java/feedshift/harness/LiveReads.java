@@ -35,6 +35,7 @@ final class LiveReads {
   private final Client client;
   private final OwnWrites ownWrites;
   private final boolean isApp;
+  private final boolean isSocial;
   private final Workload workload;
   private final SplittableRandom random;
   private final EpochWatch epochs;
@@ -56,6 +57,7 @@ final class LiveReads {
     this.ownWrites = ownWrites;
     client = lane.newWarmClient(Balancer.Traffic.READS);
     isApp = plan.shape() == Shape.APP;
+    isSocial = plan.shape() == Shape.SOCIAL;
     refreshPercent = isApp ? (int) new Dice(plan.seed()).between(0, 8, 12) : 0;
     this.lane = lane;
     this.workload = lane.workload();
@@ -84,6 +86,9 @@ final class LiveReads {
       return;
     }
     lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
+    if (isSocial && random.nextInt(10) == 0) {
+      readView(due);
+    }
     int percent = random.nextInt(100);
     if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {
       readCounters(due);
@@ -130,6 +135,9 @@ final class LiveReads {
     if (!from.cursor().isEmpty()) {
       query.add("cursor=" + URLEncoder.encode(from.cursor(), StandardCharsets.UTF_8));
     }
+    if (isSocial) {
+      query.add("include=likes");
+    }
     if (unbatched) {
       query.add("gather=unbatched");
     }
@@ -165,6 +173,9 @@ final class LiveReads {
         random.nextInt(FULL_CHECK_ONE_IN) == 0 || (own != null && own.kind() == Kind.EDIT);
     page.read(answer, inFull);
     PageRules.checkShape(page, limit, from.place());
+    if (isSocial) {
+      page.entries().forEach(ViewCheck::checkLikers);
+    }
     if (own != null) {
       ownWrites.check(
           page, own.kind(), own.number(), lane.position() + (long) lane.rates().eventsPerSecond());
@@ -181,16 +192,37 @@ final class LiveReads {
     }
   }
 
+  private Subject anySubject() {
+    return switch (random.nextInt(4)) {
+      case 0 -> new Subject(Subject.Of.USERS, anyReader());
+      case 1 -> new Subject(Subject.Of.RESTAURANTS, workload.popularRestaurant(random.nextLong()));
+      default ->
+          new Subject(Subject.Of.POSTS, workload.popularPost(random.nextLong(), lane.position()));
+    };
+  }
+
+  private void readView(long due) {
+    Subject subject = anySubject();
+    List<String> lists = ViewCheck.listsOf(subject);
+    int choice = random.nextInt(subject.of() == Subject.Of.POSTS ? 1 : lists.size() + 1);
+    boolean isList = choice < lists.size();
+    String path =
+        isList
+            ? subject.path(workload) + "/" + lists.get(choice)
+            : ViewCheck.totalsPath(subject, workload);
+    read(
+        List.of(Measurements.Metric.COUNTER_READ),
+        Request.get(path, lane.rig().cluster().appToken(), TIMEOUT),
+        due,
+        (answer, _, _) -> {
+          if (isList) {
+            ViewCheck.checkOrder(answer.json());
+          }
+        });
+  }
+
   private void readCounters(long due) {
-    Subject subject =
-        switch (random.nextInt(4)) {
-          case 0 -> new Subject(Subject.Of.USERS, anyReader());
-          case 1 ->
-              new Subject(Subject.Of.RESTAURANTS, workload.popularRestaurant(random.nextLong()));
-          default ->
-              new Subject(
-                  Subject.Of.POSTS, workload.popularPost(random.nextLong(), lane.position()));
-        };
+    Subject subject = anySubject();
     read(
         List.of(Measurements.Metric.COUNTER_READ),
         Request.get(subject.path(workload) + "/counters", lane.rig().cluster().appToken(), TIMEOUT),

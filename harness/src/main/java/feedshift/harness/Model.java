@@ -9,9 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
-import java.util.stream.LongStream;
 
 /**
  * The right answers for a sample, found by regenerating every event on all cores and keeping what
@@ -50,9 +48,12 @@ final class Model {
     restaurants = new Tallies(someRestaurants, Counter.OF_POSTING);
     posts = new Tallies(somePosts, Counter.OF_POST);
     for (Kind kind : Kind.values()) {
-      chunks(kind).forEach(chunk -> numbers(kind, chunk).forEach(number -> tally(kind, number)));
+      workload
+          .chunks(kind)
+          .forEach(chunk -> workload.numbers(kind, chunk).forEach(number -> tally(kind, number)));
     }
-    for (long edit : select(Kind.EDIT, n -> somePosts.get(workload.subject(Kind.EDIT, n)))) {
+    for (long edit :
+        workload.select(Kind.EDIT, n -> somePosts.get(workload.subject(Kind.EDIT, n)))) {
       lastEdits.mergeInt(
           workload.subject(Kind.EDIT, edit),
           (int) edit,
@@ -97,10 +98,7 @@ final class Model {
     BitSet authors = owners(sample, Feed.Of.AUTHOR);
     authors.or(readers);
     followees.values().forEach(list -> list.intStream().forEach(authors::set));
-    BitSet deleted = new BitSet();
-    for (long delete = 0, end = workload.count(Kind.DELETE); delete < end; delete++) {
-      deleted.set(workload.subject(Kind.DELETE, delete));
-    }
+    BitSet deleted = workload.deletedPosts();
     var byAuthor = postsBy(post -> workload.actor(Kind.POST, post), authors, deleted);
     var byRestaurant =
         postsBy(
@@ -133,7 +131,7 @@ final class Model {
     record Decision(Kind kind, long number) {}
     Map<Pair, Decision> last = new HashMap<>();
     for (Kind kind : List.of(Kind.FOLLOW, Kind.UNFOLLOW)) {
-      for (long number : select(kind, n -> readers.get(workload.actor(kind, n)))) {
+      for (long number : workload.select(kind, n -> readers.get(workload.actor(kind, n)))) {
         last.merge(
             new Pair(workload.actor(kind, number), workload.subject(kind, number)),
             new Decision(kind, number),
@@ -153,7 +151,7 @@ final class Model {
       LongToIntFunction owner, BitSet wanted, BitSet deleted) {
     var groups = new Int2ObjectOpenHashMap<IntArrayList>();
     for (long post :
-        select(Kind.POST, n -> wanted.get(owner.applyAsInt(n)) && !deleted.get((int) n))) {
+        workload.select(Kind.POST, n -> wanted.get(owner.applyAsInt(n)) && !deleted.get((int) n))) {
       groups.computeIfAbsent(owner.applyAsInt(post), _ -> new IntArrayList()).add((int) post);
     }
     return groups;
@@ -165,17 +163,5 @@ final class Model {
     long[] ids = found.intStream().mapToLong(post -> -workload.eventId(Kind.POST, post)).toArray();
     LongArrays.quickSort(times, ids);
     return Arrays.stream(ids).limit(limit).mapToInt(id -> workload.postWithId(-id)).toArray();
-  }
-
-  private long[] select(Kind kind, LongPredicate wanted) {
-    return chunks(kind).flatMap(chunk -> numbers(kind, chunk).filter(wanted)).toArray();
-  }
-
-  private LongStream chunks(Kind kind) {
-    return LongStream.range(0, Math.ceilDiv(workload.count(kind), CHUNK)).parallel();
-  }
-
-  private LongStream numbers(Kind kind, long chunk) {
-    return LongStream.range(chunk * CHUNK, Math.min(workload.count(kind), (chunk + 1) * CHUNK));
   }
 }

@@ -32,6 +32,7 @@ final class Page {
     long time;
     long restaurant;
     long rating;
+    long likers;
     String type = "";
     String text = "";
     String url = "";
@@ -41,7 +42,7 @@ final class Page {
     }
 
     private void clear() {
-      id = author = time = restaurant = rating = ABSENT;
+      id = author = time = restaurant = rating = likers = ABSENT;
       type = text = url = "";
       Arrays.fill(ofPost, ABSENT);
       Arrays.fill(ofAuthor, ABSENT);
@@ -126,6 +127,7 @@ final class Page {
         case "restaurant" -> entry.restaurant = readId(json);
         case "time" -> entry.time = json.getLongValue();
         case "rating" -> entry.rating = json.getValueAsLong(ABSENT);
+        case "likers" -> entry.likers = json.getLongValue();
         case "type" -> entry.type = wanted ? json.getString() : "";
         case "text" -> entry.text = wanted ? json.getString() : "";
         case "url" -> entry.url = wanted ? json.getString() : "";

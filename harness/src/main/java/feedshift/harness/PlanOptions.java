@@ -43,7 +43,7 @@ final class PlanOptions {
 
   @Option(
       names = "--shape",
-      paramLabel = "standard|app|stars|growth",
+      paramLabel = "standard|app|stars|growth|social",
       description = "The kind of traffic. Default: standard.")
   private String shape = "standard";
 
@@ -141,8 +141,8 @@ final class PlanOptions {
     require(pageFactor > 0 && pageFactor <= 1e4, "--page-factor must be above 0 and at most 10000");
     Scale counts = Scale.ofFraction(share);
     require(
-        List.of("standard", "app", "stars", "growth").contains(shape),
-        "--shape takes standard, app, stars or growth");
+        List.of("standard", "app", "stars", "growth", "social").contains(shape),
+        "--shape takes standard, app, stars, growth or social");
     boolean grows = shape.equals("growth");
     require(
         grows || (rowMemoryMb == null && growTo == null),

@@ -157,6 +157,9 @@ final class Run {
   }
 
   private void takeSteps() {
+    if (plan.shape() == Shape.SOCIAL) {
+      team.meetAnd(admin::enableViews);
+    }
     if (!state.hasHistory()) {
       loadHistory();
     }
@@ -323,6 +326,9 @@ final class Run {
             "Checking %,d feeds and %,d sets of counters against the model, in both data centers"
                 .formatted(sample.feeds().size(), sample.subjects().size()));
     FinalCheck.run(rig, workload, sample, team.shares());
+    if (plan.shape() == Shape.SOCIAL && team.leads()) {
+      ViewCheck.run(rig, workload, sample);
+    }
   }
 
   private void save(RunState newState) {

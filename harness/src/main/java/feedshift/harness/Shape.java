@@ -13,12 +13,15 @@ enum Shape {
   STARS,
 
   /** An import that makes the data outgrow the row nodes' memory. */
-  GROWTH;
+  GROWTH,
+
+  /** Both optional views, double taps, pages with their likes, and reads of lists and totals. */
+  SOCIAL;
 
   /** The streams that this shape sends beside the main one. */
   List<SideStream> sideStreams(Scale scale, Dice dice) {
     return switch (this) {
-      case STANDARD, APP -> List.of();
+      case STANDARD, APP, SOCIAL -> List.of();
       case STARS -> new Stars(scale, dice).streams();
       case GROWTH ->
           List.of(

@@ -138,6 +138,43 @@ final class TimedCalls {
         answer -> expect(answer.path("follows").asBoolean(false) ? 1 : 0, 1, "follows"));
   }
 
+  /** All admirers came in the same millisecond, so only their ids order them. */
+  void timeViews(String store) {
+    long last = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    Consumer<JsonNode> newestAdmirers =
+        page -> {
+          expect(page.path("items").size(), PAGE, "items");
+          expect(page.at("/items/0/user").asLong(-1), last, "the first item");
+        };
+    String liked = "/v1/users/" + TIED + "/posts/1";
+    timeGet(store + "the popular post's likers", liked + "/likers", newestAdmirers);
+    timeGet(
+        store + "the popular user's followers",
+        "/v1/users/" + Extremes.POPULAR + "/followers",
+        newestAdmirers);
+    timeGet(
+        store + "whom a user follows",
+        "/v1/users/" + last + "/following",
+        page -> expect(page.at("/items/0/user").asLong(-1), Extremes.POPULAR, "the user"));
+    timeGet(
+        store + "the popular post with its likes",
+        liked + "?include=likes&viewer=" + last,
+        entry -> expect(entry.path("likers").asLong(-1), data.admirers(), "likers"));
+    timePage(store + "page with its likes", HOME + "?include=likes", QUIET, FEW_POSTS, PAGE);
+    String users =
+        IntStream.rangeClosed(1, 50 * data.factor())
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(","));
+    timeGet(
+        store + "a batch of totals",
+        "/v1/totals?users=" + users,
+        all ->
+            expect(
+                all.at("/users/" + Extremes.POPULAR + "/followers").asLong(-1),
+                data.admirers(),
+                "followers"));
+  }
+
   void timeWritesAndStatus() {
     timeLikes("write one event", 1);
     timeLikes("write a batch of events", 1000 * data.factor());

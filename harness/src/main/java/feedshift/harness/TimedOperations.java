@@ -56,8 +56,17 @@ final class TimedOperations {
     local.run("down", List.of());
     timings.once("restart the cluster", () -> local.up(List.of()));
     try (Rig restarted = new Rig(ClusterFile.read(local.clusterFile()), rig.progress())) {
-      new TimedCalls(restarted, data, timings).checkPages();
+      new TimedOperations(local, restarted, data, timings).runWithViews();
     }
+  }
+
+  /** The views come last, so that all other times are those of a cluster without them. */
+  private void runWithViews() {
+    calls.checkPages();
+    time("build both optional views", admin::enableViews);
+    calls.timeViews("row store: ");
+    mover.rollBack();
+    calls.timeViews("list store: ");
   }
 
   private void time(String name, Runnable operation) {

@@ -2,8 +2,11 @@ package feedshift.harness;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Every event of a run, as a pure function of the seed. Each data center has a stream of events:
@@ -124,6 +127,19 @@ final class Workload {
     return sideStarts[kind.ordinal()][sideStreams.size()];
   }
 
+  /** The numbers of the wanted events of a kind, found on all cores. */
+  long[] select(Kind kind, LongPredicate wanted) {
+    return chunks(kind).flatMap(chunk -> numbers(kind, chunk).filter(wanted)).toArray();
+  }
+
+  LongStream chunks(Kind kind) {
+    return LongStream.range(0, Math.ceilDiv(count(kind), CHUNK)).parallel();
+  }
+
+  LongStream numbers(Kind kind, long chunk) {
+    return LongStream.range(chunk * CHUNK, Math.min(count(kind), (chunk + 1) * CHUNK));
+  }
+
   long inHistory(Kind kind) {
     return 2L * scale.cycles() * Mix.HISTORY.share(kind);
   }
@@ -233,7 +249,7 @@ final class Workload {
       return sideStreams.get(side).rules().actor(kind, ownNumber(side, kind, number));
     }
     return switch (kind) {
-      case POST, LIKE, UNLIKE -> anyActive(kind, number);
+      case POST, LIKE, UNLIKE -> anyActive(kind, firstTap(kind, number));
       case EDIT, DELETE -> actor(Kind.POST, subject(kind, number));
       case FOLLOW, UNFOLLOW -> (int) (pair(kind, number) >>> 32);
     };
@@ -247,11 +263,22 @@ final class Workload {
     }
     return switch (kind) {
       case POST -> popularRestaurant(subjects.roll(key(kind, number)));
-      case LIKE, UNLIKE -> popularPost(subjects.roll(key(kind, number)), positionOf(kind, number));
+      case LIKE, UNLIKE -> {
+        long first = firstTap(kind, number);
+        yield popularPost(subjects.roll(key(kind, first)), positionOf(kind, first));
+      }
       case EDIT -> (int) earlier(Kind.POST, kind, number);
       case DELETE -> (int) earlier(Kind.POST, kind, number) | 2;
       case FOLLOW, UNFOLLOW -> (int) pair(kind, number);
     };
+  }
+
+  BitSet deletedPosts() {
+    BitSet deleted = new BitSet();
+    for (long delete = 0, end = count(Kind.DELETE); delete < end; delete++) {
+      deleted.set(subject(Kind.DELETE, delete));
+    }
+    return deleted;
   }
 
   /** Half of the posts are never deleted, so a probe can insist on finding them. */
@@ -357,6 +384,12 @@ final class Workload {
           default -> 40;
         };
     return mean / 2 + (int) ((textRoll(kind, number) >>> 24 & 0xFFFF) % (mean + 1));
+  }
+
+  /** In the social shape, every twentieth like repeats the user and post of its home's last one. */
+  private long firstTap(Kind kind, long number) {
+    boolean isSecond = shape == Shape.SOCIAL && kind == Kind.LIKE && number / 2 % 20 == 19;
+    return isSecond ? number - 2 : number;
   }
 
   private int anyActive(Kind kind, long number) {

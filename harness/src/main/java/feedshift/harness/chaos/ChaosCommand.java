@@ -61,6 +61,9 @@ public final class ChaosCommand implements Callable<Integer> {
   private List<Saboteur.Kind> kinds =
       new ArrayList<>(EnumSet.complementOf(EnumSet.of(Saboteur.Kind.HUNG_DISKS)));
 
+  @Option(names = "--views", description = "Turns both optional views on, and reads from them too.")
+  private boolean views;
+
   @Option(
       names = "--dir",
       paramLabel = "D",
@@ -98,7 +101,8 @@ public final class ChaosCommand implements Callable<Integer> {
     try (LocalCluster cluster = new LocalCluster(dir)) {
       cluster.keepFiles(true);
       System.out.println("starting a cluster in " + cluster.dir());
-      cluster.up(ChaosRun.UP_OPTIONS);
+      Stream<String> ofViews = views ? Stream.of("--views", "likes,graph") : Stream.empty();
+      cluster.up(Stream.concat(ChaosRun.UP_OPTIONS.stream(), ofViews).toList());
       ObjectNode summary = JSON.createObjectNode().put("seed", seed);
       Consumer<String> progress = System.out::println;
       History history;
@@ -106,7 +110,7 @@ public final class ChaosCommand implements Callable<Integer> {
       try (PrintWriter timeline =
               new PrintWriter(
                   Files.newBufferedWriter(cluster.dir().resolve("timeline.log")), true);
-          ChaosRun run = new ChaosRun(cluster, seed, progress, timeline::println)) {
+          ChaosRun run = new ChaosRun(cluster, seed, views, progress, timeline::println)) {
         history = run.run(Duration.ofMillis((long) (minutes * 60_000)), rate, kinds);
         failures = run.failures();
         summary.put("commands", run.commands()).put("store_switches", run.switches());

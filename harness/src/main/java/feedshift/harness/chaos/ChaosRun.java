@@ -36,13 +36,21 @@ final class ChaosRun implements AutoCloseable {
   private long switches;
 
   /** Faults go to {@code out}, and they and the operator's commands to {@code timeline}. */
-  ChaosRun(LocalCluster cluster, long seed, Consumer<String> out, Consumer<String> timeline) {
+  ChaosRun(
+      LocalCluster cluster,
+      long seed,
+      boolean readsViews,
+      Consumer<String> out,
+      Consumer<String> timeline) {
     SplittableRandom random = new SplittableRandom(seed);
     recorder = new Recorder(ClusterFile.read(cluster.clusterFile()));
     Consumer<String> quiet = line -> timeline.accept(Instant.now() + " " + stamp(line));
     log = quiet.andThen(line -> out.accept(stamp(line)));
     nodes = new Nodes(cluster, recorder);
     clients = new Clients(recorder, random.nextLong());
+    if (readsViews) {
+      clients.readViews();
+    }
     operator = new Operator(recorder, random.split(), quiet);
     saboteur = new Saboteur(cluster, nodes, recorder, random.split(), log, clients, operator);
   }

@@ -38,6 +38,11 @@ final class Clients {
     exports = new Exports(seed);
   }
 
+  /** Call it before the traffic starts. */
+  void readViews() {
+    traffic.readViews();
+  }
+
   /** Returns once {@code going} is false and every call is back. */
   void run(int callsPerSecond, BooleanSupplier going) {
     Semaphore room = new Semaphore(MOST_CALLS_OUT);

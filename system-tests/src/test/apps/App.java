@@ -17,7 +17,7 @@ public class App {
     System.out.println("saved " + new WriteApi(client).saveEvents(List.of(review, like), null).getSaved());
 
     ReadApi reads = new ReadApi(client);
-    Entry entry = reads.post(author, "1", author, null);
+    Entry entry = reads.post(author, "1", author, null, null);
     long likes = entry.getCounters().getPost().getLikes();
     System.out.println(entry.getAuthor() + ": " + entry.getText() + ", " + likes + " like");
     Counters counters = reads.counters(List.of(author), null, null, author, null);

@@ -16,6 +16,24 @@ final class JoinedReports {
     return new CopyReport(shard, -1, 0, 0, new long[0], 0, 0, false, new byte[0], "", 0);
   }
 
+  /** A report whose digest has so many more buckets, for a view that has no rows in its shard. */
+  static CopyReport padded(CopyReport main, int buckets) {
+    var empty =
+        new CopyReport(
+            main.shard(),
+            main.appliedCut(),
+            main.progress(),
+            main.digestCut(),
+            new long[buckets],
+            0,
+            0,
+            true,
+            main.sources(),
+            "",
+            0);
+    return join(main, empty, true, true);
+  }
+
   /**
    * A report with a view's added to it.
    *

@@ -110,9 +110,7 @@ final class Layers {
 
   private CompletableFuture<StoreApi.BucketRows> nameRows(StoreApi.BucketQuery query) {
     Stream<Layer> digested =
-        views().stream()
-            .filter(view -> view.isDigestedAt(query.shard(), query.cut()))
-            .map(view -> view.layer);
+        views().stream().filter(view -> view.isDigestedAt(query.cut())).map(view -> view.layer);
     int bucket = query.bucket();
     for (Layer layer : Stream.concat(Stream.of(main), digested).toList()) {
       if (bucket < layer.buckets) {

@@ -65,8 +65,8 @@ final class ViewLayer {
     return held.isNeeded && view().isIn(shard, sharding);
   }
 
-  boolean isDigestedAt(int shard, long cut) {
-    return view().isIn(shard, sharding) && state.isDigestedAt(cut);
+  boolean isDigestedAt(long cut) {
+    return state.isDigestedAt(cut);
   }
 
   /** Those of the node's shards of which it should have a copy. */
@@ -97,7 +97,9 @@ final class ViewLayer {
   CopyReport addTo(CopyReport report) {
     int shard = report.shard();
     if (!isPartOf(shard)) {
-      return report;
+      // A second move adds up all shards' digests, so a bucket has one place in all of them.
+      boolean lacksBuckets = report.digest().length > 0 && state.isDigestedAt(report.digestCut());
+      return lacksBuckets ? JoinedReports.padded(report, layer.buckets) : report;
     }
     boolean isDigested =
         report.digestCut() == 0 || state.isDigestedAt(Math.abs(report.digestCut()));

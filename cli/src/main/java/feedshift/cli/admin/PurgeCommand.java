@@ -114,7 +114,7 @@ public final class PurgeCommand implements Callable<Integer> {
         .map(Gateways::printable);
   }
 
-  private static JsonNode statusIn(Gateways.Answer answer) throws IOException {
+  static JsonNode statusIn(Gateways.Answer answer) throws IOException {
     if (answer.status() / 100 != 2) {
       throw answer.refusal();
     }

@@ -99,8 +99,13 @@ public final class StoreApi {
   public record Follows(long stamp, long id) {
     /** Whether the follower follows once a further event of the pair is added. */
     public boolean holdsAfter(@Nullable OwnFollow own) {
-      return FollowState.follows(
-          own != null && FollowState.beats(own.stamp(), own.id(), stamp, id) ? own.stamp() : stamp);
+      return FollowState.follows(stampAfter(own));
+    }
+
+    public long stampAfter(@Nullable OwnFollow own) {
+      return own != null && FollowState.beats(own.stamp(), own.id(), stamp, id)
+          ? own.stamp()
+          : stamp;
     }
   }
 

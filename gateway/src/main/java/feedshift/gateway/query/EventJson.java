@@ -45,7 +45,12 @@ public final class EventJson {
     int restaurant = values.restaurants.keys.indexOf(post.subject());
     writeCounters(
         json.name(RESTAURANT), values.restaurants, restaurant, Subject.RESTAURANT.slots());
-    json.endObject().endObject();
+    json.endObject();
+    EntryLikes likes = values.likes();
+    if (likes != null) {
+      likes.write(json, postIndex);
+    }
+    json.endObject();
   }
 
   static void writeCounters(JsonOut json, Values.Column column, int index, int slots) {

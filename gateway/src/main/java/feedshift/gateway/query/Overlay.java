@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A viewer's saved writes that a cut does not hold yet, and their effect on a read. */
 public final class Overlay {
@@ -87,11 +88,30 @@ public final class Overlay {
             event.subject(),
             new StoreApi.OwnFollow(
                 event.subject(), FollowState.stamp(event.time(), isFollow), event.id()),
-            (held, next) ->
-                FollowState.beats(next.stamp(), next.id(), held.stamp(), held.id()) ? next : held);
+            Overlay::deciding);
       }
     }
     return byFollowee;
+  }
+
+  /** The deciding like or unlike of a post among the writes, in the form that a follow has. */
+  StoreApi.@Nullable OwnFollow likeOf(long author, long post) {
+    StoreApi.OwnFollow held = null;
+    for (EventView event : events) {
+      boolean isLike = event.type() == EventType.LIKE;
+      if ((isLike || event.type() == EventType.UNLIKE)
+          && event.subject() == author
+          && event.post() == post) {
+        var next =
+            new StoreApi.OwnFollow(author, FollowState.stamp(event.time(), isLike), event.id());
+        held = held == null ? next : deciding(held, next);
+      }
+    }
+    return held;
+  }
+
+  private static StoreApi.OwnFollow deciding(StoreApi.OwnFollow held, StoreApi.OwnFollow next) {
+    return FollowState.beats(next.stamp(), next.id(), held.stamp(), held.id()) ? next : held;
   }
 
   /** The author and id of each post that the writes delete. */
@@ -212,9 +232,13 @@ public final class Overlay {
     return true;
   }
 
-  /** Adds the writes to the counters, once all of those have been gathered. */
+  /** Adds the writes to the counters and the likes, once all of those have been gathered. */
   public void raiseCounters(Values values) {
     events.forEach(event -> Counters.count(event, values::raise));
+    EntryLikes likes = values.likes();
+    if (likes != null) {
+      likes.take(this);
+    }
   }
 
   public boolean isEmpty() {

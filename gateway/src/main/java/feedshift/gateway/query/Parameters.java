@@ -1,11 +1,13 @@
 package feedshift.gateway.query;
 
+import feedshift.core.config.View;
 import feedshift.core.feed.FeedKind;
 import feedshift.gateway.http.Decimals;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.node.RefreshClock;
 import feedshift.gateway.node.Session;
 import feedshift.gateway.token.Cursor;
+import feedshift.gateway.token.ListCursor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +19,12 @@ public final class Parameters {
   public static final List<String> NONE = List.of();
   public static final List<String> READ = List.of("viewer");
   public static final List<String> PAGE =
-      List.of("limit", "cursor", "newer_than", "viewer", "gather");
+      List.of("limit", "cursor", "newer_than", "viewer", "include", "gather");
+  public static final List<String> POST = List.of("viewer", "include");
+  public static final List<String> LIST = List.of("limit", "cursor", "viewer");
+  public static final List<String> TOTALS = List.of("users", "restaurants", "viewer");
   public static final List<String> COUNTS = List.of("users", "restaurants", "posts", "viewer");
-  public static final List<String> POST_BATCH = List.of("ids", "viewer");
+  public static final List<String> POST_BATCH = List.of("ids", "viewer", "include");
   public static final List<String> ADMIN = List.of("dc");
 
   static final int DEFAULT_LIMIT = 50;
@@ -72,11 +77,7 @@ public final class Parameters {
   /** Adds what the cursor requires to the session. */
   public Query.Page page(
       FeedKind kind, long subject, boolean admin, Session session, RefreshClock.Reading time) {
-    String limitText = single("limit");
-    long limit = limitText == null ? DEFAULT_LIMIT : Decimals.parse(limitText);
-    if (limit < 1 || limit > MAX_LIMIT) {
-      throw Problem.invalid("limit", "must be an integer from 1 to " + MAX_LIMIT);
-    }
+    int limit = limit();
     String gather = single("gather");
     boolean unbatched = gather != null;
     if (gather != null && !gather.equals("unbatched")) {
@@ -86,11 +87,40 @@ public final class Parameters {
       throw new Problem(403, "gather=unbatched needs the admin token");
     }
     Cursor cursor = cursor("cursor");
-    Paging paging = new Paging((int) limit, cursor, cursor("newer_than"), time);
+    Paging paging = new Paging(limit, cursor, cursor("newer_than"), time);
     if (cursor != null && !cursor.session().isEmpty()) {
       session.include(cursor.session());
     }
     return new Query.Page(kind, subject, paging, unbatched);
+  }
+
+  private int limit() {
+    return (int) integer("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+  }
+
+  /** The view whose fields the entries are to include, if any. */
+  public @Nullable View included() {
+    List<String> names = list("include");
+    if (!names.stream().allMatch("likes"::equals)) {
+      throw Problem.invalid("include", "must be likes, or left out");
+    }
+    return names.isEmpty() ? null : View.LIKES;
+  }
+
+  public Query.Users users(UserList list, long user, long post) {
+    String token = single("cursor");
+    var after = token == null || token.isEmpty() ? null : ListCursor.decode(token);
+    return new Query.Users(list, user, post, after, limit());
+  }
+
+  public Query.Totals totals() {
+    List<String> users = list("users");
+    List<String> restaurants = list("restaurants");
+    if (users.size() + restaurants.size() > MAX_SUBJECTS) {
+      throw new Problem(
+          400, "users and restaurants may name at most " + MAX_SUBJECTS + " subjects together");
+    }
+    return new Query.Totals(ids("users", users), ids("restaurants", restaurants));
   }
 
   private @Nullable Cursor cursor(String name) {

@@ -42,6 +42,7 @@ public final class Read {
 
   final ReadContext reads;
   final Query query;
+  final boolean readsLikes;
   final long viewer;
   final Session session;
   final ReadTimes times;
@@ -59,10 +60,17 @@ public final class Read {
   private long postBytes;
   private boolean over;
 
-  Read(ReadContext reads, Exchange exchange, Query query, long viewer, boolean isEager) {
+  Read(
+      ReadContext reads,
+      Exchange exchange,
+      Query query,
+      boolean readsLikes,
+      long viewer,
+      boolean isEager) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;
+    this.readsLikes = readsLikes;
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();

@@ -130,7 +130,12 @@ public final class StatusBoard {
 
   /** Tries to bring {@link #latest} up to date, and then calls back on the caller's loop. */
   public void refresh(Loop caller, Runnable onDone) {
-    loop.execute(() -> fetch(_ -> caller.execute(onDone)));
+    refresh(caller, _ -> onDone.run());
+  }
+
+  /** The same, with null if the leader has answered, and else with why not. */
+  public void refresh(Loop caller, Consumer<@Nullable Refused> onDone) {
+    loop.execute(() -> fetch(refusal -> caller.execute(() -> onDone.accept(refusal))));
   }
 
   /**

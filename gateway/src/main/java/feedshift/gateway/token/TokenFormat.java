@@ -15,7 +15,8 @@ import java.util.function.Function;
 public enum TokenFormat {
   CURSOR("cursor", 3),
   SESSION(Session.HEADER, 3),
-  POSITION("since", 1);
+  POSITION("since", 1),
+  LIST_CURSOR("cursor", 1);
 
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 

@@ -1,0 +1,215 @@
+package feedshift.control.views;
+
+import feedshift.control.fleet.Fleet;
+import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.Shard;
+import feedshift.control.verify.Verifier;
+import feedshift.core.api.ViewApi;
+import feedshift.core.api.ViewApi.Phase;
+import feedshift.core.api.ViewApi.State;
+import feedshift.core.api.ViewApi.States;
+import feedshift.core.config.View;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the optional views through their phases, during one term of leadership. None goes back.
+ *
+ * <pre>
+ * OFF       -> SERVING    the cluster file names it, and the data center has made no cut yet
+ * OFF       -> BUILDING   a command or the cluster file names it
+ * BUILDING  -> VERIFYING  it keeps up on every node that holds a copy
+ * VERIFYING -> SERVING    a verification has covered it in every row copy that had passed one
+ * </pre>
+ *
+ * <p>From VERIFYING on, a store node reports a view as a part of each copy. So the move and its
+ * verification need no rule for views, and nothing is left to do here for one that serves.
+ */
+public final class ViewKeeper {
+  /** What a view waits for, and whether that takes an operator. */
+  private record Wait(String detail, boolean isBlocked) {
+    static final Wait NONE = new Wait("", false);
+  }
+
+  /**
+   * The store that serves, in one round of decisions.
+   *
+   * @param shards as the next record has them so far
+   * @param verify has that record ask for a shard's verification
+   * @param isAlone false while a second move has copies in another row store
+   */
+  public record Store(
+      Fleet fleet, Verifier verifier, Shard[] shards, IntConsumer verify, boolean isAlone) {}
+
+  private final Ledger ledger;
+
+  /** By node, its last word on the views that do not serve yet. */
+  private final Map<Integer, List<ViewApi.Build>> builds = new TreeMap<>();
+
+  private final Map<View, Wait> waits = new EnumMap<>(View.class);
+
+  public ViewKeeper(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  public void heard(int node, @Nullable List<ViewApi.Build> reported) {
+    builds.compute(node, (_, _) -> reported);
+  }
+
+  /** Whether store nodes are replaying the log for a view, which must leave room for requests. */
+  public boolean isBuilding() {
+    return Arrays.stream(View.values()).anyMatch(view -> recorded(view).phase() == Phase.BUILDING);
+  }
+
+  private State recorded(View view) {
+    return States.of(view, ledger.views());
+  }
+
+  /** The states for the next record, or null if they stay as they are. */
+  public @Nullable States step(Collection<View> wanted, Store store) {
+    List<State> next =
+        Arrays.stream(View.values())
+            .filter(view -> wanted.contains(view) || recorded(view).phase() != Phase.OFF)
+            .map(view -> step(recorded(view), store))
+            .toList();
+    return next.stream().allMatch(state -> state.equals(recorded(state.view())))
+        ? null
+        : new States(next);
+  }
+
+  private State step(State state, Store store) {
+    View view = state.view();
+    long newestCut = ledger.newest().number();
+    Wait wait =
+        state.phase() == Phase.OFF || state.phase() == Phase.SERVING
+            ? Wait.NONE
+            : await(state, store);
+    waits.put(view, wait);
+    if (!wait.equals(Wait.NONE)) {
+      return state;
+    }
+    return switch (state.phase()) {
+      case OFF -> new State(view, newestCut == 0 ? Phase.SERVING : Phase.BUILDING, 0);
+      // An earlier plan may have named either of the next two cuts for a digest.
+      case BUILDING -> new State(view, Phase.VERIFYING, newestCut + 3);
+      case VERIFYING, SERVING -> new State(view, Phase.SERVING, state.firstCut());
+    };
+  }
+
+  private Wait await(State state, Store store) {
+    if (!store.isAlone) {
+      return new Wait(
+          "waiting for the move to another row store to be finished or rolled back", true);
+    }
+    Wait wait = Wait.NONE;
+    for (int number = 0; number < store.shards.length; number++) {
+      Wait ofShard = awaitBuilds(state.view(), store, number);
+      if (ofShard.equals(Wait.NONE) && state.phase() == Phase.VERIFYING) {
+        ofShard = awaitVerification(state, store, number);
+      }
+      wait = wait.equals(Wait.NONE) || (ofShard.isBlocked && !wait.isBlocked) ? ofShard : wait;
+    }
+    return wait;
+  }
+
+  private Wait awaitBuilds(View view, Store store, int number) {
+    Fleet fleet = store.fleet;
+    Shard shard = store.shards[number];
+    long behind =
+        shard.holders()
+            & fleet.on(number, node -> buildOn(node, view).noneMatch(ViewApi.Build::keepsUp));
+    if (behind == 0) {
+      return Wait.NONE;
+    }
+    long silent =
+        behind & (fleet.stuck(number) | fleet.on(number, node -> !builds.containsKey(node)));
+    if (silent != 0) {
+      return new Wait(
+          "waiting for "
+              + fleet.names(number, silent)
+              + " to be sound, and to run release 0.9.0 or later",
+          true);
+    }
+    return Arrays.stream(fleet.nodes(number, behind))
+        .boxed()
+        .flatMap(node -> buildOn(node, view))
+        .filter(build -> !build.shortage().isEmpty())
+        .map(build -> new Wait(build.shortage(), true))
+        .findFirst()
+        .orElseGet(
+            () -> unlessPaused(shard, "replaying the log on " + fleet.names(number, behind)));
+  }
+
+  /**
+   * A row copy that has passed a verification is trusted until it is rebuilt. So each such copy
+   * must have been compared once more, with the view. Any other is verified before it serves.
+   */
+  private Wait awaitVerification(State state, Store store, int number) {
+    Fleet fleet = store.fleet;
+    Shard shard = store.shards[number];
+    Shard.Check check = shard.check();
+    long trusted = Shard.ROWS & shard.holders() & check.verified();
+    if (trusted == 0 && !(check.wanted() && check.cut() > 0 && check.cut() < state.firstCut())) {
+      return Wait.NONE;
+    }
+    if (!check.fault().isEmpty()) {
+      return new Wait("shard " + number + ": " + check.fault(), true);
+    }
+    long absent = trusted & fleet.stuck(number);
+    if (absent != 0) {
+      return new Wait("its verification needs " + fleet.names(number, absent), true);
+    }
+    boolean isSettled =
+        !check.wanted()
+            && (trusted & ~(fleet.live(number) & fleet.following(number, shard.version()))) == 0;
+    if (isSettled) {
+      long covered =
+          store.verifier.compared(number)
+              & fleet.on(number, node -> hasPassed(node, state.view(), number));
+      if (check.passedCut() >= state.firstCut() && (trusted & ~covered) == 0) {
+        return Wait.NONE;
+      }
+      store.verify.accept(number);
+    }
+    return unlessPaused(shard, "comparing the copies");
+  }
+
+  private static Wait unlessPaused(Shard shard, String detail) {
+    return shard.wish().paused() ? new Wait("the move is paused", true) : new Wait(detail, false);
+  }
+
+  private boolean hasPassed(int node, View view, int shard) {
+    return buildOn(node, view)
+        .anyMatch(build -> Arrays.stream(build.unverified()).noneMatch(each -> each == shard));
+  }
+
+  private Stream<ViewApi.Build> buildOn(int node, View view) {
+    return builds.getOrDefault(node, List.of()).stream().filter(build -> build.view() == view);
+  }
+
+  /** Null if no view is enabled. */
+  public @Nullable List<ViewApi.Status> statuses() {
+    States states = ledger.views();
+    return states == null ? null : states.enabled().stream().map(this::statusOf).toList();
+  }
+
+  private ViewApi.Status statusOf(State state) {
+    Wait wait = waits.getOrDefault(state.view(), Wait.NONE);
+    double progress =
+        state.phase().isPartOfCopies()
+            ? 1
+            : builds.keySet().stream()
+                .flatMap(node -> buildOn(node, state.view()))
+                .mapToDouble(ViewApi.Build::progress)
+                .average()
+                .orElse(0);
+    return new ViewApi.Status(state.view(), state.phase(), progress, wait.detail, wait.isBlocked);
+  }
+}

@@ -1,0 +1,2 @@
+/** Takes each optional view from its build to where it serves. */
+package feedshift.control.views;

@@ -1,0 +1,47 @@
+package feedshift.gateway.query;
+
+import feedshift.core.config.View;
+import feedshift.gateway.http.JsonOut;
+import feedshift.gateway.node.Session;
+import feedshift.views.optional.Likes;
+
+/** What {@code include=likes} adds to a read's entries. */
+final class EntryLikes {
+  private static final byte[] LIKERS = JsonOut.encodeName("likers");
+  private static final byte[] LIKED = JsonOut.encodeName("liked");
+
+  /** For each post its count, and then the viewer's switch if the read has a viewer. */
+  final ViewValues cells = new ViewValues(View.LIKES, null);
+
+  private final Values posts;
+  private final boolean hasViewer;
+  private Overlay overlay = Overlay.NONE;
+
+  EntryLikes(Values posts, long viewer) {
+    this.posts = posts;
+    hasViewer = viewer != Session.NOBODY;
+    for (int i = 0; i < posts.postIds.size(); i++) {
+      long author = posts.posts.keys.getLong(i);
+      long id = posts.postIds.getLong(i);
+      cells.add(author, Likes.LIKERS.countOf(author, id));
+      if (hasViewer) {
+        cells.add(author, Likes.LIKERS.stateOf(author, id, viewer));
+      }
+    }
+  }
+
+  void take(Overlay ownWrites) {
+    overlay = ownWrites;
+  }
+
+  void write(JsonOut json, int post) {
+    if (!hasViewer) {
+      json.name(LIKERS).number(cells.count(post));
+      return;
+    }
+    long author = posts.posts.keys.getLong(post);
+    var own =
+        cells.switchAt(2 * post + 1, author, overlay.likeOf(author, posts.postIds.getLong(post)));
+    json.name(LIKERS).number(cells.count(2 * post) + own.change()).name(LIKED).bool(own.isOn());
+  }
+}

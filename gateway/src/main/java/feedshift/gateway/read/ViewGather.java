@@ -1,0 +1,92 @@
+package feedshift.gateway.read;
+
+import feedshift.core.api.Cut;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.Sharding;
+import feedshift.gateway.node.GatewayNode;
+import feedshift.gateway.query.ViewValues;
+import feedshift.gateway.routing.Countdown;
+import feedshift.gateway.routing.StoreRoutes;
+import feedshift.runtime.Refused;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a read's {@link ViewValues} at one cut, with one call for each node, all at once. */
+final class ViewGather {
+  /**
+   * What goes in one call. {@code shard} is one of its shards, which all have the same replicas.
+   */
+  private static final class Batch {
+    final int shard;
+    final IntArrayList numbers = new IntArrayList();
+    final LongArrayList keys = new LongArrayList();
+    ViewApi.@Nullable ListStretch list;
+
+    Batch(int shard) {
+      this.shard = shard;
+    }
+  }
+
+  private ViewGather() {}
+
+  /** {@code onFailure} runs for each call that fails. */
+  static void fill(
+      ReadContext reads,
+      ViewValues values,
+      Cut cut,
+      int turn,
+      Runnable onDone,
+      Consumer<Refused> onFailure) {
+    Collection<Batch> batches = split(reads.node, values, cut);
+    Runnable answered = new Countdown(batches.size() + 1, onDone);
+    for (Batch batch : batches) {
+      reads.askStore(
+          reads.viewCells,
+          batch.shard,
+          cut,
+          turn,
+          new ViewApi.ReadQuery(
+              cut.number(), cut.epochs(), values.view, batch.keys.toLongArray(), batch.list),
+          found -> {
+            for (int i = 0; i < batch.numbers.size(); i++) {
+              values.setCell(batch.numbers.getInt(i), found.cells().get(i));
+            }
+            if (batch.list != null) {
+              values.setItems(found.items());
+            }
+            answered.run();
+          },
+          onFailure);
+    }
+    answered.run();
+  }
+
+  private static Collection<Batch> split(GatewayNode node, ViewValues values, Cut cut) {
+    Sharding sharding = cut.sharding(node.layout());
+    StoreRoutes routes = node.status().routes();
+    Map<Integer, Batch> byRoute = new TreeMap<>();
+    IntFunction<Batch> batchOf =
+        shard -> byRoute.computeIfAbsent(routes.indexOf(shard, cut), _ -> new Batch(shard));
+    for (int number = 0; number < values.wanted.size(); number++) {
+      ViewValues.Wanted cell = values.wanted.get(number);
+      int shard = values.view.shardOf(cell.subject(), sharding);
+      Batch batch = batchOf.apply(shard);
+      batch.numbers.add(number);
+      batch.keys.add(shard);
+      batch.keys.add(cell.key().table());
+      batch.keys.add(cell.key().row());
+      batch.keys.add(cell.key().column());
+    }
+    if (values.list != null) {
+      int shard = values.view.shardOf(values.list.subject(), sharding);
+      batchOf.apply(shard).list = values.list.inShard().apply(shard);
+    }
+    return byRoute.values();
+  }
+}

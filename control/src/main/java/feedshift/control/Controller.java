@@ -16,6 +16,7 @@ import feedshift.control.move.RowStoreWatch;
 import feedshift.control.move.SourceCopy;
 import feedshift.control.move.TimeLeft;
 import feedshift.control.verify.Verifier;
+import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.AuditEntry;
 import feedshift.core.api.ControlApi.Command;
@@ -23,8 +24,10 @@ import feedshift.core.api.ControlApi.Plan;
 import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.Cut;
 import feedshift.core.api.PlanApi;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.View;
 import feedshift.runtime.Refused;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +35,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,7 @@ final class Controller {
   private final TimeLeft timeLeft = new TimeLeft();
   private final Brake brake;
   private final FlowControl flow;
+  private final ViewKeeper views;
   private final Map<StoreKeeper, Plan> plans = new HashMap<>();
   private StoreKeeper target;
   private @Nullable Source source;
@@ -72,6 +77,7 @@ final class Controller {
     times = new CutTimes(ledger.newest().number(), now, layout.config().cutIntervalMs());
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
+    views = new ViewKeeper(ledger);
     brake = new Brake(ledger.probation());
     target = newKeeper(ledger.target(), now);
     StoreLedger left = ledger.source();
@@ -110,6 +116,7 @@ final class Controller {
   void heard(int node, ControlApi.StoreReport report, long now) {
     refresh(now);
     keeperOf(node).fleet.heard(node, report);
+    views.heard(node, report.builds());
   }
 
   void heard(ControlApi.GatewayReport report) {
@@ -210,6 +217,12 @@ final class Controller {
         source.keeper().stepSource(ofSource, version, visibleCut, isHeld, source.copy()::isDivided);
       }
     }
+    ViewApi.States viewStates =
+        views.step(
+            wantedViews(commands),
+            serving().equals(target)
+                ? target.forViews(next, ofSource, version)
+                : serving().forViews(ofSource, next, version));
     List<Decision.Change> changes =
         IntStream.range(-ofSource.length, next.length)
             .mapToObj(n -> new Decision.Change(n, n < 0 ? ofSource[~n] : next[n]))
@@ -226,7 +239,15 @@ final class Controller {
         commands.stream()
             .mapToInt(Command::limitPercent)
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier),
-        null);
+        null,
+        viewStates);
+  }
+
+  private List<View> wantedViews(List<Command> commands) {
+    return Stream.concat(
+            layout.config().views().stream(),
+            commands.stream().map(Command::enables).filter(Objects::nonNull))
+        .toList();
   }
 
   private void refresh(long now) {
@@ -272,7 +293,11 @@ final class Controller {
     if (ofSource == BackgroundPace.Work.FLAT_OUT && serving().equals(target)) {
       ofSource = BackgroundPace.Work.THROTTLED;
     }
-    return Collections.max(List.of(target.work(), ofSource));
+    return Collections.max(
+        List.of(
+            target.work(),
+            ofSource,
+            views.isBuilding() ? BackgroundPace.Work.THROTTLED : BackgroundPace.Work.NONE));
   }
 
   /** The operator's limit gives way to unthrottled work, and to a list store that is filling up. */
@@ -298,7 +323,12 @@ final class Controller {
     Plan plan = plans.get(keeper);
     if (plan == null || plan.version() != ledger.planVersion()) {
       long otherCut = source == null || keeper.equals(target) ? 0 : source.copy().verifyCut();
-      plan = new Plan(ledger.planVersion(), keeper.plans(otherCut), oldestVerifyCutBeside(keeper));
+      plan =
+          new Plan(
+              ledger.planVersion(),
+              keeper.plans(otherCut),
+              oldestVerifyCutBeside(keeper),
+              ledger.views());
       plans.put(keeper, plan);
       flow.background().notice(work());
     }
@@ -345,7 +375,8 @@ final class Controller {
         flow.batchCutback(),
         flow.liveNanos(),
         flow.usualLiveNanos(),
-        reshard(visible));
+        reshard(visible),
+        views.statuses());
   }
 
   private ControlApi.ListUsage listUsage() {

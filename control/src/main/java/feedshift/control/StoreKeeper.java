@@ -23,6 +23,7 @@ import feedshift.control.placement.Relocation;
 import feedshift.control.verify.FinalChecks;
 import feedshift.control.verify.RecentMismatches;
 import feedshift.control.verify.Verifier;
+import feedshift.control.views.ViewKeeper;
 import feedshift.core.api.ControlApi;
 import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardPlan;
@@ -168,6 +169,16 @@ final class StoreKeeper {
       // The operator's pause is that of the target from now on.
       next[number] = stamp(next[number], shard.with(shard.wish().pausing(false)), version);
     }
+  }
+
+  /** This store's part in a record, for the optional views. Takes the other store's shards too. */
+  ViewKeeper.Store forViews(Shard[] next, Shard[] others, long version) {
+    return new ViewKeeper.Store(
+        fleet,
+        move.verifier(),
+        next,
+        number -> next[number] = stamp(next[number], Commands.verify(next[number]), version),
+        Arrays.stream(others).allMatch(shard -> (shard.holders() & Shard.ROWS) == 0));
   }
 
   private Shard[] stepEach(Shard[] wished, long visibleCut, long lagMillis) {

@@ -288,7 +288,8 @@ final class Warden {
         readsEras,
         peerEras.ended(),
         newest.rowStore(),
-        ledger.earlierRowStore());
+        ledger.earlierRowStore(),
+        ledger.views());
   }
 
   void heard(LogState state) {

@@ -16,7 +16,6 @@ import java.util.function.LongToIntFunction;
  * the sample needs. It knows the rules of the API, and nothing of how the workload picks events.
  */
 final class Model {
-  private static final int CHUNK = 1 << 16;
 
   private final Workload workload;
   private final List<int[]> feeds;

@@ -25,6 +25,7 @@ final class Workload {
   private static final int KIND_BITS = 3;
   private static final int STREAM_SHIFT = 56;
   private static final int MAIN = -1;
+  private static final int CHUNK = 1 << 16;
   private static final int TRENDS = 64;
 
   private final Scale scale;

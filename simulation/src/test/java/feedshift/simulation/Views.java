@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 /** Enables the optional views through the admin API, and watches them. */
 final class Views {
   /** From here on, an even seed's cluster starts with both views, and an odd one's gains them. */
-  static final long FIRST_SEED = 10_000_000_000L;
+  static final long FIRST_SEED = 100_000_000_000L;
 
   private static final String PATH = "/v1/admin/views";
   private static final Duration PATIENCE = Duration.ofSeconds(120);

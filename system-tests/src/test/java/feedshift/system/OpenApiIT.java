@@ -41,7 +41,8 @@ class OpenApiIT {
           path.replace("{id}", "" + Events.id(post))
               .replace("{name}", "east-log-1")
               .replaceAll("\\{\\w+}", post.path("actor").asString());
-      author.read(filled).is(200);
+      // This cluster has no optional view. ViewsIT makes the same reads where they get 200.
+      author.read(filled).is(path.matches(".*/(likers|followers|following|totals)") ? 501 : 200);
     }
   }
 

@@ -5,6 +5,7 @@ import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.core.config.View;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,8 @@ final class DevPlan {
             0,
             0,
             nodes)
-        .withId("dev");
+        .withId("dev")
+        .withViews(List.of(View.values()));
   }
 
   private static Node node(int number, Path data, int httpPort, int port) {

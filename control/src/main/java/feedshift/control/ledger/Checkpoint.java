@@ -3,9 +3,11 @@ package feedshift.control.ledger;
 import feedshift.core.api.ControlApi.AuditEntry;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Layout;
 import feedshift.runtime.Codec;
 import feedshift.runtime.Disk;
+import feedshift.runtime.LeftOutIfNull;
 import feedshift.runtime.SmallFile;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +28,11 @@ public record Checkpoint(
     @Nullable Eras eras,
     @Nullable PeerEras peerEras,
     long soundCuts,
-    @Nullable SecondMove secondMove) {
+    @Nullable SecondMove secondMove,
+    @LeftOutIfNull @Nullable Views views) {
+
+  /** The optional views that are enabled, and the record that last changed one. */
+  public record Views(long version, ViewApi.States states) {}
 
   /** A cut without its row store, which follows from the shards. */
   public record StoredCut(long number, long[] positions, int[] epochs) {
@@ -45,7 +51,7 @@ public record Checkpoint(
    * Version 1 ends before the origin, release 0.3.0 before the probation, 0.4.0 before the addenda,
    * 0.5.0 before the eras, 0.7.0 before the sound cuts, and 0.8.0 before the second move.
    */
-  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(8);
+  public static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class).paddedWithZeros(9);
 
   public static Checkpoint first(Layout layout) {
     return new Checkpoint(
@@ -62,6 +68,7 @@ public record Checkpoint(
         null,
         null,
         1,
+        null,
         null);
   }
 

@@ -3,6 +3,7 @@ package feedshift.control.ledger;
 import feedshift.control.ledger.PeerApi.HomeCut;
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Sharding;
@@ -25,6 +26,7 @@ public final class Ledger {
   private AuditTrail audit;
   private Probation probation;
   private int limitPercent;
+  private Checkpoint.@Nullable Views views;
   private final HomeHistory history = new HomeHistory();
   private final Cut[] recent = new Cut[WINDOW];
   private long firstKnown;
@@ -71,6 +73,8 @@ public final class Ledger {
     probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
     limitPercent = from.limitPercent() > 0 ? from.limitPercent() : 100;
     planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
+    views = from.views();
+    planVersion = Math.max(planVersion, views == null ? 0 : views.version());
   }
 
   /** Applies a record, unless it was decided on some other state. */
@@ -89,6 +93,10 @@ public final class Ledger {
       } else {
         Objects.requireNonNull(source).set(~change.number(), change.shard());
       }
+      planVersion = version;
+    }
+    if (decision.views() != null) {
+      views = new Checkpoint.Views(version, decision.views());
       planVersion = version;
     }
     audit.add(decision.commands());
@@ -199,7 +207,8 @@ public final class Ledger {
         eras,
         peerEras,
         soundCuts,
-        source == null ? null : secondMoveFrom(source));
+        source == null ? null : secondMoveFrom(source),
+        views);
   }
 
   private Checkpoint.SecondMove secondMoveFrom(StoreLedger left) {
@@ -274,6 +283,11 @@ public final class Ledger {
   /** The operator's limit on the pace of background work. */
   public int limitPercent() {
     return limitPercent;
+  }
+
+  /** Null while no optional view is enabled. */
+  public ViewApi.@Nullable States views() {
+    return views == null ? null : views.states();
   }
 
   public AuditTrail audit() {

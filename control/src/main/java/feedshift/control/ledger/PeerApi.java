@@ -2,8 +2,10 @@ package feedshift.control.ledger;
 
 import feedshift.core.api.Cut;
 import feedshift.core.api.Eras;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.runtime.LeftOutIfNull;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class PeerApi {
    * @param callersEras the caller's side's, as it has them on record
    * @param rowStore that of its newest cut
    * @param earlierRowStore the one that served before that, if it is not row store 0
+   * @param views its optional views, if any is enabled
    */
   public record Introduction(
       Origin origin,
@@ -57,7 +60,8 @@ public final class PeerApi {
       boolean readsEras,
       @Nullable Eras callersEras,
       int rowStore,
-      int earlierRowStore) {}
+      int earlierRowStore,
+      @LeftOutIfNull ViewApi.@Nullable States views) {}
 
   /**
    * About how long a cut of the callee's takes to become readable at the caller's.

@@ -64,7 +64,8 @@ public final class Commands {
     return shard.check().wanted() ? paused.with(shard.check().at(0)) : paused;
   }
 
-  private static Shard verify(Shard shard) {
+  /** Asks for a verification, if the shard is in a state that has one. */
+  public static Shard verify(Shard shard) {
     if (shard.check().wanted()) {
       return shard;
     }

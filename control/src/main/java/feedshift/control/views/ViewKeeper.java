@@ -96,7 +96,7 @@ public final class ViewKeeper {
       return state;
     }
     return switch (state.phase()) {
-      case OFF -> new State(view, newestCut == 0 ? Phase.SERVING : Phase.BUILDING, 0);
+      case OFF -> newestCut == 0 ? State.fromTheStart(view) : new State(view, Phase.BUILDING, 0);
       // An earlier plan may have named either of the next two cuts for a digest.
       case BUILDING -> new State(view, Phase.VERIFYING, newestCut + 3);
       case VERIFYING, SERVING -> new State(view, Phase.SERVING, state.firstCut());

@@ -48,6 +48,10 @@ public final class ViewApi {
    * @param firstCut the digests of this cut and of later ones cover it, once it is past its build
    */
   public record State(View view, Phase phase, long firstCut) {
+    public static State fromTheStart(View view) {
+      return new State(view, Phase.SERVING, 0);
+    }
+
     public boolean isDigestedAt(long cut) {
       return phase.isPartOfCopies() && cut >= firstCut;
     }
@@ -55,6 +59,11 @@ public final class ViewApi {
 
   /** The views that a data center has enabled, as control has recorded them. */
   public record States(List<State> enabled) {
+    /** The same views for a data center that has yet to build its first copy. */
+    public States fromTheStart() {
+      return new States(enabled.stream().map(state -> State.fromTheStart(state.view)).toList());
+    }
+
     public static State of(View view, @Nullable States states) {
       if (states != null) {
         for (State state : states.enabled) {
@@ -86,13 +95,17 @@ public final class ViewApi {
    */
   public record Status(View view, Phase phase, double progress, String detail, boolean blocked) {}
 
-  /** Log and control nodes answer it. Those of 0.8.0 and earlier know no views, and refuse it. */
-  public static final Method<View, Method.None> KNOWS =
-      Method.of(230, "knows_view", View.class, Method.None.class);
+  /** Log nodes answer it. Those of 0.8.0 and earlier know no views, and refuse it. */
+  public static final Method<View, Method.None> LOG_KNOWS =
+      Method.of(900, "log_knows_view", View.class, Method.None.class);
+
+  /** The same for control nodes. */
+  public static final Method<View, Method.None> CONTROL_KNOWS =
+      Method.of(903, "control_knows_view", View.class, Method.None.class);
 
   /** All that a read needs of one view from one node. */
   public static final Method<ReadQuery, Found> READ =
-      Method.of(231, "read_view", ReadQuery.class, Found.class).asStoreRead();
+      Method.of(901, "read_view", ReadQuery.class, Found.class).asStoreRead();
 
   /**
    * Cells, and perhaps a stretch of a list, at one cut.

@@ -90,7 +90,7 @@ public final class ViewsEndpoint {
     for (int other : nodes) {
       loop.call(
           other,
-          ViewApi.KNOWS,
+          layout.node(other).roles().contains(Role.LOG) ? ViewApi.LOG_KNOWS : ViewApi.CONTROL_KNOWS,
           view,
           TIMEOUT,
           _ -> answered.run(),

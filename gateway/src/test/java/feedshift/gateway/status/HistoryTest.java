@@ -96,6 +96,7 @@ class HistoryTest {
               0,
               0,
               0,
+              null,
               null),
           now);
     }

@@ -3,6 +3,7 @@ package feedshift.log.serve;
 import feedshift.core.api.LogApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Sharding;
+import feedshift.core.config.View;
 import feedshift.views.changes.ChangeSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCache {
   private static final int ARRAY_OVERHEAD = 24;
 
-  /** A range of one partition, and the shards that its changes are grouped by. */
-  record Range(int partition, Place from, Place to, Sharding sharding) {}
+  /**
+   * A range of one partition, the shards that its changes are grouped by, and their view if they
+   * have one.
+   */
+  record Range(int partition, Place from, Place to, Sharding sharding, @Nullable View view) {}
 
   /** The changes from a range's start to {@code reached}. */
   record Derived(Place reached, ChangeSet changes, LogApi.Ends ends) {}

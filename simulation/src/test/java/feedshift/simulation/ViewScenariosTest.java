@@ -1,0 +1,252 @@
+package feedshift.simulation;
+
+import static feedshift.core.config.Dc.EAST;
+import static feedshift.core.config.Dc.WEST;
+import static feedshift.core.config.View.GRAPH;
+import static feedshift.core.config.View.LIKES;
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.CROWD;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static feedshift.simulation.Scenario.READER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.api.ShipApi;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.ClusterConfig;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The optional views are built while the cluster serves, and never answer for part of its past. */
+class ViewScenariosTest {
+  private static final long HEAP = 1 << 20;
+  private static final int FANS = 300;
+  private static final String POST = OF_AUTHOR + "/posts/1";
+  private static final String WITH_LIKES = POST + "?include=likes&viewer=" + READER;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 7})
+  void everyPromiseHoldsUnderRandomFaults(int seed) {
+    assertThat(Trial.random(Views.FIRST_SEED + seed).clients.exchanges())
+        .anyMatch(read -> read.call().path().contains("/likers") && read.reply().status() == 200);
+  }
+
+  @Test
+  void viewsAreBuiltUnderTrafficAndGoThroughAMoveAndARollback() {
+    Scenario.play(
+        1,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          s.clients.readViews();
+          assertRefused(s, "likes, which is off");
+
+          views.enable(EAST, LIKES);
+          views.await(EAST, LIKES, Views::serves);
+          assertThat(likers(s, EAST)).isEqualTo(FANS);
+          assertThat(s.app.get(WEST, WITH_LIKES).status()).isEqualTo(501);
+          assertThat(s.app.get(EAST, OF_AUTHOR + "/followers").text()).contains("501", "graph");
+
+          s.operator.reach("start", "moved");
+          views.enableAll();
+          views.awaitAll();
+          s.operator.reach("finish", "finished");
+          s.operator.reach("rollback", "idle");
+          s.inBothOnceFresh(dc -> {
+            assertThat(likers(s, dc)).isEqualTo(FANS);
+            assertThat(s.app.get(dc, "/v1/totals?users=" + AUTHOR).text())
+                .contains("\"reviews\":1,", "\"followers\":" + FANS);
+          });
+        });
+  }
+
+  @Test
+  void aViewerSeesTheirOwnTapsBeforeAnyCutHasThem() {
+    Scenario.play(
+        2,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          views.enableAll();
+          views.awaitAll();
+          int list = s.east(Role.LIST)[0];
+          s.world.setLoss((from, _, method) -> from == list && method.endsWith("changes"));
+
+          s.app.save(EAST, s.app.like(READER, 5, AUTHOR, 1), s.app.like(READER, 6, AUTHOR, 1));
+          assertThat(s.app.get(EAST, WITH_LIKES).text())
+              .contains("\"likes\":" + (FANS + 2), "\"likers\":" + (FANS + 1), "\"liked\":true");
+          assertThat(s.app.get(EAST, POST + "?include=likes").text())
+              .contains("\"likers\":" + FANS)
+              .doesNotContain("liked");
+          s.app.save(EAST, s.app.unlike(READER, 4, AUTHOR, 1));
+          assertThat(s.app.get(EAST, POST + "/likers?limit=1&viewer=" + READER).text())
+              .contains("\"user\":\"" + READER);
+          s.app.save(EAST, s.app.unlike(READER, 7, AUTHOR, 1));
+          assertThat(s.app.get(EAST, WITH_LIKES).text())
+              .contains("\"likers\":" + FANS, "\"liked\":false");
+          s.world.setLoss((_, _, _) -> false);
+        });
+  }
+
+  @Test
+  void aBuildThatStandsStillHoldsNothingElseUp() {
+    Scenario.play(
+        3,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          s.world.setLoss((_, _, method) -> method.equals("likes_changes"));
+
+          views.enableAll();
+          s.runMillis(8000);
+
+          assertRefused(s, "likes, which is still being built");
+          assertThat(Views.serves(views.status(EAST, GRAPH))).isTrue();
+          s.world.setLoss((_, _, _) -> false);
+          views.awaitAll();
+          assertThat(likers(s, EAST)).isEqualTo(FANS);
+        });
+  }
+
+  @Test
+  void theBuildWaitsForADeadRowNodeAndOutlivesControl() {
+    Scenario.play(
+        4,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          s.operator.reach("start", "moved");
+          int dead = s.east(Role.ROW)[1];
+          s.clients.excusing(() -> {
+            s.cluster.kill(dead);
+            views.enable(EAST, LIKES);
+            s.runMillis(5000);
+            assertThat(views.status(EAST, LIKES).toString())
+                .contains(s.cluster.name(dead), "\"blocked\":true");
+            assertRefused(s, "being built");
+            s.cluster.kill(s.east(Role.CONTROL));
+            s.cluster.start(s.cluster.all());
+          });
+
+          views.await(EAST, LIKES, Views::serves);
+          assertThat(likers(s, EAST)).isEqualTo(FANS);
+        });
+  }
+
+  @Test
+  void aLostViewComesFromASiblingsFiles() {
+    Scenario.play(
+        5,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          views.enableAll();
+          views.awaitAll();
+          s.clients.readViews();
+          s.operator.reach("start", "moved");
+          int node = s.east(Role.ROW)[0];
+          Set<String> calls = new HashSet<>();
+          s.world.setTap((_, _, method, _) -> calls.add(method));
+
+          s.clients.excusing(() -> {
+            s.cluster.kill(node);
+            s.world.disk(node).delete(LIKES.folder());
+            s.cluster.start(node);
+          });
+          s.operator.verify(EAST);
+
+          assertThat(calls).contains(ViewApi.forView(LIKES, ShipApi.PIECE).name());
+        });
+  }
+
+  @Test
+  void aRefilledDataCenterHasTheSurvivorsViews() {
+    Scenario.play(
+        6,
+        HEAP,
+        s -> {
+          Views views = admire(s);
+          views.enableAll();
+          views.awaitAll();
+
+          s.clients.losing(EAST, () -> {}, () -> s.cluster.refill(EAST));
+
+          assertThat(likers(s, EAST)).isEqualTo(FANS);
+        });
+  }
+
+  @Test
+  void theCommandIsRefusedBesideANodeOfAnEarlierRelease() {
+    Scenario.play(
+        7,
+        HEAP,
+        s -> {
+          int old = s.east(Role.CONTROL)[2];
+          s.world.withdraw(old, ViewApi.CONTROL_KNOWS);
+
+          assertThat(s.app.once(EAST, Views.enabling(LIKES)).text())
+              .contains("503", s.cluster.name(old));
+          assertThat(s.app.once(WEST, Views.enabling("hearts")).text())
+              .contains("404", "likes, graph");
+          assertRefused(s, "which is off");
+        });
+  }
+
+  @Test
+  void aViewThatDoesNotFitAListNodeGivesWayToItsFeeds() {
+    SimWorld world = new SimWorld(8);
+    Shape shape = Shape.plain(8 << 20);
+    ClusterConfig config = shape.config();
+    var nodes =
+        config.nodes().stream()
+            .map(node -> node.roles().contains(Role.LIST) ? node.withHeapMb(8) : node)
+            .toList();
+    Cluster cluster = new Cluster(world, shape, config.withNodes(nodes), new Diary(world));
+    App app = new App(cluster);
+    Views views = new Views(cluster);
+    app.save(EAST, App.each(1, 700, id -> app.review(AUTHOR + id % 8, id, "x".repeat(4000))));
+    app.save(
+        EAST,
+        App.each(0, 40_000, fan -> app.like(CROWD + fan % 200, fan, AUTHOR + fan % 8, fan / 200)));
+
+    views.enable(EAST, LIKES);
+    for (long id = 1000; id < 1100; id++) {
+      assertThat(app.once(EAST, App.write(List.of(app.photo(AUTHOR, id)))).status()).isEqualTo(200);
+      assertThat(app.once(EAST, App.read(OF_AUTHOR + "/posts?limit=3")).status()).isEqualTo(200);
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(views.status(EAST, LIKES).toString())
+        .contains("building", "memory is short", "\"blocked\":true");
+    Operator operator = new Operator(cluster);
+    operator.reach("start", "moved");
+    operator.reach("finish", "finished");
+    views.await(EAST, LIKES, Views::serves);
+  }
+
+  /** Gives the author a post, and fans who like it and follow. */
+  private static Views admire(Scenario s) {
+    s.app.save(EAST, s.app.review(AUTHOR, 1, "good"));
+    s.app.save(WEST, App.each(CROWD, FANS, fan -> s.app.like(fan, 1, AUTHOR, 1)));
+    s.app.save(EAST, App.each(CROWD, FANS, fan -> s.app.follow(fan, 2, AUTHOR)));
+    s.runMillis(3000);
+    return new Views(s.cluster);
+  }
+
+  private static long likers(Scenario s, Dc dc) {
+    return s.app.get(dc, WITH_LIKES).json().required("likers").asLong();
+  }
+
+  private static void assertRefused(Scenario s, String why) {
+    Http.Reply reply = s.app.get(EAST, WITH_LIKES);
+    assertThat(reply.status()).isEqualTo(501);
+    assertThat(reply.text()).contains(why);
+  }
+}

@@ -17,6 +17,7 @@ import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -176,7 +177,15 @@ class ViewScenariosTest {
           views.enableAll();
           views.awaitAll();
 
-          s.clients.losing(EAST, () -> {}, () -> s.cluster.refill(EAST));
+          s.clients.losing(
+              EAST,
+              () -> {},
+              () -> {
+                Arrays.stream(s.cluster.nodes(EAST)).forEach(node -> s.world.disk(node).wipe());
+                s.cluster.start(s.cluster.nodes(EAST));
+                s.cluster.refill(EAST);
+                s.clients.noteRefill(EAST);
+              });
 
           assertThat(likers(s, EAST)).isEqualTo(FANS);
         });
@@ -202,13 +211,7 @@ class ViewScenariosTest {
   @Test
   void aViewThatDoesNotFitAListNodeGivesWayToItsFeeds() {
     SimWorld world = new SimWorld(8);
-    Shape shape = Shape.plain(8 << 20);
-    ClusterConfig config = shape.config();
-    var nodes =
-        config.nodes().stream()
-            .map(node -> node.roles().contains(Role.LIST) ? node.withHeapMb(8) : node)
-            .toList();
-    Cluster cluster = new Cluster(world, shape, config.withNodes(nodes), new Diary(world));
+    Cluster cluster = withSmallListNodes(world);
     App app = new App(cluster);
     Views views = new Views(cluster);
     app.save(EAST, App.each(1, 700, id -> app.review(AUTHOR + id % 8, id, "x".repeat(4000))));
@@ -229,6 +232,17 @@ class ViewScenariosTest {
     operator.reach("start", "moved");
     operator.reach("finish", "finished");
     views.await(EAST, LIKES, Views::serves);
+  }
+
+  /** Each has room for 4.7 MiB. */
+  private static Cluster withSmallListNodes(SimWorld world) {
+    Shape shape = Shape.plain(8 << 20);
+    ClusterConfig config = shape.config();
+    var nodes =
+        config.nodes().stream()
+            .map(node -> node.roles().contains(Role.LIST) ? node.withHeapMb(8) : node)
+            .toList();
+    return new Cluster(world, shape, config.withNodes(nodes), new Diary(world));
   }
 
   /** Gives the author a post, and fans who like it and follow. */

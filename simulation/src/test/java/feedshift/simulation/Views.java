@@ -14,7 +14,7 @@ final class Views {
   static final long FIRST_SEED = 100_000_000_000L;
 
   private static final String PATH = "/v1/admin/views";
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Cluster cluster;
   private final App app;

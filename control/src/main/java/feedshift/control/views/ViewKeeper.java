@@ -97,8 +97,8 @@ public final class ViewKeeper {
     }
     return switch (state.phase()) {
       case OFF -> newestCut == 0 ? State.fromTheStart(view) : new State(view, Phase.BUILDING, 0);
-      // An earlier plan may have named either of the next two cuts for a digest.
-      case BUILDING -> new State(view, Phase.VERIFYING, newestCut + 3);
+      // An earlier plan may have named the next cut for a digest, but no later one.
+      case BUILDING -> new State(view, Phase.VERIFYING, newestCut + 2);
       case VERIFYING, SERVING -> new State(view, Phase.SERVING, state.firstCut());
     };
   }

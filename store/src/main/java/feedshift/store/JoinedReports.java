@@ -65,7 +65,7 @@ final class JoinedReports {
         main.isVouched() && (view.isVouched() || !serves),
         sources(main.sources(), view.sources()),
         shortage(main, view),
-        main.expectedBytes() == 0 ? 0 : main.expectedBytes() + view.bytes(),
+        main.expectedBytes() + view.expectedBytes(),
         main.referredBytes(),
         IntStream.concat(IntStream.of(main.origins()), IntStream.of(view.origins()))
             .distinct()

@@ -3,12 +3,14 @@ package feedshift.store;
 import feedshift.core.api.ControlApi.CopyReport;
 import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.ViewApi;
+import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import feedshift.core.config.View;
 import feedshift.store.copies.Copies;
 import feedshift.store.copies.Copy;
 import feedshift.store.copies.HeldView;
 import feedshift.store.copies.StoreNode;
+import feedshift.store.space.ListForecast;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
@@ -22,6 +24,7 @@ final class ViewLayer {
   private static final int[] NOBODY = {};
 
   final Layer layer;
+  final ListForecast forecast;
 
   private final HeldView held;
   private final Sharding sharding;
@@ -46,6 +49,10 @@ final class ViewLayer {
     StoreNode own = node.forView(held);
     layer = new Layer(own, main.forView(own), this::planOf, shared);
     layer.copies.belongTo(main.lineage(), self);
+    forecast = new ListForecast(node, state.view());
+    if (node.role() == Role.LIST) {
+      forecast.keepSaving();
+    }
   }
 
   View view() {
@@ -108,7 +115,9 @@ final class ViewLayer {
 
   private CopyReport reportOn(int shard) {
     Copy copy = layer.copies.get(shard);
-    return copy == null ? JoinedReports.missing(shard) : layer.reportOn(copy, 0);
+    return copy == null
+        ? JoinedReports.missing(shard)
+        : layer.reportOn(copy, forecast.expectedBytes(copy));
   }
 
   /** How far it is from serving. */

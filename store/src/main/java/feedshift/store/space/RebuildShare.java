@@ -31,14 +31,21 @@ record RebuildShare(long mostBytes, long aimBytes) {
    * Takes the copies that must fit in the room, with this one.
    *
    * @param serves whether it serves, and so may reach into the reserve
+   * @param viewBytes what the optional views take, or took before a restart
    */
   static RebuildShare of(
-      Copy copy, boolean serves, List<Copy> all, ListBudget budget, Sharding sharding) {
+      Copy copy,
+      boolean serves,
+      List<Copy> all,
+      ListBudget budget,
+      Sharding sharding,
+      long viewBytes) {
     long roomBytes = budget.roomBytes();
     long former = all.stream().mapToLong(other -> other.formerBytes).sum();
     long limit = serves ? budget.roomForDeletesBytes() : roomBytes - budget.reserveBytes() / 3;
     // The node had more memory then, or other copies have since grown into the room.
-    double scale = former > limit ? AIMED_FULLNESS * roomBytes / former : 1;
+    double scale =
+        former + viewBytes > limit ? AIMED_FULLNESS * roomBytes / (former + viewBytes) : 1;
     ToLongFunction<Copy> claim =
         other ->
             isUnbuilt(other, copy)
@@ -47,7 +54,7 @@ record RebuildShare(long mostBytes, long aimBytes) {
                     (long) (other.formerBytes * (sharding.holdsFeeds(other.shard) ? scale : 1)))
                 : other.bytes();
 
-    long claimed = all.stream().mapToLong(claim).sum();
+    long claimed = viewBytes + all.stream().mapToLong(claim).sum();
     long sharers =
         Math.max(
             1,

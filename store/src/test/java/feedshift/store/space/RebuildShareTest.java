@@ -37,13 +37,27 @@ class RebuildShareTest {
     assertThat(SHARDS * share.mostBytes()).isLessThan(BUDGET.roomBytes() * 85 / 100);
   }
 
+  @Test
+  void copiesDoNotGrowIntoTheRoomOfTheViews() {
+    long former = BUDGET.roomBytes() / 10 / SHARDS;
+    long views = BUDGET.roomBytes() / 2;
+
+    assertThat(views + SHARDS * firstShare(former, true, views).mostBytes())
+        .isBetween(views + SHARDS * former, BUDGET.roomBytes() * 85 / 100);
+  }
+
   private static RebuildShare firstShare(long formerBytes, boolean serves) {
+    return firstShare(formerBytes, serves, 0);
+  }
+
+  private static RebuildShare firstShare(long formerBytes, boolean serves, long viewBytes) {
     SimWorld world = new SimWorld(1);
     List<Copy> copies =
         IntStream.range(0, SHARDS)
             .mapToObj(shard -> new Copy(shard, ViewsRig.listStore(world.host(shard)), new long[2]))
             .toList();
     copies.forEach(copy -> copy.formerBytes = formerBytes);
-    return RebuildShare.of(copies.getFirst(), serves, copies, BUDGET, Sharding.unsplit(SHARDS));
+    return RebuildShare.of(
+        copies.getFirst(), serves, copies, BUDGET, Sharding.unsplit(SHARDS), viewBytes);
   }
 }

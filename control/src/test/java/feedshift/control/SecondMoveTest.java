@@ -183,9 +183,14 @@ class SecondMoveTest {
   @Test
   void aReplicaNeedsNeitherTheLogNorTheNewFileToFollow() {
     move();
+    bench.restart(ROW_A);
+    bench.run(3000);
     byte[] saved = Checkpoint.CODEC.encode(bench.ledger.checkpoint(1));
     Ledger restored = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.CODEC.decode(saved));
     assertThat(restored.newest()).usingRecursiveComparison().isEqualTo(bench.ledger.newest());
+    assertThat(restored.planVersion())
+        .isEqualTo(bench.ledger.planVersion())
+        .isGreaterThan(restored.shard(0).version());
 
     bench.ledger.restore(Checkpoint.CODEC.decode(saved));
     bench.visible = restored.newest().number();

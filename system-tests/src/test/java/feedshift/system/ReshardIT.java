@@ -16,7 +16,7 @@ class ReshardIT {
   @Test
   void aFinishedClusterMovesToOtherShardsWithItsCursorsAndSessions(@TempDir Path dir) {
     try (Cluster cluster = new Cluster(Shell.LAUNCHER, dir)) {
-cluster.command("local", "up", "--store", "row").succeeded();
+      cluster.command("local", "up", "--store", "row", "--memory-gb", 3.5).succeeded();
       Town town = new Town();
       cluster.east().save(town.next(100));
       long author = newId();

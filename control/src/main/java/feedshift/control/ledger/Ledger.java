@@ -72,7 +72,12 @@ public final class Ledger {
     peerEras = from.peerEras();
     probation = Objects.requireNonNullElse(from.probation(), Probation.NONE);
     limitPercent = from.limitPercent() > 0 ? from.limitPercent() : 100;
-    planVersion = from.shards().stream().mapToLong(Shard::version).max().orElse(0);
+    planVersion =
+        stores()
+            .flatMap(store -> store.shards().stream())
+            .mapToLong(Shard::version)
+            .max()
+            .orElse(0);
     views = from.views();
     planVersion = Math.max(planVersion, views == null ? 0 : views.version());
   }

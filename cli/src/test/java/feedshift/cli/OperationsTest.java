@@ -214,7 +214,8 @@ class OperationsTest {
   void changesThatRunningNodesCannotFollowAreRefused() {
     deploy();
     Layout layout = new Layout(read());
-    assertRefused("only row nodes and gateways", "nodes", "add", "l9", "east", "1", "log");
+    assertRefused("only row nodes and gateways", "nodes", "add", "c9", "east", "1", "control");
+    assertRefused("needs at least 3", "nodes", "drain", "--role", "log", layout.nameOf(layout.nodes(Dc.EAST, Role.LOG)[0]));
     assertRefused("two nodes are named", "nodes", "add", layout.nameOf(0), "east", "1");
     assertRefused(
         "needs at least 3", "nodes", "drain", layout.nameOf(layout.nodes(Dc.EAST, Role.ROW)[0]));

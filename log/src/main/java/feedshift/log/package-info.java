@@ -15,6 +15,8 @@
  *   <li>Refills: {@code CopyBack} fetches the home stream from the other data center, and {@code
  *       CarryOver} then saves what only an {@code OldLog} holds. The {@code ServedMark} and the
  *       {@code Succession} tell which of its entries were never acknowledged.
+ *   <li>Seats: {@code SeatChanges} opens and closes the node's {@code Replicas} when log nodes are
+ *       added or drained.
  * </ul>
  */
 package feedshift.log;

@@ -15,8 +15,7 @@ import java.util.stream.Stream;
 final class AwaitedNodes {
   private AwaitedNodes() {}
 
-  static List<String> advice(ClusterConfig config, Dc dc, List<Entry> entries) {
-    Layout layout = new Layout(config);
+  static List<String> advice(Layout layout, Dc dc, List<Entry> entries) {
     if (layout.nodes(dc, Role.LOG).length == 0) {
       return List.of();
     }
@@ -28,7 +27,7 @@ final class AwaitedNodes {
         .filter(group -> group.stream().anyMatch(entry -> entry.health() == Health.WAITING))
         .flatMap(List::stream)
         .filter(entry -> entry.health() == Health.SILENT)
-        .map(entry -> AwaitedNode.advice(config, entry.node().name()))
+        .map(entry -> AwaitedNode.advice(layout.config(), entry.node().name()))
         .distinct()
         .toList();
   }

@@ -1,5 +1,7 @@
 package feedshift.cli.cluster;
 
+import feedshift.core.config.Dc;
+import java.util.stream.Stream;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
@@ -30,8 +32,8 @@ public final class NodeChanges {
 
   public static ClusterConfig add(ClusterConfig config, Machine machine) {
     List<Role> roles = machine.roles().isEmpty() ? List.of(Role.ROW) : machine.roles();
-    if (!List.of(Role.ROW, Role.GATEWAY).containsAll(roles)) {
-      throw Failure.usage("only row nodes and gateways can be added, unlike " + machine.name());
+    if (!List.of(Role.ROW, Role.LOG, Role.GATEWAY).containsAll(roles)) {
+      throw Failure.usage("only row nodes and gateways, and log nodes, can be added, unlike " + machine.name());
     }
     Node model =
         config.nodes().stream()
@@ -61,6 +63,9 @@ public final class NodeChanges {
   }
 
   static ClusterConfig append(ClusterConfig config, Node node) {
+    if (node.roles().contains(Role.LOG)) {
+      return LogPlanner.add(config, node);
+    }
     List<Node> nodes = new ArrayList<>(config.nodes());
     nodes.add(node);
     return config.withNodes(nodes);
@@ -73,6 +78,24 @@ public final class NodeChanges {
     Node old = nodes.get(number);
     nodes.set(number, placed(config, old, host).withIncarnation(old.incarnation() + 1));
     return config.withNodes(nodes);
+  }
+
+  /** Drains one role of the nodes. Without one, that is the row store if a node has it, or else the log. */
+  public static ClusterConfig setDrained(ClusterConfig config, List<String> names, @Nullable Role role, boolean drained) {
+    List<Node> nodes = names.stream().map(name -> config.nodes().get(Target.nodeNumber(config, name))).toList();
+    List<Node> ofLog = nodes.stream().filter(node -> drainedRole(node, role) == Role.LOG).toList();
+    ClusterConfig changed = setDrained(config, nodes.stream().filter(node -> !ofLog.contains(node)).map(Node::name).toList(), drained);
+    for (Dc dc : ofLog.stream().map(Node::dc).distinct().toList()) {
+      changed = LogPlanner.setDrained(changed, dc, ofLog.stream().filter(node -> node.dc() == dc).map(Node::name).toList(), drained);
+    }
+    return changed;
+  }
+
+  private static Role drainedRole(Node node, @Nullable Role asked) {
+    return Stream.of(Role.ROW, Role.LOG)
+        .filter(role -> node.roles().contains(role) && (asked == null || asked == role))
+        .findFirst()
+        .orElseThrow(() -> Failure.usage("only row nodes and log nodes can be drained, each of its own role, and %s has %s".formatted(node.name(), node.roles())));
   }
 
   public static ClusterConfig setDrained(

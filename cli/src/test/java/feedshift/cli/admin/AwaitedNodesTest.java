@@ -38,6 +38,6 @@ class AwaitedNodesTest {
             .mapToObj(i ->
                 new Entry(layout.node(control[i]), health[i], 0, false, NodeCopies.UNKNOWN, "", ""))
             .toList();
-    return AwaitedNodes.advice(config, Dc.EAST, entries);
+    return AwaitedNodes.advice(new Layout(config), Dc.EAST, entries);
   }
 }

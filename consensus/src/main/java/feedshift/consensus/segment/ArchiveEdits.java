@@ -1,5 +1,7 @@
 package feedshift.consensus.segment;
 
+import java.util.Objects;
+import java.util.NavigableSet;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * local disk until its upload has been read back, since the upload destroys the earlier content.
  */
 public final class ArchiveEdits {
-  /** An upload's file is named by the segment's file and by the hash in its key. */
-  static final Pattern UPLOAD = Pattern.compile("upload-(\\d+\\.log)\\.([0-9a-f]{16})");
+  /** An upload's file is named by the segment's file, by the hash in its key, and by any other node whose object it is. */
+  static final Pattern UPLOAD = Pattern.compile("upload-(\\d+\\.log)\\.([0-9a-f]{16})(?:@(.+))?");
 
   /**
    * An object that has been dealt with, or null after the last.
@@ -31,7 +33,7 @@ public final class ArchiveEdits {
   private final SegmentLog log;
   private final OldSegments old;
   private final Archive archive;
-  private final String path;
+  private final String ownPath;
   private volatile boolean mayHaveUpload;
 
   public ArchiveEdits(Disk folder, SegmentLog log, OldSegments old) {
@@ -39,7 +41,7 @@ public final class ArchiveEdits {
     this.log = log;
     this.old = old;
     archive = old.catalog().settings().archive();
-    path = old.catalog().settings().folder();
+    ownPath = old.catalog().settings().folder();
     mayHaveUpload = folder.list().stream().anyMatch(UPLOAD.asMatchPredicate());
   }
 
@@ -55,6 +57,7 @@ public final class ArchiveEdits {
         folder.sync();
         try (DiskFile file = folder.open(name)) {
           long hash = HexFormat.fromHexDigitsToLong(upload.group(2));
+          String path = pathOf(Objects.requireNonNullElse(upload.group(3), ""));
           archive.replace(
               new Archive.Copy(path + "/" + upload.group(1), file.size(), hash), file::read);
         }
@@ -70,9 +73,29 @@ public final class ArchiveEdits {
    *
    * @param own edits this log's segments
    * @param foreign edits any other, which may be of another history
+   * @param others the nodes whose objects of this log follow its own, since no replica uses them
    */
   public Step editNext(
-      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, long spareBytes) {
+      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, NavigableSet<String> others, long spareBytes) {
+    String node = previous == null ? "" : Archive.nodeOf(previous.name());
+    Step step = editNextOf(node, previous, own, foreign, spareBytes);
+    for (String other : others.tailSet(node, false)) {
+      if (step.object() != null || !step.leftover().isEmpty()) {
+        break;
+      }
+      step = editNextOf(other, null, own, foreign, spareBytes);
+    }
+    return step;
+  }
+
+  /** An empty name stands for this node. */
+  private String pathOf(String node) {
+    return node.isEmpty() ? ownPath : Archive.ofNode(node, ownPath);
+  }
+
+  private Step editNextOf(
+      String node, Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, long spareBytes) {
+    String path = pathOf(node);
     finishUploads();
     if (!old.recalled().isEmpty()) {
       throw new DamagedData(old.recalled().getFirst().name() + " is being repaired");
@@ -81,7 +104,7 @@ public final class ArchiveEdits {
     while (object != null && !UPLOAD.matcher(uploadOf(object)).matches()) {
       object = archive.next(path, object);
     }
-    ArchivedSegment expected = firstAfter(previous);
+    ArchivedSegment expected = node.isEmpty() ? firstAfter(previous) : null;
     if (expected != null && (object == null || isBefore(expected.records(), object))) {
       throw repair(expected);
     }
@@ -141,10 +164,11 @@ public final class ArchiveEdits {
   }
 
   private String fileOf(Archive.Copy object) {
-    return object.name().substring(path.length() + 1);
+    return object.name().substring(object.name().lastIndexOf('/') + 1);
   }
 
   private String uploadOf(Archive.Copy object) {
-    return "upload-" + fileOf(object) + "." + HexFormat.of().toHexDigits(object.hash());
+    String node = Archive.nodeOf(object.name());
+    return "upload-" + fileOf(object) + "." + HexFormat.of().toHexDigits(object.hash()) + (node.isEmpty() ? "" : "@" + node);
   }
 }

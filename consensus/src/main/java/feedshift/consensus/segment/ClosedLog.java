@@ -53,6 +53,10 @@ public final class ClosedLog implements AutoCloseable {
             : null;
   }
 
+  public static boolean hasSegments(Disk folder) {
+    return !Segment.firstIndexesIn(folder).isEmpty();
+  }
+
   /** Why its ballot cannot be read, or null. */
   public static @Nullable String flawOfBallotIn(Disk folder) {
     return Ballot.flawIn(folder);

@@ -101,6 +101,15 @@ public final class SegmentLog {
     }
   }
 
+  /** Lets go of all its files. */
+  public void close() {
+    segments.values().forEach(Segment::close);
+    opened.forEach(Segment::close);
+    if (old != null) {
+      old.catalog().close();
+    }
+  }
+
   public EditNote editNote() {
     return editNote;
   }

@@ -1,5 +1,6 @@
 package feedshift.consensus.upkeep;
 
+import java.util.NavigableSet;
 import feedshift.consensus.segment.ArchiveEdits;
 import feedshift.consensus.segment.EditNote;
 import feedshift.consensus.segment.EntryEditor;
@@ -57,11 +58,11 @@ public final class LogEditor {
 
   /** See {@link ArchiveEdits#editNext}. */
   public CompletableFuture<ArchiveEdits.Step> editArchived(
-      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, long spareBytes) {
+      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, NavigableSet<String> others, long spareBytes) {
     Archiver present = archiver;
     return present == null
         ? CompletableFuture.completedFuture(new ArchiveEdits.Step(null, ""))
-        : inTurn(() -> present.edit(edits -> edits.editNext(previous, own, foreign, spareBytes)));
+        : inTurn(() -> present.edit(edits -> edits.editNext(previous, own, foreign, others, spareBytes)));
   }
 
   /** No segment may move to the archive or back while it is edited. */

@@ -1,5 +1,11 @@
 package feedshift.log.erase;
 
+import feedshift.core.config.Role;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import java.util.TreeSet;
+import feedshift.core.config.LogSeats;
+import java.util.NavigableSet;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.consensus.segment.EditNote;
 import feedshift.consensus.upkeep.LogEditor;
@@ -50,7 +56,7 @@ public final class Eraser {
   /** The orders, and when the first came, in Unix milliseconds. */
   public record Saved(ErasureApi.PartitionOrders orders, long since) {}
 
-  private static final Saved NO_ORDERS =
+  static final Saved NO_ORDERS =
       new Saved(new ErasureApi.PartitionOrders(0, Places.START, Places.START), 0);
 
   private final Partition partition;
@@ -215,11 +221,9 @@ public final class Eraser {
 
   /** A clock that has jumped far back makes a pass due too, so that it cannot put one off. */
   private boolean hasPassed(Duration period, long lastMillis) {
-    int[] replicas = partition.layout().logReplicas(partition.home(), partition.number());
-    long place = Arrays.stream(replicas).takeWhile(node -> node != host.node()).count();
     long from = lastMillis == 0 ? saved.since() : lastMillis;
     return Math.abs(host.wallMillis() - from)
-        >= period.plus(STAGGER.multipliedBy(place)).toMillis();
+        >= period.plus(STAGGER.multipliedBy(partition.seat())).toMillis();
   }
 
   private CompletableFuture<Progress.@Nullable Pass> step(
@@ -240,12 +244,32 @@ public final class Eraser {
                   pass.object(),
                   texts.ownEditor(horizon),
                   texts.foreignEditor(horizon),
+ formerHolders(),
                   DiskReserve.BYTES)
               .thenApply(pass::after);
       case SET_ASIDE, OVER ->
           CompletableFuture.supplyAsync(
               () -> pass.after(setAside.eraseNext(pass.files(), horizon)), threads);
     };
+  }
+
+  /**
+   * The nodes that may have left objects of this partition in the archive. Whoever has taken a seat
+   * erases in those, and the first seat does too, for a learner that never got its seat.
+   */
+  private NavigableSet<String> formerHolders() {
+    Layout layout = partition.layout();
+    Dc home = partition.home();
+    NavigableSet<String> names = new TreeSet<>();
+    if (layout.logSeats().hasMoved(home, partition.number(), partition.seat())
+        || (partition.seat() == 0 && layout.config().logPlanOf(home) != null)) {
+      LogSeats.Move next = layout.logSeats().next(home, partition.number());
+      Arrays.stream(layout.nodes(home, Role.LOG))
+          .filter(node -> layout.logSeats().seatOf(home, partition.number(), node) == LogSeats.NO_SEAT)
+          .filter(node -> next == null || node != next.node())
+          .forEach(node -> names.add(layout.nameOf(node)));
+    }
+    return names;
   }
 
   private void save(long generation, Progress progress, Progress.@Nullable Pass reached) {

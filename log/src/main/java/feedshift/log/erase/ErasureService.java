@@ -1,5 +1,9 @@
 package feedshift.log.erase;
 
+import feedshift.log.partition.Places;
+import feedshift.log.seats.Leftovers.Leftover;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
 import feedshift.runtime.Host;
@@ -12,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link ErasureApi} for a log node's replicas. Safe on any thread. */
 public final class ErasureService {
   private final Host host;
-  private final List<Eraser> erasers;
+  private final Supplier<List<Eraser>> erasers;
+  private final Supplier<List<Leftover>> leftovers;
   private final IntFunction<Eraser> byPartition;
   private @Nullable Loop thread;
 
-  /** {@code byPartition} refuses a partition that the node does not hold. */
-  public ErasureService(Host host, List<Eraser> erasers, IntFunction<Eraser> byPartition) {
+  /** {@code byPartition} refuses a partition that the node does not hold, and {@code leftovers} reports its files of those. */
+  public ErasureService(Host host, Supplier<List<Eraser>> erasers, Supplier<List<Leftover>> leftovers, IntFunction<Eraser> byPartition) {
     this.host = host;
     this.erasers = erasers;
+    this.leftovers = leftovers;
     this.byPartition = byPartition;
   }
 
@@ -52,8 +58,14 @@ public final class ErasureService {
   }
 
   private ErasureApi.LogReport obey(ErasureApi.Orders orders) {
-    erasers.forEach(eraser -> eraser.obey(orders, task -> thread().execute(task)));
-    return new ErasureApi.LogReport(erasers.stream().map(Eraser::report).toList());
+    List<Eraser> present = erasers.get();
+    present.forEach(eraser -> eraser.obey(orders, task -> thread().execute(task)));
+    return new ErasureApi.LogReport(Stream.concat(present.stream().map(Eraser::report), leftovers.get().stream().map(ErasureService::reportOf)).toList());
+  }
+
+  private static ErasureApi.ReplicaReport reportOf(Leftover left) {
+    return new ErasureApi.ReplicaReport(left.partition(), Eraser.NO_ORDERS.orders(), 0, Places.START,
+        "its seat has moved, and texts may be left in " + left.name() + ": delete that if it stays");
   }
 
   /** The replicas share one thread, so the node rewrites one local file at a time. */

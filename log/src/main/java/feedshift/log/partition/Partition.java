@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition, as this node sees it.
  *
+ * @param seat the one of its three that this node holds, or is about to take
  * @param upkeep the node's thread for jobs that take minutes, so that no shared thread is held up
  */
 public record Partition(
     Host host,
     Layout layout,
     int number,
+    int seat,
     Dc home,
     LogMetrics metrics,
     Loop upkeep,
@@ -38,8 +40,17 @@ public record Partition(
         .toArray();
   }
 
+  /** False while the replica is a learner, and once it has given its seat away. */
+  public boolean isSeated() {
+    return layout.logReplicas(home, number)[seat] == host.node();
+  }
+
   /** Its folder on the node's disk, and in the archive. */
   public String folderName() {
+    return folderName(number);
+  }
+
+  public static String folderName(int number) {
     return "log-" + number;
   }
 

@@ -1,5 +1,6 @@
 package feedshift.log.recovery;
 
+import feedshift.log.seats.SpareMark;
 import feedshift.consensus.group.Retention;
 import feedshift.consensus.segment.ClosedLog;
 import feedshift.core.api.DcState;
@@ -50,7 +51,7 @@ public final class CarryOver {
   private final int[] replicas;
   private final LeaderFinder leader;
   private final List<OldLog> pending = new CopyOnWriteArrayList<>();
-  private final Set<Integer> awaitedPeers = new TreeSet<>();
+  private final Set<Integer> awaitedSeats = new TreeSet<>();
   private volatile boolean arePeersDone;
 
   /** The data center's, or 0 until it serves. */
@@ -71,9 +72,13 @@ public final class CarryOver {
     this.cutOff = cutOff;
     replicas = partition.layout().logReplicas(partition.home(), partition.number());
     leader = new LeaderFinder(replicas);
-    for (String name : OldLogFolders.pending(partition.host().disk(), this::answersFor)) {
+    Disk disk = partition.host().disk();
+    List<String> own = OldLogFolders.allOf(disk, partition.number());
+    for (String name : OldLogFolders.pending(disk, this::answersFor)) {
+      if (own.contains(name) || !SpareMark.isIn(disk.folder(name))) {
       pending.add(
           new OldLog(partition, name, point -> holds(point, Dc.EAST) && holds(point, Dc.WEST)));
+      }
     }
   }
 
@@ -81,7 +86,7 @@ public final class CarryOver {
   private boolean answersFor(int number) {
     int[] held = Partition.heldBy(partition.host(), partition.layout());
     return number == partition.number()
-        || (held[0] == partition.number() && Arrays.stream(held).noneMatch(own -> own == number));
+        || (held.length > 0 && held[0] == partition.number() && Arrays.stream(held).noneMatch(own -> own == number));
   }
 
   /** Whether the log has all that this replica's old logs hold. Safe on any thread. */
@@ -149,10 +154,8 @@ public final class CarryOver {
         });
     arePeersDone = folder().list().contains(markerName());
     if (DcState.isOfRefill(lineage)) {
-      Arrays.stream(replicas)
-          .filter(node -> node != partition.host().node())
-          .forEach(awaitedPeers::add);
-      awaitedPeers.forEach(this::awaitPeer);
+      IntStream.range(0, replicas.length).filter(seat -> seat != partition.seat()).forEach(awaitedSeats::add);
+      awaitedSeats.forEach(this::awaitPeer);
     }
   }
 
@@ -175,20 +178,20 @@ public final class CarryOver {
   }
 
   /** A peer that is whole speaks for the third too, which may be down. */
-  private void awaitPeer(int peer) {
+  private void awaitPeer(int seat) {
     if (!arePeersDone) {
       loop.call(
-          peer,
+          replicas[seat],
           LogApi.SAVED,
           new LogApi.SavedQuery(partition.number(), true),
           TIMEOUT,
           saved -> {
-            awaitedPeers.remove(peer);
-            if (saved.isWhole() || awaitedPeers.isEmpty()) {
+            awaitedSeats.remove(seat);
+            if (saved.isWhole() || awaitedSeats.isEmpty()) {
               notePeersDone();
             }
           },
-          _ -> loop.schedule(RETRY, () -> awaitPeer(peer)));
+          _ -> loop.schedule(RETRY, () -> awaitPeer(seat)));
     }
   }
 

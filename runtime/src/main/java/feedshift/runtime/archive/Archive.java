@@ -34,6 +34,7 @@ public final class Archive {
   private static final int MOST_TASKS = 64;
   private static final int MOST_BLOCK_BYTES = 1 << 20;
   private static final int COPY_BYTES = 4 << 20;
+  private static final String PARENT = "../";
   private static final Pattern KEY = Pattern.compile("(.+)\\.([0-9a-f]{16})");
 
   /** An archived file, with the hash that ends its key. */
@@ -52,7 +53,7 @@ public final class Archive {
   private final AtomicLong damageCount = new AtomicLong();
   private final Map<String, Long> failedUploads = new ConcurrentHashMap<>();
 
-  /** The prefix starts every key. No other node may use it. */
+  /** The prefix starts every key of this node, and its last part is the node's name. */
   public Archive(Host host, ObjectStore store, String prefix) {
     this.host = host;
     this.store = store;
@@ -134,16 +135,17 @@ public final class Archive {
   /** The copy in a folder whose key follows another's, or the first one. Null at the end. */
   public @Nullable Copy next(String folder, @Nullable Copy previous) {
     requireOwnThread(folder);
-    String after = previous == null ? prefix + "/" + folder + "/" : keyOf(previous);
+    String path = pathOf(folder);
+    String after = previous == null ? path + "/" : keyOf(previous);
     while (true) {
-      List<ObjectStore.Listed> page = store.list(prefix + "/" + folder, after);
+      List<ObjectStore.Listed> page = store.list(path, after);
       if (page.isEmpty()) {
         return null;
       }
       for (ObjectStore.Listed object : page) {
-        var key = KEY.matcher(object.key().substring(prefix.length() + 1));
+        var key = KEY.matcher(object.key().substring(path.length()));
         if (key.matches()) {
-          return new Copy(key.group(1), object.size(), HexFormat.fromHexDigitsToLong(key.group(2)));
+          return new Copy(folder + key.group(1), object.size(), HexFormat.fromHexDigitsToLong(key.group(2)));
         }
       }
       after = page.getLast().key();
@@ -153,13 +155,13 @@ public final class Archive {
   /** See {@link ObjectStore#dropUnfinished}. */
   public void dropUnfinished(String folder) {
     requireOwnThread(folder);
-    store.dropUnfinished(prefix + "/" + folder);
+    store.dropUnfinished(pathOf(folder));
   }
 
   /** See {@link ObjectStore#hasOldVersions}. */
   public boolean hasOldVersions(String folder) {
     requireOwnThread(folder);
-    return store.hasOldVersions(prefix + "/" + folder);
+    return store.hasOldVersions(pathOf(folder));
   }
 
   private void upload(Copy copy, Source content, long hash) {
@@ -257,8 +259,24 @@ public final class Archive {
     return content;
   }
 
+  /** The name by which this node reaches a file or folder of another node. */
+  public static String ofNode(String node, String name) {
+    return PARENT + node + "/" + name;
+  }
+
+  /** The other node to which a name leads, or empty if it is one of this node's own. */
+  public static String nodeOf(String name) {
+    return name.startsWith(PARENT) ? name.substring(PARENT.length(), name.indexOf('/', PARENT.length())) : "";
+  }
+
+  private String pathOf(String name) {
+    return name.startsWith(PARENT)
+        ? prefix.substring(0, prefix.lastIndexOf('/') + 1) + name.substring(PARENT.length())
+        : prefix + "/" + name;
+  }
+
   public String keyOf(Copy copy) {
-    return prefix + "/" + copy.name() + "." + HexFormat.of().toHexDigits(copy.hash());
+    return pathOf(copy.name()) + "." + HexFormat.of().toHexDigits(copy.hash());
   }
 
   /** Throws {@link Archived} unless this thread may wait for the store. */

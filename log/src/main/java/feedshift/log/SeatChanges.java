@@ -1,0 +1,223 @@
+package feedshift.log;
+
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.runtime.Method;
+import feedshift.runtime.Disk;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Host;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.List;
+import feedshift.log.seats.Leftovers;
+import feedshift.log.seats.Leftovers.Leftover;
+import feedshift.log.seats.SpareMark;
+import feedshift.core.config.LogSeats;
+import feedshift.log.partition.Partition;
+import feedshift.core.fence.Fence;
+import feedshift.core.api.SeatsApi;
+import feedshift.runtime.ForeignData;
+
+/**
+ * Keeps a log node's replicas in line with its {@link LogSeats}. For one planned seat at a time it
+ * opens a learner, which takes the seat once it has caught up and the whole group is sound. It closes
+ * the replicas of seats that have moved on, and deletes their folders. See journal/log-seats.md.
+ */
+final class SeatChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(SeatChanges.class);
+  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final Layout layout;
+  private final Dc home;
+  private final Fence fence;
+  private final Replicas replicas;
+
+  /** The open replicas that have held their seats. Such a one cannot become a learner again. */
+  private final Set<Replica> seated = new HashSet<>();
+
+  /** The partitions whose learners had copied a history that the group has left. They start over. */
+  private final Set<Integer> astray = new HashSet<>();
+
+  /** The generation of the cluster file that all nodes which answer are known to have. */
+  private long spreadGeneration = -1;
+
+  private boolean isCheckingFiles;
+  private List<Integer> staleNodes = List.of();
+  private volatile String work = "";
+
+  SeatChanges(Host host, Layout layout, Fence fence, Replicas replicas) {
+    this.host = host;
+    this.layout = layout;
+    this.fence = fence;
+    this.replicas = replicas;
+    home = layout.node(host.node()).dc();
+  }
+
+  /** Opening a replica waits for the disk, which takes a thread. Most clusters never need that. */
+  void startOnceNeeded() {
+    if (layout.config().logPlanOf(home) == null && layout.revocations().seats().isEmpty()) {
+      fence.loop().schedule(PERIOD, this::startOnceNeeded);
+    } else {
+      Loop loop = host.newLoop("log-seats");
+      loop.execute(() -> tick(loop));
+    }
+  }
+
+  /** See {@link SeatsApi.Report}. Safe on any thread. */
+  String work() {
+    return work;
+  }
+
+  private void tick(Loop loop) {
+    Duration rest = PERIOD;
+    try {
+      replicas.all().values().forEach(replica -> review(replica, loop));
+      IntStream.range(0, layout.partitions()).filter(replicas::isClosed).forEach(this::openIfDue);
+      List<String> tasks = new ArrayList<>();
+      learners().forEach(learner -> tasks.add(learn(learner, loop)));
+      leftovers().stream().filter(Leftover::isReplicas).forEach(folder -> tasks.add(clear(folder, loop)));
+      work = String.join(", ", tasks);
+    } catch (UncheckedIOException | ForeignData e) {
+      work = "its disk fails: " + e.getMessage();
+      LOG.warn("The log's replicas cannot follow their seats, because {}", work);
+      rest = RETRY;
+    }
+    loop.schedule(rest, () -> tick(loop));
+  }
+
+  /** Safe on any thread. */
+  List<Leftover> leftovers() {
+    return Leftovers.on(host.disk(), number -> number < layout.partitions() && !replicas.all().containsKey(number));
+  }
+
+  /** The seat that this node holds or should take next, or {@link LogSeats#NO_SEAT}. */
+  private int dueSeat(int partition) {
+    // In this order, a seat that moves here in between is not missed.
+    LogSeats.Move next = layout.logSeats().next(home, partition);
+    return next != null && next.node() == host.node() ? next.seat() : heldSeat(partition);
+  }
+
+  private int heldSeat(int partition) {
+    return layout.logSeats().seatOf(home, partition, host.node());
+  }
+
+  private void review(Replica replica, Loop loop) {
+    Partition partition = replica.partition();
+    boolean isSeated = partition.isSeated();
+    boolean isUseless = !isSeated && replica.isAstray() && SpareMark.isIn(folderOf(partition.number()));
+    if (dueSeat(partition.number()) != partition.seat()
+        || (!isSeated && seated.contains(replica))
+|| isUseless) {
+      LOG.info("Partition {} has no seat on this node, and its replica closes", partition.number());
+      seated.remove(replica);
+      if (isUseless) {
+        astray.add(partition.number());
+      }
+      replicas.close(replica, loop);
+    } else if (isSeated && !seated.contains(replica)) {
+      SpareMark.remove(folderOf(partition.number()));
+      seated.add(replica);
+    }
+  }
+
+  private void openIfDue(int partition) {
+    int held = heldSeat(partition);
+    int due = dueSeat(partition);
+    boolean startsOver = astray.remove(partition);
+    if (held != LogSeats.NO_SEAT) {
+      replicas.open(partition, held);
+    } else if (due != LogSeats.NO_SEAT && learners().isEmpty()) {
+      if (startsOver) {
+        delete(Partition.folderName(partition));
+      }
+      if (Leftovers.isSpare(folderOf(partition))) {
+        SpareMark.put(folderOf(partition));
+      }
+      LOG.info("Partition {} is copied from {}, whose seat it will take", partition, holderOf(partition, due));
+      replicas.open(partition, due);
+    }
+  }
+
+  private List<Replica> learners() {
+    return replicas.all().values().stream().filter(replica -> !replica.partition().isSeated()).toList();
+  }
+
+  private String learn(Replica learner, Loop loop) {
+    int partition = learner.partition().number();
+    if (isFileSpread(loop)) {
+      ifGroupIsSound(partition, loop, learner::askForSeat);
+    }
+    return staleNodes.isEmpty()
+        ? "copying partition %d from %s".formatted(partition, holderOf(partition, learner.partition().seat()))
+        : "waiting for the cluster file to reach " + layout.nameOf(staleNodes.getFirst());
+  }
+
+  /** A node with an older file, or of an older release, could not follow the seat. */
+  private boolean isFileSpread(Loop loop) {
+    long generation = layout.config().generation();
+    if (spreadGeneration != generation && !isCheckingFiles) {
+      isCheckingFiles = true;
+      var _ = fence.findStaleNodes().thenAcceptAsync(stale -> {
+        staleNodes = stale;
+        spreadGeneration = stale.isEmpty() ? generation : -1;
+        loop.schedule(TIMEOUT, () -> isCheckingFiles = false);
+      }, loop);
+    }
+    return spreadGeneration == generation;
+  }
+
+  private String clear(Leftover folder, Loop loop) {
+    int partition = folder.partition();
+    if (!Leftovers.isSpare(folderOf(partition))) {
+      return "its folder %s is from before its seat moved: see \"Drain a log node\" in the runbook".formatted(folder.name());
+    }
+    ifGroupIsSound(partition, loop, () -> {
+      if (replicas.isClosed(partition) && dueSeat(partition) == LogSeats.NO_SEAT) {
+        delete(folder.name());
+      }
+    });
+    return "clearing partition " + partition + " away";
+  }
+
+  /** The log goes first, so that a crash cannot leave it without the mark. */
+  private void delete(String name) {
+    try {
+      Disk folder = host.disk().folder(name);
+      folder.delete("raft");
+      folder.sync();
+      host.disk().delete(name);
+      host.disk().sync();
+    } catch (UncheckedIOException e) {
+      LOG.debug("{} is deleted later", name, e);
+    }
+  }
+
+  /** Runs the task if all three holders say that they have their seats, and have caught up. */
+  private void ifGroupIsSound(int partition, Loop loop, Runnable task) {
+    int[] open = {Layout.RAFT_REPLICAS};
+    for (int holder : layout.logReplicas(home, partition)) {
+      loop.call(holder, SeatsApi.REPORT, Method.NONE, TIMEOUT, report -> {
+        if (report.isReadyIn(partition) && --open[0] == 0) {
+          task.run();
+        }
+      }, _ -> {});
+    }
+  }
+
+  private String holderOf(int partition, int seat) {
+    return layout.nameOf(layout.logReplicas(home, partition)[seat]);
+  }
+
+  private Disk folderOf(int partition) {
+    return host.disk().folder(Partition.folderName(partition));
+  }
+}

@@ -1,0 +1,34 @@
+package feedshift.log.seats;
+
+import feedshift.runtime.Disk;
+import java.io.UncheckedIOException;
+
+/**
+ * Marks a partition's folder that holds nothing which another node's lacks: a learner's, or one whose
+ * seat was given away. Only such a folder is ever deleted. A full disk may lose the mark, which is safe.
+ */
+public final class SpareMark {
+  private static final String NAME = "spare";
+
+  private SpareMark() {}
+
+  public static boolean isIn(Disk folder) {
+    return folder.list().contains(NAME);
+  }
+
+  public static void put(Disk folder) {
+    try {
+      folder.open(NAME).close();
+      folder.sync();
+    } catch (UncheckedIOException _) {
+      // The folder then stays until an operator deletes it.
+    }
+  }
+
+  public static void remove(Disk folder) {
+    if (isIn(folder)) {
+      folder.delete(NAME);
+      folder.sync();
+    }
+  }
+}

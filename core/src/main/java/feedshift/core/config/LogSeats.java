@@ -118,6 +118,10 @@ public final class LogSeats {
     return placeOf(node, holders(dc, partition));
   }
 
+  boolean involves(Dc dc, int partition, int node) {
+    return seatOf(dc, partition, node) != NO_SEAT || placeOf(node, planned(dc, partition)) != NO_SEAT;
+  }
+
   public synchronized boolean hasMoved(Dc dc, int partition, int seat) {
     return group(dc, partition).moves[seat] > 0;
   }

@@ -73,7 +73,9 @@ public record Partition(
 
   /** This replica's part of something that the node's replicas share. */
   public long share(long whole) {
-    return whole / layout.replicasPerLogNode(home);
+    // While seats move, a node may have more than the average.
+    long own = layout.config().logPlans().isEmpty() ? 0 : layout.logPartitionsOf(host.node()).count();
+    return whole / Math.max(own, layout.replicasPerLogNode(home));
   }
 
   /** Reads the log or the old identities on these threads, or on the archive's if it needs them. */

@@ -1,5 +1,6 @@
 package feedshift.log.seats;
 
+import feedshift.runtime.ForwardingLoop;
 import feedshift.runtime.Refused;
 import feedshift.runtime.Loop;
 

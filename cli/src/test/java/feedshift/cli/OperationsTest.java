@@ -1,6 +1,7 @@
 package feedshift.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.cli.cluster.Certificates;
 import feedshift.cli.cluster.Credentials;
@@ -8,6 +9,7 @@ import feedshift.cli.cluster.Gateways;
 import feedshift.cli.cluster.NodeChanges;
 import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Failure;
+import feedshift.cli.sizing.Machine;
 import feedshift.cli.sizing.Plans;
 import feedshift.core.config.ArchiveConfig;
 import feedshift.core.config.ClusterConfig;
@@ -26,7 +28,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateParsingException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -211,11 +215,46 @@ class OperationsTest {
   }
 
   @Test
+  void logSeatsSpreadEvenlyAndMoveOnlyToAnAddedNodeOrFromADrainedOne() {
+    deploy();
+    ClusterConfig first = read();
+    Layout founders = new Layout(first);
+    ClusterConfig grown = NodeChanges.add(first, Machine.parse("l9 east 1 log"));
+    List<List<String>> planned = grown.logPlanOf(Dc.EAST).partitions();
+    String founder = founders.nameOf(founders.logReplicas(Dc.EAST, 0)[0]);
+    ClusterConfig drained = NodeChanges.setDrained(grown, List.of(founder), Role.LOG, true);
+
+    for (int partition = 0; partition < first.partitions(); partition++) {
+      int[] before = founders.logReplicas(Dc.EAST, partition);
+      assertThat(new Layout(drained).logReplicas(Dc.EAST, partition)).isEqualTo(before);
+      for (int seat = 0; seat < before.length; seat++) {
+        String node = planned.get(partition).get(seat);
+        String last = drained.logPlanOf(Dc.EAST).partitions().get(partition).get(seat);
+        assertThat(node).isIn(founders.nameOf(before[seat]), "l9");
+        assertThat(last.equals(node)).isEqualTo(!node.equals(founder));
+      }
+    }
+    var counts =
+        planned.stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+    assertThat(counts.get("l9")).isGreaterThanOrEqualTo(Collections.max(counts.values()) - 1);
+    assertThatThrownBy(() -> founders.update(first.withNodes(grown.nodes())))
+        .hasMessageContaining("founders cannot change");
+  }
+
+  @Test
   void changesThatRunningNodesCannotFollowAreRefused() {
     deploy();
     Layout layout = new Layout(read());
     assertRefused("only row nodes and gateways", "nodes", "add", "c9", "east", "1", "control");
-    assertRefused("needs at least 3", "nodes", "drain", "--role", "log", layout.nameOf(layout.nodes(Dc.EAST, Role.LOG)[0]));
+    assertRefused(
+        "needs at least 3",
+        "nodes",
+        "drain",
+        "--role",
+        "log",
+        layout.nameOf(layout.nodes(Dc.EAST, Role.LOG)[0]));
     assertRefused("two nodes are named", "nodes", "add", layout.nameOf(0), "east", "1");
     assertRefused(
         "needs at least 3", "nodes", "drain", layout.nameOf(layout.nodes(Dc.EAST, Role.ROW)[0]));

@@ -1,23 +1,23 @@
 package feedshift.log;
 
-import feedshift.core.config.Layout;
-import feedshift.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
-import feedshift.log.seats.StoppableLoop;
-import feedshift.log.seats.SpareMark;
-import feedshift.consensus.group.Seat;
 import feedshift.consensus.RaftGroups;
+import feedshift.consensus.group.Seat;
+import feedshift.core.config.Layout;
 import feedshift.core.config.LogSeats;
 import feedshift.log.partition.Partition;
+import feedshift.log.seats.SpareMark;
+import feedshift.log.seats.StoppableLoop;
 import feedshift.log.serve.RangeService;
+import feedshift.runtime.Loop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas that are open on a log node. One thread opens and closes them, and any may ask. */
 final class Replicas {
@@ -26,7 +26,9 @@ final class Replicas {
     Partition of(int number, int seat);
   }
 
-  /** How long the calls and the tasks of other threads get to end, before each step of a closing. */
+  /**
+   * How long the calls and the tasks of other threads get to end, before each step of a closing.
+   */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
   private final RaftGroups groups;
@@ -39,7 +41,11 @@ final class Replicas {
   /** A partition that returns gets its earlier thread, since a host's loops never end. */
   private final Map<Integer, Loop> threads = new HashMap<>();
 
-  Replicas(RaftGroups groups, RangeService.Shared shared, Partitions partitions, Consumer<LogSeats.Move> onSeatGiven) {
+  Replicas(
+      RaftGroups groups,
+      RangeService.Shared shared,
+      Partitions partitions,
+      Consumer<LogSeats.Move> onSeatGiven) {
     this.groups = groups;
     this.shared = shared;
     this.partitions = partitions;
@@ -69,7 +75,9 @@ final class Replicas {
 
   void open(int number, int seat) {
     Partition partition = partitions.of(number, seat);
-    StoppableLoop loop = new StoppableLoop(threads.computeIfAbsent(number, _ -> partition.host().newLoop("log-" + number)));
+    StoppableLoop loop =
+        new StoppableLoop(
+            threads.computeIfAbsent(number, _ -> partition.host().newLoop("log-" + number)));
     try {
       Replica replica = new Replica(partition, loop, shared);
       replica.join(groups, seatOf(partition));
@@ -91,7 +99,10 @@ final class Replicas {
 
   private @Nullable Runnable handOver(Partition partition, int node) {
     LogSeats.Move move = partition.layout().logSeats().next(partition.home(), partition.number());
-    if (move == null || move.seat() != partition.seat() || move.node() != node || !partition.isSeated()) {
+    if (move == null
+        || move.seat() != partition.seat()
+        || move.node() != node
+        || !partition.isSeated()) {
       return null;
     }
     return () -> {
@@ -110,12 +121,14 @@ final class Replicas {
   }
 
   private void closeFiles(Replica replica, Loop loop) {
-    loop.schedule(GRACE, () -> {
-      if (replica.tryClose()) {
-        closing.remove(replica.partition().number());
-      } else {
-        closeFiles(replica, loop);
-      }
-    });
+    loop.schedule(
+        GRACE,
+        () -> {
+          if (replica.tryClose()) {
+            closing.remove(replica.partition().number());
+          } else {
+            closeFiles(replica, loop);
+          }
+        });
   }
 }

@@ -1,33 +1,34 @@
 package feedshift.log;
 
+import feedshift.core.api.SeatsApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import feedshift.runtime.Method;
-import feedshift.runtime.Disk;
-import feedshift.runtime.Loop;
-import feedshift.runtime.Host;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.stream.IntStream;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.List;
+import feedshift.core.config.LogSeats;
+import feedshift.core.fence.Fence;
+import feedshift.log.partition.Partition;
 import feedshift.log.seats.Leftovers;
 import feedshift.log.seats.Leftovers.Leftover;
 import feedshift.log.seats.SpareMark;
-import feedshift.core.config.LogSeats;
-import feedshift.log.partition.Partition;
-import feedshift.core.fence.Fence;
-import feedshift.core.api.SeatsApi;
+import feedshift.runtime.Disk;
 import feedshift.runtime.ForeignData;
+import feedshift.runtime.Host;
+import feedshift.runtime.Loop;
+import feedshift.runtime.Method;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a log node's replicas in line with its {@link LogSeats}. For one planned seat at a time it
- * opens a learner, which takes the seat once it has caught up and the whole group is sound. It closes
- * the replicas of seats that have moved on, and deletes their folders. See journal/log-seats.md.
+ * opens a learner, which takes the seat once it has caught up and the whole group is sound. It
+ * closes the replicas of seats that have moved on, and deletes their folders. See
+ * journal/log-seats.md.
  */
 final class SeatChanges {
   private static final Logger LOG = LoggerFactory.getLogger(SeatChanges.class);
@@ -44,7 +45,9 @@ final class SeatChanges {
   /** The open replicas that have held their seats. Such a one cannot become a learner again. */
   private final Set<Replica> seated = new HashSet<>();
 
-  /** The partitions whose learners had copied a history that the group has left. They start over. */
+  /**
+   * The partitions whose learners had copied a history that the group has left. They start over.
+   */
   private final Set<Integer> astray = new HashSet<>();
 
   /** The generation of the cluster file that all nodes which answer are known to have. */
@@ -84,7 +87,9 @@ final class SeatChanges {
       IntStream.range(0, layout.partitions()).filter(replicas::isClosed).forEach(this::openIfDue);
       List<String> tasks = new ArrayList<>();
       learners().forEach(learner -> tasks.add(learn(learner, loop)));
-      leftovers().stream().filter(Leftover::isReplicas).forEach(folder -> tasks.add(clear(folder, loop)));
+      leftovers().stream()
+          .filter(Leftover::isFolder)
+          .forEach(folder -> tasks.add(clear(folder, loop)));
       work = String.join(", ", tasks);
     } catch (UncheckedIOException | ForeignData e) {
       work = "its disk fails: " + e.getMessage();
@@ -96,7 +101,8 @@ final class SeatChanges {
 
   /** Safe on any thread. */
   List<Leftover> leftovers() {
-    return Leftovers.on(host.disk(), number -> number < layout.partitions() && !replicas.all().containsKey(number));
+    return Leftovers.on(
+        host.disk(), number -> number < layout.partitions() && !replicas.all().containsKey(number));
   }
 
   /** The seat that this node holds or should take next, or {@link LogSeats#NO_SEAT}. */
@@ -113,10 +119,11 @@ final class SeatChanges {
   private void review(Replica replica, Loop loop) {
     Partition partition = replica.partition();
     boolean isSeated = partition.isSeated();
-    boolean isUseless = !isSeated && replica.isAstray() && SpareMark.isIn(folderOf(partition.number()));
+    boolean isUseless =
+        !isSeated && replica.isAstray() && SpareMark.isIn(folderOf(partition.number()));
     if (dueSeat(partition.number()) != partition.seat()
         || (!isSeated && seated.contains(replica))
-|| isUseless) {
+        || isUseless) {
       LOG.info("Partition {} has no seat on this node, and its replica closes", partition.number());
       seated.remove(replica);
       if (isUseless) {
@@ -142,13 +149,18 @@ final class SeatChanges {
       if (Leftovers.isSpare(folderOf(partition))) {
         SpareMark.put(folderOf(partition));
       }
-      LOG.info("Partition {} is copied from {}, whose seat it will take", partition, holderOf(partition, due));
+      LOG.info(
+          "Partition {} is copied from {}, whose seat it will take",
+          partition,
+          holderOf(partition, due));
       replicas.open(partition, due);
     }
   }
 
   private List<Replica> learners() {
-    return replicas.all().values().stream().filter(replica -> !replica.partition().isSeated()).toList();
+    return replicas.all().values().stream()
+        .filter(replica -> !replica.partition().isSeated())
+        .toList();
   }
 
   private String learn(Replica learner, Loop loop) {
@@ -157,7 +169,8 @@ final class SeatChanges {
       ifGroupIsSound(partition, loop, learner::askForSeat);
     }
     return staleNodes.isEmpty()
-        ? "copying partition %d from %s".formatted(partition, holderOf(partition, learner.partition().seat()))
+        ? "copying partition %d from %s"
+            .formatted(partition, holderOf(partition, learner.partition().seat()))
         : "waiting for the cluster file to reach " + layout.nameOf(staleNodes.getFirst());
   }
 
@@ -166,11 +179,16 @@ final class SeatChanges {
     long generation = layout.config().generation();
     if (spreadGeneration != generation && !isCheckingFiles) {
       isCheckingFiles = true;
-      var _ = fence.findStaleNodes().thenAcceptAsync(stale -> {
-        staleNodes = stale;
-        spreadGeneration = stale.isEmpty() ? generation : -1;
-        loop.schedule(TIMEOUT, () -> isCheckingFiles = false);
-      }, loop);
+      var _ =
+          fence
+              .findStaleNodes()
+              .thenAcceptAsync(
+                  stale -> {
+                    staleNodes = stale;
+                    spreadGeneration = stale.isEmpty() ? generation : -1;
+                    loop.schedule(TIMEOUT, () -> isCheckingFiles = false);
+                  },
+                  loop);
     }
     return spreadGeneration == generation;
   }
@@ -178,13 +196,17 @@ final class SeatChanges {
   private String clear(Leftover folder, Loop loop) {
     int partition = folder.partition();
     if (!Leftovers.isSpare(folderOf(partition))) {
-      return "its folder %s is from before its seat moved: see \"Drain a log node\" in the runbook".formatted(folder.name());
+      return "its folder %s is from before its seat moved: see \"Drain a log node\" in the runbook"
+          .formatted(folder.name());
     }
-    ifGroupIsSound(partition, loop, () -> {
-      if (replicas.isClosed(partition) && dueSeat(partition) == LogSeats.NO_SEAT) {
-        delete(folder.name());
-      }
-    });
+    ifGroupIsSound(
+        partition,
+        loop,
+        () -> {
+          if (replicas.isClosed(partition) && dueSeat(partition) == LogSeats.NO_SEAT) {
+            delete(folder.name());
+          }
+        });
     return "clearing partition " + partition + " away";
   }
 
@@ -205,11 +227,17 @@ final class SeatChanges {
   private void ifGroupIsSound(int partition, Loop loop, Runnable task) {
     int[] open = {Layout.RAFT_REPLICAS};
     for (int holder : layout.logReplicas(home, partition)) {
-      loop.call(holder, SeatsApi.REPORT, Method.NONE, TIMEOUT, report -> {
-        if (report.isReadyIn(partition) && --open[0] == 0) {
-          task.run();
-        }
-      }, _ -> {});
+      loop.call(
+          holder,
+          SeatsApi.REPORT,
+          Method.NONE,
+          TIMEOUT,
+          report -> {
+            if (report.isReadyIn(partition) && --open[0] == 0) {
+              task.run();
+            }
+          },
+          _ -> {});
     }
   }
 

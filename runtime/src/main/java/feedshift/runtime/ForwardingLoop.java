@@ -1,7 +1,7 @@
 package feedshift.runtime;
 
-import java.util.random.RandomGenerator;
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /** A loop that passes all work on to another. A subclass may redirect its calls, or silence it. */
 public abstract class ForwardingLoop implements Loop {
@@ -42,12 +42,14 @@ public abstract class ForwardingLoop implements Loop {
   }
 
   @Override
-  public <Q, R> void call(int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
+  public <Q, R> void call(
+      int node, Method<Q, R> method, Q request, Duration timeout, Reply<R> reply) {
     inner.call(target(node), method, request, timeout, wrap(reply));
   }
 
   @Override
-  public <Q, R> void transfer(Lane lane, int node, Method<Q, R> method, Q request, Duration patience, Reply<R> reply) {
+  public <Q, R> void transfer(
+      Lane lane, int node, Method<Q, R> method, Q request, Duration patience, Reply<R> reply) {
     inner.transfer(lane, target(node), method, request, patience, wrap(reply));
   }
 

@@ -1,26 +1,29 @@
 package feedshift.simulation;
 
-import feedshift.simhost.SimDisk;
+import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.ClusterConfig;
-import feedshift.core.config.Role;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
-import feedshift.cli.cluster.LogPlanner;
+import feedshift.core.config.Role;
 import feedshift.log.seats.Leftovers;
+import feedshift.simhost.SimDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
-/** An operator who drains log nodes, and lets them hold replicas again, so that seats keep moving. */
+/**
+ * An operator who drains log nodes, and lets them hold replicas again, so that seats keep moving.
+ */
 final class Reseating {
   private final Cluster cluster;
   private boolean isRunning;
+  private int moves;
 
   Reseating(Cluster cluster) {
     this.cluster = cluster;
@@ -32,44 +35,76 @@ final class Reseating {
     List<ClusterConfig.Node> nodes = new ArrayList<>(config.nodes());
     ClusterConfig planned = config;
     for (Dc dc : Dc.values()) {
-      List<ClusterConfig.Node> added = IntStream.range(0, spares).mapToObj(i -> shape.node(dc, shape.logNodes() + i, Role.LOG)).toList();
+      List<ClusterConfig.Node> added =
+          IntStream.range(0, spares)
+              .mapToObj(i -> shape.node(dc, shape.logNodes() + i, Role.LOG))
+              .toList();
       nodes.addAll(added);
-      planned = planned.withLogPlan(new LogPlan(dc, shape.logNodes(), added.stream().map(ClusterConfig.Node::name).toList(),
-          IntStream.range(0, shape.partitions()).mapToObj(p -> IntStream.of(founders.logReplicas(dc, p)).mapToObj(founders::nameOf).toList()).toList()));
+      planned =
+          planned.withLogPlan(
+              new LogPlan(
+                  dc,
+                  shape.logNodes(),
+                  added.stream().map(ClusterConfig.Node::name).toList(),
+                  IntStream.range(0, shape.partitions())
+                      .mapToObj(p ->
+                          IntStream.of(founders.logReplicas(dc, p))
+                              .mapToObj(founders::nameOf)
+                              .toList())
+                      .toList()));
     }
     return planned.withNodes(nodes);
   }
 
   void start(RandomGenerator random) {
     isRunning = true;
-    changeLater(random);
+    changeLater(random.nextInt(2, 9), random);
   }
 
-  private void changeLater(RandomGenerator random) {
-    cluster.world.after(Duration.ofMillis(random.nextInt(1500)), () -> {
-      if (isRunning) {
-        Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
-        List<Integer> nodes = new ArrayList<>(IntStream.of(cluster.nodes(dc, Role.LOG)).boxed().toList());
-        Collections.shuffle(nodes, random);
-        useOnly(dc, nodes.stream().limit(random.nextInt(3, 5)).mapToInt(node -> node).toArray());
-        changeLater(random);
-      }
-    });
+  private void changeLater(int times, RandomGenerator random) {
+    cluster.world.after(
+        Duration.ofMillis(random.nextInt(1500)),
+        () -> {
+          if (isRunning && times > 0) {
+            Dc dc = random.nextInt(3) == 0 ? Dc.WEST : Dc.EAST;
+            List<Integer> nodes =
+                new ArrayList<>(IntStream.of(cluster.nodes(dc, Role.LOG)).boxed().toList());
+            Collections.shuffle(nodes, random);
+            useOnly(
+                dc, nodes.stream().limit(random.nextInt(3, 5)).mapToInt(node -> node).toArray());
+            changeLater(times - 1, random);
+          }
+        });
   }
 
   /** Drains all log nodes of a data center but these. */
   void useOnly(Dc dc, int... nodes) {
     List<String> used = IntStream.of(nodes).mapToObj(cluster::name).toList();
-    List<String> others = IntStream.of(cluster.nodes(dc, Role.LOG)).mapToObj(cluster::name).filter(name -> !used.contains(name)).toList();
+    List<String> others =
+        IntStream.of(cluster.nodes(dc, Role.LOG))
+            .mapToObj(cluster::name)
+            .filter(name -> !used.contains(name))
+            .toList();
     cluster.diary.note("plan the log for " + used);
-    cluster.files.edit(file -> LogPlanner.setDrained(LogPlanner.setDrained(file, dc, used, false), dc, others, true));
+    cluster.files.edit(file ->
+        LogPlanner.setDrained(LogPlanner.setDrained(file, dc, used, false), dc, others, true));
   }
 
-  /** Waits until every node knows each seat to be where it should be, and no folder is left over. */
+  /**
+   * Waits until every node knows each seat to be where it should be, and no folder is left over.
+   */
   void finish() {
     isRunning = false;
-    cluster.await(() -> unfinished().isEmpty(), Duration.ofMinutes(2), () -> "seats still move: " + unfinished());
-    cluster.diary.count("log seats moved", cluster.files.layoutOf(0).revocations().seats().stream().mapToInt(LogSeats.Move::number).sum());
+    cluster.await(
+        () -> unfinished().isEmpty(),
+        Duration.ofMinutes(2),
+        () -> "seats still move: " + unfinished());
+    int before = moves;
+    moves =
+        cluster.files.layoutOf(0).revocations().seats().stream()
+            .mapToInt(LogSeats.Move::number)
+            .sum();
+    cluster.diary.count("log seats moved", moves - before);
   }
 
   private List<String> unfinished() {
@@ -99,8 +134,10 @@ final class Reseating {
   private void tidy(int node, List<String> left) {
     SimDisk disk = cluster.world.disk(node);
     Layout layout = cluster.files.layoutOf(node);
-    for (Leftovers.Leftover leftover : Leftovers.on(disk, number -> layout.logPartitionsOf(node).noneMatch(own -> own == number))) {
-      if (leftover.isReplicas() && Leftovers.isSpare(disk.folder(leftover.name()))) {
+    for (Leftovers.Leftover leftover :
+        Leftovers.on(
+            disk, number -> layout.logPartitionsOf(node).noneMatch(own -> own == number))) {
+      if (leftover.isFolder() && Leftovers.isSpare(disk.folder(leftover.name()))) {
         left.add(cluster.name(node) + " has " + leftover.name());
       } else {
         cluster.diary.count("leftovers that an operator deleted", 1);

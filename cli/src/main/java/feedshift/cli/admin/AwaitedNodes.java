@@ -2,7 +2,6 @@ package feedshift.cli.admin;
 
 import feedshift.cli.admin.Inventory.Entry;
 import feedshift.cli.cluster.Probe.Health;
-import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.Role;

@@ -145,8 +145,11 @@ final class RollingRestart {
         List<String> behind =
             Stream.concat(
                     entries.stream()
-                        .filter(entry -> entry.pid() != 0 || inventory.isNeeded(entry) || (isBack && entry.node().equals(node)))
-.filter(entry -> holdsUp(entry, node, isBack))
+                        .filter(entry ->
+                            entry.pid() != 0
+                                || inventory.isNeeded(entry)
+                                || (isBack && entry.node().equals(node)))
+                        .filter(entry -> holdsUp(entry, node, isBack))
                         .map(entry -> entry.node().name()),
                     Stream.ofNullable(noStatus)
                         .map(why -> "the gateways' status (" + why.getMessage() + ")"))

@@ -1,21 +1,21 @@
 package feedshift.cli.cluster;
 
+import feedshift.cli.console.Failure;
 import feedshift.core.config.ClusterConfig;
-import feedshift.core.config.Role;
+import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.List;
-import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.LogPlan;
 import feedshift.core.config.LogSeats;
-import feedshift.cli.console.Failure;
+import feedshift.core.config.Role;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Spreads a data center's log seats evenly over its log nodes, and moves as few as that takes. */
 public final class LogPlanner {
@@ -30,10 +30,14 @@ public final class LogPlanner {
   /** The file with one more log node, and with a plan that gives it its share. */
   public static ClusterConfig add(ClusterConfig config, Node node) {
     LogPlan plan = planOf(config, node.dc());
-    return replan(config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(node)).toList()), plan, plan.drained());
+    return replan(
+        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(node)).toList()),
+        plan,
+        plan.drained());
   }
 
-  public static ClusterConfig setDrained(ClusterConfig config, Dc dc, List<String> names, boolean areDrained) {
+  public static ClusterConfig setDrained(
+      ClusterConfig config, Dc dc, List<String> names, boolean areDrained) {
     LogPlan plan = planOf(config, dc);
     Set<String> drained = new TreeSet<>(plan.drained());
     if (areDrained) {
@@ -50,9 +54,13 @@ public final class LogPlanner {
       return plan;
     }
     Layout layout = new Layout(config);
-    return new LogPlan(dc, LogSeats.founderCount(config, dc), List.of(),
+    return new LogPlan(
+        dc,
+        LogSeats.founderCount(config, dc),
+        List.of(),
         IntStream.range(0, config.partitions())
-            .mapToObj(partition -> IntStream.of(layout.logReplicas(dc, partition)).mapToObj(layout::nameOf).toList())
+            .mapToObj(partition ->
+                IntStream.of(layout.logReplicas(dc, partition)).mapToObj(layout::nameOf).toList())
             .toList());
   }
 
@@ -64,19 +72,24 @@ public final class LogPlanner {
             .filter(name -> !drained.contains(name))
             .toList();
     if (active.size() < Layout.RAFT_REPLICAS) {
-      throw Failure.usage("%s would have %d log nodes, but needs at least %d: add one first".formatted(before.dc(), active.size(), Layout.RAFT_REPLICAS));
+      throw Failure.usage(
+          "%s would have %d log nodes, but needs at least %d: add one first"
+              .formatted(before.dc(), active.size(), Layout.RAFT_REPLICAS));
     }
     LogPlanner planner = new LogPlanner(active, before.partitions());
     planner.emptyDrainedNodes();
     planner.level();
-    return config.withLogPlan(new LogPlan(before.dc(), before.founders(), drained, planner.partitions));
+    return config.withLogPlan(
+        new LogPlan(before.dc(), before.founders(), drained, planner.partitions));
   }
 
   private void emptyDrainedNodes() {
     for (List<String> nodes : partitions) {
       for (int seat = 0; seat < nodes.size(); seat++) {
         if (!active.contains(nodes.get(seat))) {
-          nodes.set(seat, active.stream().filter(node -> !nodes.contains(node)).min(byLoad()).orElseThrow());
+          nodes.set(
+              seat,
+              active.stream().filter(node -> !nodes.contains(node)).min(byLoad()).orElseThrow());
         }
       }
     }

@@ -1,13 +1,12 @@
 package feedshift.cli.cluster;
 
-import feedshift.core.config.Dc;
-import java.util.stream.Stream;
 import feedshift.cli.console.Failure;
 import feedshift.cli.sizing.DeployPlanner;
 import feedshift.cli.sizing.Heaps;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import java.net.URI;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,8 @@ public final class NodeChanges {
   public static ClusterConfig add(ClusterConfig config, Machine machine) {
     List<Role> roles = machine.roles().isEmpty() ? List.of(Role.ROW) : machine.roles();
     if (!List.of(Role.ROW, Role.LOG, Role.GATEWAY).containsAll(roles)) {
-      throw Failure.usage("only row nodes and gateways, and log nodes, can be added, unlike " + machine.name());
+      throw Failure.usage(
+          "only row nodes and gateways, and log nodes, can be added, unlike " + machine.name());
     }
     Node model =
         config.nodes().stream()
@@ -80,13 +81,27 @@ public final class NodeChanges {
     return config.withNodes(nodes);
   }
 
-  /** Drains one role of the nodes. Without one, that is the row store if a node has it, or else the log. */
-  public static ClusterConfig setDrained(ClusterConfig config, List<String> names, @Nullable Role role, boolean drained) {
-    List<Node> nodes = names.stream().map(name -> config.nodes().get(Target.nodeNumber(config, name))).toList();
+  /**
+   * Drains one role of the nodes. Without one, that is the row store if a node has it, or else the
+   * log.
+   */
+  public static ClusterConfig setDrained(
+      ClusterConfig config, List<String> names, @Nullable Role role, boolean drained) {
+    List<Node> nodes =
+        names.stream().map(name -> config.nodes().get(Target.nodeNumber(config, name))).toList();
     List<Node> ofLog = nodes.stream().filter(node -> drainedRole(node, role) == Role.LOG).toList();
-    ClusterConfig changed = setDrained(config, nodes.stream().filter(node -> !ofLog.contains(node)).map(Node::name).toList(), drained);
+    ClusterConfig changed =
+        setDrained(
+            config,
+            nodes.stream().filter(node -> !ofLog.contains(node)).map(Node::name).toList(),
+            drained);
     for (Dc dc : ofLog.stream().map(Node::dc).distinct().toList()) {
-      changed = LogPlanner.setDrained(changed, dc, ofLog.stream().filter(node -> node.dc() == dc).map(Node::name).toList(), drained);
+      changed =
+          LogPlanner.setDrained(
+              changed,
+              dc,
+              ofLog.stream().filter(node -> node.dc() == dc).map(Node::name).toList(),
+              drained);
     }
     return changed;
   }
@@ -95,7 +110,10 @@ public final class NodeChanges {
     return Stream.of(Role.ROW, Role.LOG)
         .filter(role -> node.roles().contains(role) && (asked == null || asked == role))
         .findFirst()
-        .orElseThrow(() -> Failure.usage("only row nodes and log nodes can be drained, each of its own role, and %s has %s".formatted(node.name(), node.roles())));
+        .orElseThrow(() ->
+            Failure.usage(
+                "only row nodes and log nodes can be drained, each of its own role, and %s has %s"
+                    .formatted(node.name(), node.roles())));
   }
 
   public static ClusterConfig setDrained(

@@ -1,22 +1,24 @@
 package feedshift.consensus.group;
 
-import feedshift.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import java.util.Arrays;
 import feedshift.runtime.ForwardingLoop;
+import feedshift.runtime.Loop;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's place in its group. Raft's members never change: they are the seats, each known by the
- * number of the node that founded it. Only calls go by who holds a seat now. A replica whose node
- * does not hold its seat yet is a <em>learner</em>, which copies the holder's log outside Raft.
+ * A replica's place in its group. Raft's members never change: they are the seats, each known by
+ * the number of the node that founded it. Only calls go by who holds a seat now. A replica whose
+ * node does not hold its seat yet is a <em>learner</em>, which copies the holder's log outside
+ * Raft.
  *
  * @param founders the preferred leader's comes first
  * @param holders in the same order. Its elements change when a seat moves
  * @param place this seat's place in both arrays
  * @param handOverTo what gives this seat to a node, or null unless that node should have it next
  */
-public record Seat(int[] founders, int[] holders, int place, IntFunction<@Nullable Runnable> handOverTo) {
+public record Seat(
+    int[] founders, int[] holders, int place, IntFunction<@Nullable Runnable> handOverTo) {
   /** In a call, it stands for the node that holds this seat. */
   public static final int HOLDER = -2;
 

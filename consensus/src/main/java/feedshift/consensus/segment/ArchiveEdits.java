@@ -1,13 +1,13 @@
 package feedshift.consensus.segment;
 
-import java.util.Objects;
-import java.util.NavigableSet;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.archive.Archive;
 import feedshift.runtime.archive.ObjectStore.Source;
 import java.util.HexFormat;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * local disk until its upload has been read back, since the upload destroys the earlier content.
  */
 public final class ArchiveEdits {
-  /** An upload's file is named by the segment's file, by the hash in its key, and by any other node whose object it is. */
+  /**
+   * An upload's file is named by the segment's file, by the hash in its key, and by any other node
+   * whose object it is.
+   */
   static final Pattern UPLOAD = Pattern.compile("upload-(\\d+\\.log)\\.([0-9a-f]{16})(?:@(.+))?");
 
   /**
@@ -76,7 +79,11 @@ public final class ArchiveEdits {
    * @param others the nodes whose objects of this log follow its own, since no replica uses them
    */
   public Step editNext(
-      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, NavigableSet<String> others, long spareBytes) {
+      Archive.@Nullable Copy previous,
+      EntryEditor own,
+      EntryEditor foreign,
+      NavigableSet<String> others,
+      long spareBytes) {
     String node = previous == null ? "" : Archive.nodeOf(previous.name());
     Step step = editNextOf(node, previous, own, foreign, spareBytes);
     for (String other : others.tailSet(node, false)) {
@@ -94,7 +101,11 @@ public final class ArchiveEdits {
   }
 
   private Step editNextOf(
-      String node, Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, long spareBytes) {
+      String node,
+      Archive.@Nullable Copy previous,
+      EntryEditor own,
+      EntryEditor foreign,
+      long spareBytes) {
     String path = pathOf(node);
     finishUploads();
     if (!old.recalled().isEmpty()) {
@@ -169,6 +180,10 @@ public final class ArchiveEdits {
 
   private String uploadOf(Archive.Copy object) {
     String node = Archive.nodeOf(object.name());
-    return "upload-" + fileOf(object) + "." + HexFormat.of().toHexDigits(object.hash()) + (node.isEmpty() ? "" : "@" + node);
+    return "upload-"
+        + fileOf(object)
+        + "."
+        + HexFormat.of().toHexDigits(object.hash())
+        + (node.isEmpty() ? "" : "@" + node);
   }
 }

@@ -1,6 +1,5 @@
 package feedshift.consensus.upkeep;
 
-import java.util.NavigableSet;
 import feedshift.consensus.segment.ArchiveEdits;
 import feedshift.consensus.segment.EditNote;
 import feedshift.consensus.segment.EntryEditor;
@@ -10,6 +9,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
 import feedshift.runtime.archive.Archive;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -58,11 +58,16 @@ public final class LogEditor {
 
   /** See {@link ArchiveEdits#editNext}. */
   public CompletableFuture<ArchiveEdits.Step> editArchived(
-      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, NavigableSet<String> others, long spareBytes) {
+      Archive.@Nullable Copy previous,
+      EntryEditor own,
+      EntryEditor foreign,
+      NavigableSet<String> others,
+      long spareBytes) {
     Archiver present = archiver;
     return present == null
         ? CompletableFuture.completedFuture(new ArchiveEdits.Step(null, ""))
-        : inTurn(() -> present.edit(edits -> edits.editNext(previous, own, foreign, others, spareBytes)));
+        : inTurn(() ->
+            present.edit(edits -> edits.editNext(previous, own, foreign, others, spareBytes)));
   }
 
   /** No segment may move to the archive or back while it is edited. */

@@ -1,9 +1,9 @@
 package feedshift.core.api;
 
+import feedshift.core.config.LogSeats;
 import feedshift.runtime.Method;
 import java.util.Arrays;
 import java.util.List;
-import feedshift.core.config.LogSeats;
 
 /** What log nodes tell each other, and the operator, about their {@link LogSeats}. */
 public final class SeatsApi {

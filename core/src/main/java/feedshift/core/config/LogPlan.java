@@ -1,11 +1,12 @@
 package feedshift.core.config;
 
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import static feedshift.core.config.ClusterRules.require;
 import static feedshift.core.config.ClusterRules.inRange;
+import static feedshift.core.config.ClusterRules.require;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Where one data center's log replicas should be, once log nodes have been added or drained there.
@@ -30,12 +31,15 @@ public record LogPlan(Dc dc, int founders, List<String> drained, List<List<Strin
   private void checkAgainst(ClusterConfig config) {
     String prefix = "log_plans of the " + dc + ": ";
     Set<String> usable = new HashSet<>();
-    IntStream.of(LogSeats.logNodes(config, dc)).forEach(node -> usable.add(config.nodes().get(node).name()));
+    IntStream.of(LogSeats.logNodes(config, dc))
+        .forEach(node -> usable.add(config.nodes().get(node).name()));
     inRange(prefix + "founders", founders, Layout.RAFT_REPLICAS, usable.size());
     for (String name : drained) {
       require(usable.remove(name), prefix + name + " is drained twice, or is not a log node there");
     }
-    require(partitions.size() == config.partitions(), prefix + "it must list all " + config.partitions() + " partitions");
+    require(
+        partitions.size() == config.partitions(),
+        prefix + "it must list all " + config.partitions() + " partitions");
     for (List<String> nodes : partitions) {
       require(
           nodes != null

@@ -1,26 +1,30 @@
 package feedshift.core.config;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.TreeMap;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which nodes hold the three seats of each log partition. A seat starts with its founder. Only its
- * holder gives it away, to the node that the {@link LogPlan} names, and all nodes pass such moves on
- * with their {@link Revocations}. Safe on any thread.
+ * holder gives it away, to the node that the {@link LogPlan} names, and all nodes pass such moves
+ * on with their {@link Revocations}. Safe on any thread.
  */
 public final class LogSeats {
   public static final int NO_SEAT = -1;
 
-  /** A seat's move to a node. {@code number} counts that seat's moves, so the highest is the last. */
+  /**
+   * A seat's move to a node. {@code number} counts that seat's moves, so the highest is the last.
+   */
   public record Move(Dc dc, int partition, int seat, int number, int node) {
     private static final Comparator<Move> BY_SEAT =
-        Comparator.comparing(Move::dc).thenComparingInt(Move::partition).thenComparingInt(Move::seat);
+        Comparator.comparing(Move::dc)
+            .thenComparingInt(Move::partition)
+            .thenComparingInt(Move::seat);
 
     /** Each seat's last move. Any order of merges gives the same list. */
     static List<Move> merge(List<Move> some, List<Move> more) {
@@ -52,7 +56,9 @@ public final class LogSeats {
     groups = new Group[Dc.values().length][config.partitions()];
     for (Dc dc : Dc.values()) {
       int[] founders = Arrays.copyOf(logNodes(config, dc), founderCount(config, dc));
-      Arrays.setAll(groups[dc.ordinal()], partition -> new Group(firstPlacement(founders, partition, config.partitions())));
+      Arrays.setAll(
+          groups[dc.ordinal()],
+          partition -> new Group(firstPlacement(founders, partition, config.partitions())));
     }
   }
 
@@ -61,7 +67,9 @@ public final class LogSeats {
       return nodes;
     }
     int first = (int) ((long) partition * nodes.length / Math.min(partitions, nodes.length));
-    return IntStream.range(first, first + Layout.RAFT_REPLICAS).map(i -> nodes[i % nodes.length]).toArray();
+    return IntStream.range(first, first + Layout.RAFT_REPLICAS)
+        .map(i -> nodes[i % nodes.length])
+        .toArray();
   }
 
   static int[] logNodes(ClusterConfig config, Dc dc) {
@@ -83,7 +91,10 @@ public final class LogSeats {
       LogPlan plan = config.logPlanOf(dc);
       for (int partition = 0; partition < config.partitions(); partition++) {
         Group group = group(dc, partition);
-        group.planned = plan == null ? group.holders : plan.partitions().get(partition).stream().mapToInt(names::indexOf).toArray();
+        group.planned =
+            plan == null
+                ? group.holders
+                : plan.partitions().get(partition).stream().mapToInt(names::indexOf).toArray();
       }
     }
   }
@@ -119,7 +130,8 @@ public final class LogSeats {
   }
 
   boolean involves(Dc dc, int partition, int node) {
-    return seatOf(dc, partition, node) != NO_SEAT || placeOf(node, planned(dc, partition)) != NO_SEAT;
+    return seatOf(dc, partition, node) != NO_SEAT
+        || placeOf(node, planned(dc, partition)) != NO_SEAT;
   }
 
   public synchronized boolean hasMoved(Dc dc, int partition, int seat) {

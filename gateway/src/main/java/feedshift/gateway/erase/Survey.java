@@ -81,10 +81,10 @@ final class Survey {
             settled.run();
           },
           refusal -> {
-// A log node that has been drained may be stopped for good.
-if (!method.equals(ErasureApi.LOG) || layout.hasLogWork(node)) {
-            refusals.put(node, refusal);
-}
+            // A log node that has been drained may be stopped for good.
+            if (!method.equals(ErasureApi.LOG) || layout.hasLogWork(node)) {
+              refusals.put(node, refusal);
+            }
             settled.run();
           });
     }

@@ -40,10 +40,13 @@ public final class LogPoll {
     Question question = new Question(dc, partition);
     Runnable answered = new Countdown(MAJORITY, () -> close(question));
     open.add(question);
-    for (int replica : layout.logReplicas(dc, partition)) {
+    int[] replicas = layout.logReplicas(dc, partition);
+    for (int place = 0; place < replicas.length; place++) {
+      int seat = place;
       calls.add(() ->
           repeated.ask(
-              replica,
+              replicas,
+              seat,
               method,
               query,
               () -> open.contains(question),

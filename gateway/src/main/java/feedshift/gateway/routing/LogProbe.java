@@ -71,16 +71,22 @@ public final class LogProbe {
     List<R> answers = new ArrayList<>();
     int first = loop.random().nextInt(replicas.length);
     for (int i = 0; i < MAJORITY; i++) {
-      ask(replicas[(first + i) % replicas.length], method, query, answers, onAnswers);
+      ask(replicas, (first + i) % replicas.length, method, query, answers, onAnswers);
     }
-    int spare = replicas[(first + MAJORITY) % replicas.length];
-    loop.schedule(LATE, () -> ask(spare, method, query, answers, onAnswers));
+    int spare = (first + MAJORITY) % replicas.length;
+    loop.schedule(LATE, () -> ask(replicas, spare, method, query, answers, onAnswers));
   }
 
   private <Q, R> void ask(
-      int replica, Method<Q, R> method, Q query, List<R> answers, Consumer<List<R>> onAnswers) {
+      int[] replicas,
+      int seat,
+      Method<Q, R> method,
+      Q query,
+      List<R> answers,
+      Consumer<List<R>> onAnswers) {
     repeated.ask(
-        replica,
+        replicas,
+        seat,
         method,
         query,
         () -> answers.size() < MAJORITY,

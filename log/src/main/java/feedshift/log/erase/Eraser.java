@@ -1,16 +1,14 @@
 package feedshift.log.erase;
 
-import feedshift.core.config.Role;
-import feedshift.core.config.Dc;
-import feedshift.core.config.Layout;
-import java.util.TreeSet;
-import feedshift.core.config.LogSeats;
-import java.util.NavigableSet;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.consensus.segment.EditNote;
 import feedshift.consensus.upkeep.LogEditor;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Layout;
+import feedshift.core.config.LogSeats;
+import feedshift.core.config.Role;
 import feedshift.log.partition.DiskReserve;
 import feedshift.log.partition.LogPoint;
 import feedshift.log.partition.Partition;
@@ -28,7 +26,9 @@ import feedshift.runtime.SmallFile;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -244,7 +244,7 @@ public final class Eraser {
                   pass.object(),
                   texts.ownEditor(horizon),
                   texts.foreignEditor(horizon),
- formerHolders(),
+                  formerHolders(),
                   DiskReserve.BYTES)
               .thenApply(pass::after);
       case SET_ASIDE, OVER ->
@@ -265,7 +265,8 @@ public final class Eraser {
         || (partition.seat() == 0 && layout.config().logPlanOf(home) != null)) {
       LogSeats.Move next = layout.logSeats().next(home, partition.number());
       Arrays.stream(layout.nodes(home, Role.LOG))
-          .filter(node -> layout.logSeats().seatOf(home, partition.number(), node) == LogSeats.NO_SEAT)
+          .filter(
+              node -> layout.logSeats().seatOf(home, partition.number(), node) == LogSeats.NO_SEAT)
           .filter(node -> next == null || node != next.node())
           .forEach(node -> names.add(layout.nameOf(node)));
     }

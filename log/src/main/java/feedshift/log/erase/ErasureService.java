@@ -1,16 +1,16 @@
 package feedshift.log.erase;
 
-import feedshift.log.partition.Places;
-import feedshift.log.seats.Leftovers.Leftover;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi;
+import feedshift.log.partition.Places;
+import feedshift.log.seats.Leftovers.Leftover;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ErasureApi} for a log node's replicas. Safe on any thread. */
@@ -21,8 +21,15 @@ public final class ErasureService {
   private final IntFunction<Eraser> byPartition;
   private @Nullable Loop thread;
 
-  /** {@code byPartition} refuses a partition that the node does not hold, and {@code leftovers} reports its files of those. */
-  public ErasureService(Host host, Supplier<List<Eraser>> erasers, Supplier<List<Leftover>> leftovers, IntFunction<Eraser> byPartition) {
+  /**
+   * {@code byPartition} refuses a partition that the node does not hold, and {@code leftovers}
+   * reports its files of those.
+   */
+  public ErasureService(
+      Host host,
+      Supplier<List<Eraser>> erasers,
+      Supplier<List<Leftover>> leftovers,
+      IntFunction<Eraser> byPartition) {
     this.host = host;
     this.erasers = erasers;
     this.leftovers = leftovers;
@@ -60,12 +67,22 @@ public final class ErasureService {
   private ErasureApi.LogReport obey(ErasureApi.Orders orders) {
     List<Eraser> present = erasers.get();
     present.forEach(eraser -> eraser.obey(orders, task -> thread().execute(task)));
-    return new ErasureApi.LogReport(Stream.concat(present.stream().map(Eraser::report), leftovers.get().stream().map(ErasureService::reportOf)).toList());
+    return new ErasureApi.LogReport(
+        Stream.concat(
+                present.stream().map(Eraser::report),
+                leftovers.get().stream().map(ErasureService::reportOf))
+            .toList());
   }
 
   private static ErasureApi.ReplicaReport reportOf(Leftover left) {
-    return new ErasureApi.ReplicaReport(left.partition(), Eraser.NO_ORDERS.orders(), 0, Places.START,
-        "its seat has moved, and texts may be left in " + left.name() + ": delete that if it stays");
+    return new ErasureApi.ReplicaReport(
+        left.partition(),
+        Eraser.NO_ORDERS.orders(),
+        0,
+        Places.START,
+        "its seat has moved, and texts may be left in "
+            + left.name()
+            + ": delete that if it stays");
   }
 
   /** The replicas share one thread, so the node rewrites one local file at a time. */

@@ -74,7 +74,8 @@ public record Partition(
   /** This replica's part of something that the node's replicas share. */
   public long share(long whole) {
     // While seats move, a node may have more than the average.
-    long own = layout.config().logPlans().isEmpty() ? 0 : layout.logPartitionsOf(host.node()).count();
+    long own =
+        layout.config().logPlans().isEmpty() ? 0 : layout.logPartitionsOf(host.node()).count();
     return whole / Math.max(own, layout.replicasPerLogNode(home));
   }
 

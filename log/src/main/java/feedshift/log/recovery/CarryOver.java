@@ -1,6 +1,5 @@
 package feedshift.log.recovery;
 
-import feedshift.log.seats.SpareMark;
 import feedshift.consensus.group.Retention;
 import feedshift.consensus.segment.ClosedLog;
 import feedshift.core.api.DcState;
@@ -11,6 +10,7 @@ import feedshift.log.partition.LogReader;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.RecentEntries;
 import feedshift.log.partition.StreamChecksum;
+import feedshift.log.seats.SpareMark;
 import feedshift.runtime.Disk;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
@@ -76,8 +76,8 @@ public final class CarryOver {
     List<String> own = OldLogFolders.allOf(disk, partition.number());
     for (String name : OldLogFolders.pending(disk, this::answersFor)) {
       if (own.contains(name) || !SpareMark.isIn(disk.folder(name))) {
-      pending.add(
-          new OldLog(partition, name, point -> holds(point, Dc.EAST) && holds(point, Dc.WEST)));
+        pending.add(
+            new OldLog(partition, name, point -> holds(point, Dc.EAST) && holds(point, Dc.WEST)));
       }
     }
   }
@@ -86,7 +86,9 @@ public final class CarryOver {
   private boolean answersFor(int number) {
     int[] held = Partition.heldBy(partition.host(), partition.layout());
     return number == partition.number()
-        || (held.length > 0 && held[0] == partition.number() && Arrays.stream(held).noneMatch(own -> own == number));
+        || (held.length > 0
+            && held[0] == partition.number()
+            && Arrays.stream(held).noneMatch(own -> own == number));
   }
 
   /** Whether the log has all that this replica's old logs hold. Safe on any thread. */
@@ -154,7 +156,9 @@ public final class CarryOver {
         });
     arePeersDone = folder().list().contains(markerName());
     if (DcState.isOfRefill(lineage)) {
-      IntStream.range(0, replicas.length).filter(seat -> seat != partition.seat()).forEach(awaitedSeats::add);
+      IntStream.range(0, replicas.length)
+          .filter(seat -> seat != partition.seat())
+          .forEach(awaitedSeats::add);
       awaitedSeats.forEach(this::awaitPeer);
     }
   }

@@ -2,22 +2,21 @@ package feedshift.log.seats;
 
 import feedshift.consensus.segment.ClosedLog;
 import feedshift.runtime.Disk;
-import java.util.function.IntPredicate;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
-import feedshift.log.partition.Partition;
-import feedshift.consensus.segment.Segment;
+import java.util.regex.Pattern;
 
 /** A log node's files of partitions in which it has no replica, so that nothing erases in them. */
 public final class Leftovers {
-  private static final Pattern NAME = Pattern.compile("(?:before-refill-\\w+-|cut-off-)?log-(\\d{1,9})(?:[-.].*)?");
+  private static final Pattern NAME =
+      Pattern.compile("(?:before-refill-\\w+-|cut-off-)?log-(\\d{1,9})(?:[-.].*)?");
 
   /** A name in the data folder. */
   public record Leftover(String name, int partition) {
-    /** Whether it is a replica's own folder, and not something that was set aside. */
-    public boolean isReplicas() {
-      return name.equals(Partition.folderName(partition));
+    /** Whether it is a log's folder, and not a file of events that were cut off. */
+    public boolean isFolder() {
+      return !name.startsWith("cut-off-");
     }
   }
 

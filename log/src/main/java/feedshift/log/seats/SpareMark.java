@@ -4,8 +4,9 @@ import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
 
 /**
- * Marks a partition's folder that holds nothing which another node's lacks: a learner's, or one whose
- * seat was given away. Only such a folder is ever deleted. A full disk may lose the mark, which is safe.
+ * Marks a partition's folder that holds nothing which another node's lacks: a learner's, or one
+ * whose seat was given away. Only such a folder is ever deleted. A full disk may lose the mark,
+ * which is safe.
  */
 public final class SpareMark {
   private static final String NAME = "spare";

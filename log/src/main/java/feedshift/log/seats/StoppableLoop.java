@@ -1,8 +1,8 @@
 package feedshift.log.seats;
 
 import feedshift.runtime.ForwardingLoop;
-import feedshift.runtime.Refused;
 import feedshift.runtime.Loop;
+import feedshift.runtime.Refused;
 
 /** One replica's use of a loop. Once it is stopped, none of its tasks, timers or replies runs. */
 public final class StoppableLoop extends ForwardingLoop {

@@ -145,7 +145,8 @@ public final class Archive {
       for (ObjectStore.Listed object : page) {
         var key = KEY.matcher(object.key().substring(path.length()));
         if (key.matches()) {
-          return new Copy(folder + key.group(1), object.size(), HexFormat.fromHexDigitsToLong(key.group(2)));
+          return new Copy(
+              folder + key.group(1), object.size(), HexFormat.fromHexDigitsToLong(key.group(2)));
         }
       }
       after = page.getLast().key();
@@ -266,7 +267,9 @@ public final class Archive {
 
   /** The other node to which a name leads, or empty if it is one of this node's own. */
   public static String nodeOf(String name) {
-    return name.startsWith(PARENT) ? name.substring(PARENT.length(), name.indexOf('/', PARENT.length())) : "";
+    return name.startsWith(PARENT)
+        ? name.substring(PARENT.length(), name.indexOf('/', PARENT.length()))
+        : "";
   }
 
   private String pathOf(String name) {

@@ -108,7 +108,7 @@ public final class Peers {
     double share =
         kind == Kind.CONTENT
             ? (team() + (role == Role.LIST ? 0.25 : 0.75)) / teams()
-            : (double) rank() / pool().length;
+            : (rank() + 0.5) / pool().length;
     return Duration.ofNanos((long) (share * spread));
   }
 

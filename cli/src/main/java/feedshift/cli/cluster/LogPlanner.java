@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Spreads a data center's log seats evenly over its log nodes, and moves as few as that takes. */
 public final class LogPlanner {
@@ -30,10 +29,7 @@ public final class LogPlanner {
   /** The file with one more log node, and with a plan that gives it its share. */
   public static ClusterConfig add(ClusterConfig config, Node node) {
     LogPlan plan = planOf(config, node.dc());
-    return replan(
-        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(node)).toList()),
-        plan,
-        plan.drained());
+    return replan(NodeChanges.withLast(config, node), plan, plan.drained());
   }
 
   public static ClusterConfig setDrained(

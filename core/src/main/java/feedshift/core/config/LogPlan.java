@@ -51,7 +51,7 @@ public record LogPlan(Dc dc, int founders, List<String> drained, List<List<Strin
   }
 
   static void checkChange(ClusterConfig before, ClusterConfig after) {
-    for (Dc dc : Dc.values()) {
+    for (Dc dc : before.dcs()) {
       require(
           LogSeats.founderCount(before, dc) == LogSeats.founderCount(after, dc),
           "the log's founders cannot change: add log nodes with feedshift nodes add");

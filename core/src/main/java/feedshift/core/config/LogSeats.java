@@ -54,12 +54,13 @@ public final class LogSeats {
 
   LogSeats(ClusterConfig config) {
     groups = new Group[Dc.values().length][config.partitions()];
-    for (Dc dc : Dc.values()) {
-      int[] founders = Arrays.copyOf(logNodes(config, dc), founderCount(config, dc));
-      Arrays.setAll(
-          groups[dc.ordinal()],
-          partition -> new Group(firstPlacement(founders, partition, config.partitions())));
-    }
+  }
+
+  private void found(ClusterConfig config, Dc dc) {
+    int[] founders = Arrays.copyOf(logNodes(config, dc), founderCount(config, dc));
+    Arrays.setAll(
+        groups[dc.ordinal()],
+        partition -> new Group(firstPlacement(founders, partition, config.partitions())));
   }
 
   private static int[] firstPlacement(int[] nodes, int partition, int partitions) {
@@ -88,6 +89,11 @@ public final class LogSeats {
   void plan(ClusterConfig config) {
     List<String> names = config.nodes().stream().map(ClusterConfig.Node::name).toList();
     for (Dc dc : Dc.values()) {
+      // A second data center may join later.
+      if (Arrays.stream(groups[dc.ordinal()])
+          .allMatch(group -> group == null || group.founders.length == 0)) {
+        found(config, dc);
+      }
       LogPlan plan = config.logPlanOf(dc);
       for (int partition = 0; partition < config.partitions(); partition++) {
         Group group = group(dc, partition);

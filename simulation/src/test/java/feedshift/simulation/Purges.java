@@ -78,7 +78,9 @@ final class Purges {
     cluster.await(
         () -> {
           cluster.world.runFor(Duration.ofMillis(100));
-          return isDone(app.answer(dc, STATUS));
+          Http.Reply status = app.answer(dc, STATUS);
+          Reseating.deleteDamagedObjectsOfFormerHolders(cluster, status.text());
+          return isDone(status);
         },
         Duration.ofMinutes(5),
         () -> "the purge stands at " + app.answer(dc, STATUS).text());

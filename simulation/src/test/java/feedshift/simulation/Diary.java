@@ -3,6 +3,7 @@ package feedshift.simulation;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,11 +44,17 @@ final class Diary {
     return String.join("\n", lines);
   }
 
+  /** A future can catch the simulator's own signal. A real machine without power logs nothing. */
+  private static boolean isOfPowerCut(ILoggingEvent event) {
+    return event.getThrowableProxy() != null
+        && event.getThrowableProxy().getClassName().equals(SimDisk.PowerCut.class.getName());
+  }
+
   /** Only a bug makes a node log an error, so one fails the run. */
   void log(ILoggingEvent event) {
     note("    " + event.getFormattedMessage());
     count("log: " + event.getMessage(), 1);
-    if (event.getLevel().isGreaterOrEqual(Level.ERROR)) {
+    if (event.getLevel().isGreaterOrEqual(Level.ERROR) && !isOfPowerCut(event)) {
       String error =
           event.getFormattedMessage()
               + "\n"

@@ -17,7 +17,7 @@ final class Retirement {
 
   static void requireEmpty(Target target, List<String> drained) throws InterruptedException {
     ClusterConfig config = target.read();
-    Layout after = new Layout(NodeChanges.setDrained(config, drained, null, true));
+    Layout after = new Layout(NodeChanges.setDrained(config, drained, true));
     for (String name : drained) {
       ClusterConfig.Node node = after.node(Target.nodeNumber(config, name));
       int rowStore = config.rowStoreOf(node);

@@ -84,7 +84,7 @@ public final class RowStoreChanges {
             .filter(node -> config.rowStoreOf(node) < config.reshards().size())
             .map(Node::name)
             .toList();
-    return NodeChanges.setDrained(config, names, Role.ROW, true);
+    return NodeChanges.setDrained(config, names, true);
   }
 
   /** Makes a node that is being added one of the newest row store, if it is a row node. */

@@ -35,7 +35,7 @@ public final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     List<Order> orders = new ArrayList<>();
     for (Dc dc : Dc.values()) {
-      if (!target.client().gateways(dc).isEmpty()) {
+      if (dc == Dc.EAST || !target.client().westGateways().isEmpty()) {
         Gateways gateways =
             new Gateways(
                 dc,
@@ -114,7 +114,7 @@ public final class PurgeCommand implements Callable<Integer> {
         .map(Gateways::printable);
   }
 
-  private static JsonNode statusIn(Gateways.Answer answer) throws IOException {
+  static JsonNode statusIn(Gateways.Answer answer) throws IOException {
     if (answer.status() / 100 != 2) {
       throw answer.refusal();
     }

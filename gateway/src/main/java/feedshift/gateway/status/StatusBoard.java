@@ -63,7 +63,7 @@ public final class StatusBoard {
     dc = layout.node(host.node()).dc();
     stalls = new Stalls(host.nanoTime());
     finder = new LeaderFinder(layout.nodes(dc, Role.CONTROL));
-    routes = new StoreRoutes(layout, dc, null);
+    routes = new StoreRoutes(layout, dc);
     control = new Route(layout.nodes(dc, Role.CONTROL));
   }
 
@@ -137,7 +137,12 @@ public final class StatusBoard {
 
   /** Tries to bring {@link #latest} up to date, and then calls back on the caller's loop. */
   public void refresh(Loop caller, Runnable onDone) {
-    loop.execute(() -> fetch(_ -> caller.execute(onDone)));
+    refresh(caller, _ -> onDone.run());
+  }
+
+  /** The same, with null if the leader has answered, and else with why not. */
+  public void refresh(Loop caller, Consumer<@Nullable Refused> onDone) {
+    loop.execute(() -> fetch(refusal -> caller.execute(() -> onDone.accept(refusal))));
   }
 
   /**
@@ -264,7 +269,7 @@ public final class StatusBoard {
     if (held == null
         || status.rowStore() != held.status().rowStore()
         || anyShard(status, held.status(), StatusBoard::isRoutedOtherwise)) {
-      routes = new StoreRoutes(layout, dc, status);
+      routes = routes().by(status);
     }
     if (CommandOrder.lastIn(status.audit()) != lastCommand()) {
       lastCommandSeenAt = host.nanoTime();

@@ -3,9 +3,13 @@
 export const PAGE_LIMIT_MS = 30;
 const STALE_MS = 4000;
 const RECENT_MS = 20_000;
+const UNHEARD_MS = 3000;
 
 const inState = (shards, ...states) => shards.filter((shard) => states.includes(shard.state));
-const mean = (shards) => shards.reduce((sum, shard) => sum + shard.progress, 0) / shards.length;
+const mean = (shards) => shards.reduce((sum, shard) => sum + progressOf(shard), 0) / shards.length;
+
+/** A list node that is down has rebuilt nothing, whatever it reported last. */
+export const progressOf = (shard) => (shard.state === "rolling_back" && shard.blocked ? 0 : shard.progress);
 
 /** A pause does not hold up the way back to the list store. */
 export const isOnWayBack = (shard) => shard.state === "rolling_back" || (shard.goal === "list" && shard.state !== "idle");
@@ -30,12 +34,14 @@ export class DataCenter {
     // A poll that was on its way may be older than the answer to a command.
     if (status.version < this.status?.version && !this.isStale) return;
     this.status = status;
+    // In a second move, the page treats the source as it treats the list store in the first.
+    if (status.reshard?.serving !== status.reshard?.target) status.shards.forEach((shard) => (shard.serving = "list"));
     this.failure = status.age_ms < STALE_MS ? "" : "its control nodes have no leader";
     const now = performance.now();
     this.#answeredAt = now;
     this.#heardAt = now - status.age_ms;
     this.#recent = this.#recent.filter((sample) => now - sample.at < RECENT_MS);
-    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms });
+    if (!this.failure) this.#recent.push({ at: now, pageP99: status.page_p99_ms, shards: status.shards });
   }
 
   takeHistory({ now, step_ms, samples }) {
@@ -47,7 +53,7 @@ export class DataCenter {
   takeNodes({ nodes }) {
     const now = performance.now();
     const before = new Map(this.nodes.map((node) => [node.name, node]));
-    const holders = new Set(this.status?.shards.flatMap((shard) => [...shard.holders, ...shard.rows]));
+    const holders = new Set(this.status?.shards.concat(this.#sourceShards).flatMap((shard) => [...shard.holders, ...shard.rows]));
     const storesOnly = (node) => node.roles.every((role) => role === "list" || role === "row");
     this.nodes = nodes.map((node) => {
       const earlier = before.get(node.name);
@@ -59,10 +65,36 @@ export class DataCenter {
     this.#nodesAt = now;
   }
 
-  /** How many of a shard's copies in one store keep up. */
+  get #sourceShards() {
+    return this.status?.reshard?.source_shards ?? [];
+  }
+
+  /** Words a sentence about the first move for the move that is open. */
+  say(text) {
+    return this.status?.reshard ? text.replaceAll(/list (?=cop|store|nodes)/g, "source ").replaceAll("the row store", "the new row store") : text;
+  }
+
+  /** How many of a shard's copies in one store keep up. A second move's source has those of its worst shard. */
   liveCopies(shard, store) {
+    if (store === "list" && this.status.reshard) return Math.min(...this.#sourceShards.map((source) => source.live.length));
     const isRow = (name) => shard.rows.includes(name);
     return shard.live.filter((name) => isRow(name) === (store === "row")).length;
+  }
+
+  /** The same for the serving store, with those that were live a moment ago. A new leader of control has heard from none yet. */
+  servingCopies(shard) {
+    const lately = this.#recent.filter(({ at }) => this.#answeredAt - at < UNHEARD_MS);
+    const live = new Set([...shard.live, ...lately.flatMap(({ shards }) => shards[shard.shard]?.live ?? [])]);
+    return this.liveCopies({ ...shard, live: [...live] }, shard.serving);
+  }
+
+  /** A gateway lists the nodes even while its data center is down. */
+  get knowsNodes() {
+    return this.#nodesAt > this.#heardAt + UNHEARD_MS || this.hasGateway;
+  }
+
+  get isAListNodeDown() {
+    return this.nodes.some((node) => node.roles.includes("list") && !node.up);
   }
 
   /** Whether a command has changed a shard since an entry of the audit trail. A verification changes no wish. */
@@ -88,6 +120,11 @@ export class DataCenter {
     return performance.now() - this.#heardAt;
   }
 
+  get whySilent() {
+    if (this.hasGateway) return this.failure || "its control nodes have no leader";
+    return [this.failure, "the link may be cut"].filter(Boolean).join(", so ");
+  }
+
   get isStale() {
     return this.silentMs > STALE_MS;
   }
@@ -97,10 +134,14 @@ export class DataCenter {
     const { shards } = this.status;
     const returning = inState(shards, "rolling_back");
     if (returning.length > 0) {
-      return { activity: "rolling back", progress: mean(returning) };
+      const activity = returning.every((shard) => shard.blocked) ? "the rollback waits" : "rolling back";
+      return { activity, progress: mean(returning) };
     }
     const started = shards.filter((shard) => shard.state !== "idle");
-    if (started.length === 0) return { activity: "not started", progress: 0 };
+    if (started.length === 0) {
+      const wasRolledBack = this.status.audit.some((entry) => entry.action === "rollback" && entry.shards.length > 0);
+      return { activity: `${wasRolledBack ? "rolled back" : "not started"}; the list store serves`, progress: null };
+    }
     const replaying = inState(started, "backfilling").filter((shard) => !shard.paused).length;
     const scope = started.length < shards.length ? ` (${started.length} of ${shards.length} shards)` : "";
     return { activity: activityOf(started, replaying, (shard) => this.liveCopies(shard, "list") > 0) + scope, progress: mean(started) };

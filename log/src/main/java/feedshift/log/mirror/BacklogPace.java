@@ -53,7 +53,7 @@ final class BacklogPace {
       shownAt = now;
       recentlyShown = 0;
     }
-    hasBacklog = now - answeredAt > OUTAGE_NANOS || (hasBacklog && !isLevel);
+    hasBacklog = !isLevel && (hasBacklog || now - answeredAt > OUTAGE_NANOS);
     answeredAt = now;
   }
 

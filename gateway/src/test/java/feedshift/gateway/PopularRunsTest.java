@@ -19,7 +19,8 @@ class PopularRunsTest {
 
   @ParameterizedTest
   @CsvSource({"300, 4500000, 256", "300, 18000000, 112", "224, 16000000, 7"})
-  void aSliceHoldsAPopularAuthorsRunIfThatCostsUnderTwoSeconds(int followers, long nanosPerPost, int firstSlice) {
+  void aSliceHoldsAPopularAuthorsRunIfThatCostsUnderTwoSeconds(
+      int followers, long nanosPerPost, int firstSlice) {
     sim.write(lines(followers, i -> event(1000 + i, 1, "follow", "'user':" + AUTHOR)));
     sim.cluster.show();
     sim.world.runFor(Duration.ofSeconds(2));

@@ -55,7 +55,11 @@ final class CatchUp {
 
   CatchUpTimes times(long servesUntil) {
     return new CatchUpTimes(
-        partedAt / MILLI, healedAt / MILLI, reached.events(), reached.at() / MILLI, servesUntil / MILLI);
+        partedAt / MILLI,
+        healedAt / MILLI,
+        reached.events(),
+        reached.at() / MILLI,
+        servesUntil / MILLI);
   }
 
   /** Takes a sample of how many events the other side has saved. */

@@ -15,14 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a gateway's {@link CompleteTimes} and {@link CatchUpTimes} with each control replica, where a gateway that starts
- * later finds them. Every doubt about how long a message took makes a time older.
+ * Leaves a gateway's {@link CompleteTimes} and {@link CatchUpTimes} with each control replica,
+ * where a gateway that starts later finds them. Every doubt about how long a message took makes a
+ * time older.
  */
 final class CompleteTimesLink {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -41,7 +40,11 @@ final class CompleteTimesLink {
   }
 
   /** A replica's last answer, with its arrival and its times by this node's clock. */
-  private record Word(long stamp, long arrivedMillis, @Nullable CompleteTimes times, @Nullable CatchUpTimes catchUp) {}
+  private record Word(
+      long stamp,
+      long arrivedMillis,
+      @Nullable CompleteTimes times,
+      @Nullable CatchUpTimes catchUp) {}
 
   private final GatewayNode node;
   private final Loop loop;
@@ -49,10 +52,7 @@ final class CompleteTimesLink {
   private final Map<Integer, Word> words = new TreeMap<>();
   private volatile boolean hasHeardMajority;
 
-  CompleteTimesLink(
-      GatewayNode node,
-      Loop loop,
-      Owner owner) {
+  CompleteTimesLink(GatewayNode node, Loop loop, Owner owner) {
     this.node = node;
     this.loop = loop;
     this.owner = owner;
@@ -85,13 +85,21 @@ final class CompleteTimesLink {
         DcApi.COMPLETE_AT,
         last == null
             ? new CompleteAt(0)
-            : new CompleteAt(0, last.stamp, times == null ? null : times.before(last.arrivedMillis), catchUp == null ? null : catchUp.before(last.arrivedMillis)),
+            : new CompleteAt(
+                0,
+                last.stamp,
+                times == null ? null : times.before(last.arrivedMillis),
+                catchUp == null ? null : catchUp.before(last.arrivedMillis)),
         PERIOD,
         answer -> {
           CompleteTimes ages = answer.ages();
           words.put(
               replica,
-              new Word(answer.stamp(), millis(), ages == null ? null : ages.before(askedMillis), answer.catchUp() == null ? null : answer.catchUp().before(askedMillis)));
+              new Word(
+                  answer.stamp(),
+                  millis(),
+                  ages == null ? null : ages.before(askedMillis),
+                  answer.catchUp() == null ? null : answer.catchUp().before(askedMillis)));
           heard();
           loop.schedule(PERIOD, () -> compareWith(replica));
         },

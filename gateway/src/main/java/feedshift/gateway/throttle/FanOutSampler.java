@@ -143,7 +143,8 @@ final class FanOutSampler {
   private int kindOf(EventBatch batch) {
     double mean =
         Arrays.stream(Load.values())
-                .mapToDouble(load -> weights[load.ordinal()] * batch.unitsOf(load) * load.assumedNanos)
+                .mapToDouble(
+                    load -> weights[load.ordinal()] * batch.unitsOf(load) * load.assumedNanos)
                 .sum()
             / batch.size();
     if (mean > 2 * lastMeanWeight || mean < lastMeanWeight / 2) {

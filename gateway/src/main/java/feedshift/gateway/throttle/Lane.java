@@ -117,9 +117,7 @@ final class Lane {
   }
 
   private boolean hasRoom(int kind) {
-    return hasLogRoom.getAsBoolean()
-        && window.hasRoom(kind)
-        && owed <= 0;
+    return hasLogRoom.getAsBoolean() && window.hasRoom(kind) && owed <= 0;
   }
 
   /** The next tick's rate once its cause has ended. All that waits must not burst out at once. */

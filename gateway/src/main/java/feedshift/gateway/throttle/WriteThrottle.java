@@ -126,8 +126,12 @@ public final class WriteThrottle {
     if (batch.isBulk()) {
       bulkBusyAt = now;
       weightPerByte = (double) batch.assumedNanos() / batch.bytes();
-      Runnable begin = () -> fanOut.weigh(
-          batch, weights -> new BulkWrite(caller, new Slicer(batch, weights), request, now).next());
+      Runnable begin =
+          () ->
+              fanOut.weigh(
+                  batch,
+                  weights ->
+                      new BulkWrite(caller, new Slicer(batch, weights), request, now).next());
       if (bulk.window.isEmpty()) {
         awaitingPace.add(begin);
         poll(true);
@@ -152,7 +156,8 @@ public final class WriteThrottle {
     if (word == null) {
       live.window.heard(0, liveLimit, now);
     } else {
-      live.window.heard(word.status().lagMillis(), liveLimit, Math.floorDiv(word.atNanos(), 1_000_000));
+      live.window.heard(
+          word.status().lagMillis(), liveLimit, Math.floorDiv(word.atNanos(), 1_000_000));
     }
     boolean isSideBehind = word != null && word.status().batchCutback() > 0;
     live.tick(now, isSideBehind ? peakRate : live.easedRate());

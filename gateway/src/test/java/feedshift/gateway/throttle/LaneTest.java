@@ -23,8 +23,7 @@ class LaneTest {
   private static final long PEAK_POSTS = 10_000;
   private static final double PEAK_RATE = PEAK_POSTS * POST / 1000.0;
 
-  private final Lane lane =
-      new Lane(new Window(2 * PEAK_POSTS * POST, 0, 0), () -> true, 0);
+  private final Lane lane = new Lane(new Window(2 * PEAK_POSTS * POST, 0, 0), () -> true, 0);
   private final ArrayDeque<Runnable> inTheLog = new ArrayDeque<>();
   private boolean isSideBehind;
   private long now;
@@ -63,8 +62,7 @@ class LaneTest {
     }
 
     void sendWhatIsDue() {
-      int due =
-          everyMillis == 0 ? Math.min(connections, 5) : now % everyMillis == 0 ? 1 : 0;
+      int due = everyMillis == 0 ? Math.min(connections, 5) : now % everyMillis == 0 ? 1 : 0;
       for (int i = 0; i < due; i++) {
         send();
       }
@@ -211,7 +209,8 @@ class LaneTest {
           fates.add("taken");
           return 32 * POST;
         };
-    lane.add(new Lane.Write(Lane.Caller.of("app", 1), 0, now + 6000, take, () -> fates.add("refused")));
+    lane.add(
+        new Lane.Write(Lane.Caller.of("app", 1), 0, now + 6000, take, () -> fates.add("refused")));
     run(2, surge);
 
     assertThat(fates).containsExactly("taken");

@@ -6,8 +6,9 @@ import java.time.Duration;
 
 /**
  * Gives the backlog of an outage a lower priority than the leader's own appends. It enters the log
- * in small entries, so that none holds up a loop for long. It also keeps little ahead of the stores, whose
- * fetches need the same processors, as do the slower partitions. See journal/catching-up.md.
+ * in small entries, so that none holds up a loop for long. It also keeps little ahead of the
+ * stores, whose fetches need the same processors, as do the slower partitions. See
+ * journal/catching-up.md.
  */
 final class BacklogPace {
   /** So many events hold up a replica's loop for a millisecond or two. */
@@ -22,7 +23,9 @@ final class BacklogPace {
 
   private static final double LEAD_NANOS = 2e9;
 
-  /** A cut that stands still may be waiting for the mirror, which is also the events' second copy. */
+  /**
+   * A cut that stands still may be waiting for the mirror, which is also the events' second copy.
+   */
   private static final long STANDSTILL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
@@ -65,11 +68,15 @@ final class BacklogPace {
   boolean mayEnter(long position, long visible) {
     long now = host.nanoTime();
     if (visible > shown) {
-      recentlyShown = recentlyShown * StrictMath.exp((shownAt - now) / LEAD_NANOS) + (visible - shown);
+      recentlyShown =
+          recentlyShown * StrictMath.exp((shownAt - now) / LEAD_NANOS) + (visible - shown);
       shown = visible;
       shownAt = now;
     }
-    boolean isAhead = hasBacklog && position - shown > LEAST_LEAD + recentlyShown && now - shownAt < STANDSTILL_NANOS;
+    boolean isAhead =
+        hasBacklog
+            && position - shown > LEAST_LEAD + recentlyShown
+            && now - shownAt < STANDSTILL_NANOS;
     if (isAhead && !hasTimer) {
       hasTimer = true;
       loop.schedule(

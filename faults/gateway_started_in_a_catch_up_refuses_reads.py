@@ -14,6 +14,8 @@ from fs import T0, Cluster, checkin, launcher
 from loss_lib import CONTROL, WEST, need, run
 
 CUT_SECONDS = 60
+# More would leave the starved node too much to gain on, and then both gateways rightly refuse reads.
+FOLLOWS_PER_SECOND = 3750
 RESTARTED = "west-gateway-2"
 COUNTERS = "/v1/restaurants/7/counters"
 
@@ -21,6 +23,7 @@ COUNTERS = "/v1/restaurants/7/counters"
 def follow(c, starts, end):
     while time.time() < end:
         first = next(starts)
+        time.sleep(max(0, end - CUT_SECONDS + first / FOLLOWS_PER_SECOND - time.time()))
         c.post([{"id": i, "actor": 1000 + i // 20, "time": T0, "type": "follow", "user": 1 + i % 200} for i in range(first, first + 100)])
 
 

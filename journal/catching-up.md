@@ -61,7 +61,7 @@ The two sides now count as parted until the catch-up ends, provided that it gain
 
 The rate is an average since the heal, because cuts come in lumps. A standstill of 3 s still gives 503.
 
-Two gaps remain. A gateway that starts after the heal has not seen the partition, so it refuses reads until the catch-up ends. And a side that took writes as fast as
+A gateway that starts after the heal [learns of the catch-up from control](bugs/gateway-started-in-a-catch-up-refuses-reads.md). One gap remains: a side that took writes as fast as
 its stores could apply them leaves an equal side no room to gain half a second each second.
 
 ## A backlog gives way on log nodes
@@ -71,3 +71,29 @@ its stores could apply them leaves an equal side no room to gain half a second e
 In [the full run of 0.8.0](runs/full-run-of-0.8.0.md) the mirror needed 7 to 10 s for a minute's backlog, and the median acknowledgement took 150 to 360 ms for just that long.
 Do small entries with rests between them cure the acknowledgements, and how fast is the mirror then? What bounds the catch-up next?
 The answer depends on how long a thread waits for one of a log machine's three cores, beside its network's own work, which one machine cannot show. Three partitions at their full rates are the smallest cluster that has that load.
+
+### What the full run's samples say
+
+In the first 5 s after the heal the list nodes applied about 0.5M events a second, then 0.9M, and 1.5M only once the mirror had ended. Their workers never used over 1.6 of four cores. So the log was the bound, and not the stores.
+Most mirrored bytes arrived in the first 5 s, but a cut needs every partition, so the quick partitions only took cores from the slow ones.
+A leader judged slices of 8,000 events back to back. A write needs several turns of that loop, and waited behind a slice or two for each.
+
+### The trial
+
+Each side had three log machines of three cores, 82,000 events a second in all, and an eighth of the history for each partition. The list store served, and no move ran. Hosts were busy, so **on each side one machine came to lead all three partitions**, which is the worst case.
+Each row is one run. The usual median acknowledgement took 15 ms.
+
+| side | events in an entry | rest after each, against its judging | events a second for each partition | seconds apart, and to catch up | acknowledgements meanwhile, ms |
+| --- | --- | --- | --- | --- | --- |
+| east | 8,000, as before | none | 200,000 | 60, 6 | p99 946 |
+| west | 1,024 | twice | 88,000 | 60, 12.5 | not taken |
+| west | 1,024 | once | 95,000 | 30, 7 | median 30 to 36, slowest 95 |
+| east | 1,024 | none | 140,000 | 30, 5 | median 56 to 71, slowest 140 |
+| east | 512 | none | 122,000 | 30, 5.5 | median 37 to 45, p99 82 |
+| west | 512 | none | 105,000 | 30, 6.5 | median 34 to 44, slowest 90 |
+
+Small entries do nearly all the good, and the rests cost more speed than they gain, so they were dropped. Entries have 768 events, between the two sizes that were tried. Pulls of 1 MiB in place of 6 made no difference that I could see.
+The mirror was the bound in every run: control waited for it in over eight steps of ten, and the stores trailed by at most 250 ms. About 1.3 s of each catch-up go to connecting and to the pulls' growth.
+
+Two smaller changes were not measured alone. The source read twice as much log as it sent, since it expected both streams there. And a backlog now stays within about two seconds of the visible cut,
+so quick partitions wait for slow ones, and a busy machine does not spend a catch-up's first seconds on the mirror alone. The price is that slow stores also delay the events' second copy. Stores that stand still for a second do not.

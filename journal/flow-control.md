@@ -43,12 +43,42 @@ since a store reports when its step ends. So windows also go by the slowest shar
 
 A window collapses on stores that trail past its limit with no help from it. In `SlowCatchUpTest` the backlog then went one cut at a time, and had shown 19 of 30 posts when it should have ended. Such stores now get the least window whole.
 
-A price measured on a trickle is far too high. In a partition, a `Batcher` with 3,000 posts a second saved only 5,097 in 5 s, on four cores that also ran a build. So a partition's eighth is taken of at least six times the sized peak.
-Long texts are bound by the mirror and not by the stores, so it is also taken of at most 8 MB a second for each partition.
+A speed measured on a trickle is far too low. In a partition, a `Batcher` with 3,000 posts a second saved only 5,097 in 5 s. So a partition's eighth is taken of six times the sized peak,
+or of the speed at which an import had kept the stores busy before, if that is less. Long texts are bound by the mirror and not by the stores, so it is also taken of at most 8 MB a second for each partition.
+
+### What the old tests' limits found
+
+The first version came with looser tests, which a review refused. With their limits back, they showed these faults:
+
+| fault | how it showed | cure |
+| --- | --- | --- |
+| a bulk write began before control had given its pace | 650 events where 600 are allowed | an empty window asks first |
+| a new rate charged for what was sent before it | a steady caller waited 1.9 s | only work under the rate is owed |
+| a lifted rate let the whole queue out at once | a slower side abroad trailed by 8 s | the rate doubles every 3.5 s, and it trails by under 1 s |
+| stores that stood still stopped the mirror for good | a lag of 100 s admitted nothing | the least window enters every half second, except a backlog that working shards still trail |
+| the model paced a partition's import by another rule than the gateway | with the real rule, the other side still trailed 9 s after the heal | the speed from before the partition counts |
+| an address got one share for each size of batch | five surges left a steady caller a sixth | addresses share first, and then their sizes |
+
+### Kinds made a history load slowly
+
+The model's imports were of one kind for seconds on end, and the benchmark's history is not. Its batches jump among four kinds, each new one started from 250 posts, and a full one blocked all the others.
+These are single runs on separate machines, in events a second. The stores were idle in the slow ones.
+
+| cluster | the first design | windows that start each kind anew |
+| --- | --- | --- |
+| 90 machines of one core, with cuts 400 ms apart | 142,000 | 55,000 |
+| three partitions on 90 cores, over the first 40 s | 390,000 | 270,000, and 130,000 over the whole load |
+
+I first blamed the noise of the samples, and smoothed it. The second row was measured after that, and a trace showed that the batches really differ. Now all kinds share one speed.
+A new kind starts with a tenth of the window, and holds up nobody unless its own next slice is due. The speed falls only slowly while the stores have time to spare, since clients move between gateways.
 
 ## What is left
 
-It has about 1,190 lines without its messages, where the aim was 1,024. A live fetch over a narrow link is sent twice if it outlasts its timeout, which larger slices make likelier.
+- It has about 1,300 lines, and 1,700 with its messages and the gateway's `LogWriter`, which the 2,049 included. The aim was 1,024.
+- **A flood of live writes in a partition can cost reads after it.** On four cores that all nodes share, 200 callers saved 2.2 to 3.4 million follows in 55 s, which is three to five times the sized peak.
+  The other side needed 28 to 48 s for them, with no idle core, and over a third of its time went to compiling cold code. It gained too little at first, so it refused reads for 3 to 37 s.
+  The first design slowed such callers. `many_live_writers_outlast_a_partitions_catch_up` shows it.
+- A live fetch over a narrow link is sent twice if it outlasts its timeout, which larger slices make likelier.
 
 ## The first design
 

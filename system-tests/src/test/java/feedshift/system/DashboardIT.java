@@ -272,7 +272,8 @@ class DashboardIT {
     browser.findElement(By.id("percent")).sendKeys("10\n");
     try {
       eventually(() -> assertThat(text("#outcome")).contains("east: limit 10%", "west: limit 10%"));
-      assertThat(text("#west [data-part=limit]")).isEqualToIgnoringCase("limit 10%");
+      eventually(
+          () -> assertThat(text("#west [data-part=limit]")).isEqualToIgnoringCase("limit 10%"));
       cluster.admin("west").post("/v1/admin/migration/pause", "{}").is(202);
       eventually(() -> assertThat(text("#outcome")).isEqualTo("east: limit 10% is recorded"));
       eventually(() -> assertThat(text("#audit")).containsPattern("limit 10%\\s+all"));

@@ -51,7 +51,7 @@ final class DevCluster implements AutoCloseable {
         Roles.start(host, layout, fence, archive -> ObjectStores.open(archive, host::crash));
     BooleanSupplier gateway =
         layout.node(number).roles().contains(Role.GATEWAY)
-            ? GatewayRole.startCold(host, layout)::isReady
+            ? GatewayRole.startCold(host, layout, Doze::wake)::isReady
             : () -> true;
     BooleanSupplier isReady = () -> roles.isReady() && gateway.getAsBoolean();
     host.serveNodeApi(isReady);
@@ -67,6 +67,7 @@ final class DevCluster implements AutoCloseable {
     if (wantsRestart) {
       stop();
       wantsRestart = false;
+      Doze.wake();
       start(false);
     }
   }

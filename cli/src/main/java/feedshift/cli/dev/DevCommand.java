@@ -52,11 +52,13 @@ public final class DevCommand implements Callable<Integer> {
               folder.tokens(token),
               port == 0 ? ports.first() : port,
               ports.first() + 1);
+      Doze.wake();
       cluster = new DevCluster(config);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, folder), "stop"));
       cluster.start(folder.isNew());
       while (!cluster.isReady()) {
         Thread.sleep(10);
+        Doze.wake();
         cluster.restartIfAsked();
       }
       folder.announce(config);
@@ -68,7 +70,8 @@ public final class DevCommand implements Callable<Integer> {
     }
     try {
       while (true) {
-        Thread.sleep(250);
+        Thread.sleep(Doze.UPKEEP_PERIOD);
+        Doze.allowUpkeep();
         cluster.restartIfAsked();
       }
     } finally {
@@ -89,6 +92,7 @@ public final class DevCommand implements Callable<Integer> {
   }
 
   private void stop(DevCluster cluster, DevFolder folder) {
+    Doze.wake();
     cluster.close();
     if (dir == null) {
       LocalCluster.delete(folder.dir());

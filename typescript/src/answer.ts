@@ -20,7 +20,7 @@ export class Answer {
 
   /** Whether another try would get the same. */
   get isFinal(): boolean {
-    return this.status !== 429 && this.status < 500;
+    return this.status === 501 || (this.status !== 429 && this.status < 500);
   }
 
   /** The body of a 200. Anything else is thrown. */

@@ -1,10 +1,12 @@
 import { type Answer, SESSION_HEADER } from "./answer.js";
 import { digits, joined, lineOf, postKey } from "./encoding.js";
 import { conflict } from "./errors.js";
-import { Feed, type FeedOptions, type Query } from "./feed.js";
+import { Feed } from "./feed.js";
+import type { PageOptions, Query } from "./paging.js";
 import type { RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
-import type { Counters, Entry, Event, Id, PostId, Rating, Receipt } from "./types.js";
+import type { Counters, Entry, Event, Id, PostId, Rating, Receipt, Totals } from "./types.js";
+import { Users } from "./users.js";
 import { MAX_EVENTS } from "./write-size.js";
 
 export interface SessionOptions {
@@ -12,6 +14,8 @@ export interface SessionOptions {
   viewer?: Id;
   /** The {@link Session.token} to go on from, as the app has kept it. */
   token?: string | null;
+  /** Gives each entry its `likers` and `liked`. It needs the view `likes`. */
+  includeLikes?: boolean;
 }
 
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
@@ -23,6 +27,7 @@ const SENDABLE = /^[!-~]{0,16000}$/;
  */
 export class Session {
   private readonly viewer?: string;
+  private readonly forEntries: Query;
   private state: string;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
@@ -30,9 +35,10 @@ export class Session {
   constructor(
     private readonly transport: Transport,
     private readonly refused: RefusedTokens,
-    { viewer, token }: SessionOptions,
+    { viewer, token, includeLikes }: SessionOptions,
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
+    this.forEntries = includeLikes ? { include: "likes" } : {};
     this.state = SENDABLE.test(token ?? "") ? (token ?? "") : "damaged";
   }
 
@@ -77,28 +83,28 @@ export class Session {
   }
 
   /** The posts by a user and by everyone they follow. */
-  homeFeed(user: Id, options?: FeedOptions): Feed {
+  homeFeed(user: Id, options?: PageOptions): Feed {
     return this.feed(`/v1/users/${digits(user)}/feed`, options, digits(user));
   }
 
-  postsBy(user: Id, options?: FeedOptions): Feed {
+  postsBy(user: Id, options?: PageOptions): Feed {
     return this.feed(`/v1/users/${digits(user)}/posts`, options);
   }
 
-  restaurantFeed(restaurant: Id, options?: FeedOptions): Feed {
+  restaurantFeed(restaurant: Id, options?: PageOptions): Feed {
     return this.feed(`/v1/restaurants/${digits(restaurant)}/feed`, options);
   }
 
   /** A post, or null if it is unknown or deleted. */
   async post(post: PostId): Promise<Entry | null> {
-    const answer = await this.read(`/v1/users/${digits(post.author)}/posts/${digits(post.id)}`);
+    const answer = await this.read(pathOf(post), this.forEntries);
     return answer.saysPostIsAbsent() ? null : answer.expect();
   }
 
   /** Up to 200 posts from one snapshot, in the given order. An unknown or deleted one is null. */
   async posts(posts: readonly PostId[]): Promise<(Entry | null)[]> {
     const keys = posts.map(postKey);
-    const answer = await this.read("/v1/posts", { ids: keys.join(",") });
+    const answer = await this.read("/v1/posts", { ...this.forEntries, ids: keys.join(",") });
     const found = answer.expect<{ posts: Record<string, Entry | null> }>().posts;
     return keys.map((key) => found[key] ?? null);
   }
@@ -127,8 +133,31 @@ export class Session {
     return answer.expect();
   }
 
-  private feed(path: string, options?: FeedOptions, owner?: string): Feed {
-    return new Feed((query) => this.read(path, query, owner), options);
+  /** The users who like a post now. It needs the view `likes`. */
+  likers(post: PostId, options?: PageOptions): Users {
+    return this.users(`${pathOf(post)}/likers`, options);
+  }
+
+  /** This and the next two need the view `graph`. */
+  followers(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/followers`, options);
+  }
+
+  following(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/following`, options, digits(user));
+  }
+
+  async totals(subjects: { users?: readonly Id[]; restaurants?: readonly Id[] }): Promise<Totals> {
+    const query = { users: joined(subjects.users), restaurants: joined(subjects.restaurants) };
+    return (await this.read("/v1/totals", query)).expect();
+  }
+
+  private feed(path: string, options?: PageOptions, owner?: string): Feed {
+    return new Feed((query) => this.read(path, { ...this.forEntries, ...query }, owner), options);
+  }
+
+  private users(path: string, options?: PageOptions, owner?: string): Users {
+    return new Users((query) => this.read(path, query, owner), options);
   }
 
   /** `owner` is the user in the path of a home feed or a follow, who is its viewer. */
@@ -158,4 +187,8 @@ export class Session {
   private keepToken(answer: Answer): void {
     this.state = answer.headers.get(SESSION_HEADER) ?? this.state;
   }
+}
+
+function pathOf(post: PostId): string {
+  return `/v1/users/${digits(post.author)}/posts/${digits(post.id)}`;
 }

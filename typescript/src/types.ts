@@ -62,6 +62,27 @@ export interface Entry {
   url?: string;
   text?: string;
   counters: { post: Reactions; author: PostCounts; restaurant: PostCounts };
+  /** How many users like it now, if the session includes likes. */
+  likers?: number;
+  /** Whether the viewer is one of them. */
+  liked?: boolean;
+}
+
+/** A user in a list, with the time of their like or follow. */
+export interface UserItem {
+  user: string;
+  time: number;
+}
+
+export interface UserPage {
+  items: UserItem[];
+  next: string | null;
+}
+
+/** Undeleted posts and present follows. Unlike counters, they can fall. */
+export interface Totals {
+  users: Record<string, PostCounts & { followers: number; following: number }>;
+  restaurants: Record<string, PostCounts & { stars: number }>;
 }
 
 export interface Page {

@@ -38,3 +38,4 @@ console.log(JSON.stringify(receipt));
 console.log(`new: ${(await feed.refresh(top)).entries.map((entry) => entry.id)}`);
 const texts = (await session.posts(posts)).map((entry) => entry?.text?.length ?? "none");
 console.log(`${await session.post(posts[0])} ${texts} ${await session.follows(actor, actor * 2n)}`);
+console.log(`no view: ${await session.totals({ users: [actor] }).catch((error) => error.status)}`);

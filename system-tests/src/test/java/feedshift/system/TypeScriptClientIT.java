@@ -52,7 +52,17 @@ class TypeScriptClientIT {
             "120 entries, 120 reviews, 480 stars",
             "{\"saved\":5,\"duplicates\":1,\"conflicts\":[]}",
             "new: 203,202,201",
-            "null none,9 true");
+            "null none,9 true",
+            "no view: 501");
+
+    Files.copy(
+        Shell.ROOT.resolve("system-tests/src/test/apps/views.mts"), app.resolve("views.mts"));
+    run(compiler.getPath(), "--strict", "--module", "nodenext", "node.d.ts", "views.mts");
+    try (DevServer dev = new DevServer(launcher, release)) {
+      String url = "FEEDSHIFT_URL=" + dev.east().url();
+      assertThat(run("env", url, "FEEDSHIFT_TOKEN=" + dev.adminToken(), "node", "views.mjs"))
+          .containsExactly("1 true", "2", "2", "1", "1 follower");
+    }
   }
 
   private List<String> run(String... command) throws IOException {

@@ -22,7 +22,7 @@ class JoinedSessionsTest {
   private static final long WEST_LINEAGE = 6L << 32;
 
   private final SimulatedGateway api =
-      new SimulatedGateway(1, cluster -> cluster.state = state(1, List.of()));
+      SimulatedGateway.besideAWest(1, cluster -> cluster.state = state(1, List.of()));
 
   @Test
   void aReadNeedsAllThatIsJoined() {

@@ -1,0 +1,20 @@
+import { Feedshift } from "feedshift-client";
+
+const { FEEDSHIFT_URL: url = "", FEEDSHIFT_TOKEN: token = "" } = process.env;
+const session = new Feedshift({ gateways: [url], token }).session({ includeLikes: true });
+const [time, post] = [new Date(), { author: 1, id: 1 }];
+await session.saveAll([
+  { actor: 1, id: 1, time, type: "checkin", restaurant: 7 },
+  { actor: 2, id: 1, time, type: "follow", user: 1 },
+  { actor: 2, id: 2, time, type: "like", post },
+  { actor: 2, id: 3, time, type: "like", post },
+]);
+for await (const entry of session.homeFeed(2)) {
+  console.log(`${entry.likers} ${entry.liked}`);
+}
+for (const list of [session.likers(post), session.followers(1), session.following(2)]) {
+  for await (const { user } of list) {
+    console.log(user);
+  }
+}
+console.log(`${(await session.totals({ users: [1] })).users[1]?.followers} follower`);

@@ -7,7 +7,6 @@ import feedshift.cli.sizing.JoinPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
-import feedshift.core.config.ClusterConfig.Reshard;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Hosts;
 import feedshift.core.config.Role;
@@ -49,17 +48,9 @@ public final class NodeChanges {
     for (Machine machine : machines) {
       joined = withLast(joined, nodeOn(joined, machine, machine.roles(), machine.holds()));
     }
-    List<Reshard> stores = new ArrayList<>(config.reshards());
-    if (!stores.isEmpty()) {
-      Reshard newest = stores.removeLast();
-      Stream<String> rows =
-          machines.stream().filter(it -> it.roles().contains(Role.ROW)).map(Machine::name);
-      stores.add(
-          new Reshard(newest.sharding(), Stream.concat(newest.nodes().stream(), rows).toList()));
-    }
     List<String> forWrites = new ArrayList<>(config.writeGateways());
     forWrites.addAll(JoinPlanner.writeGateways(machines));
-    return joined.withReshards(stores).withWriteGateways(forWrites);
+    return joined.withWriteGateways(forWrites);
   }
 
   private static Node nodeOn(
@@ -83,8 +74,8 @@ public final class NodeChanges {
   private static Sharding.@Nullable Kind holds(
       ClusterConfig config, Machine machine, List<Role> roles) {
     boolean isDivided =
-        config.nodes().stream()
-            .filter(node -> node.dc() == machine.dc() && node.roles().contains(Role.ROW))
+        RowStoreChanges.activeNodes(config, RowStoreChanges.newestInUse(config)).stream()
+            .filter(node -> node.dc() == machine.dc())
             .anyMatch(node -> node.holds() != null);
     return machine.holds() == null && isDivided && roles.contains(Role.ROW)
         ? Sharding.Kind.FEEDS
@@ -98,7 +89,7 @@ public final class NodeChanges {
   static ClusterConfig withLast(ClusterConfig config, Node node) {
     List<Node> nodes = new ArrayList<>(config.nodes());
     nodes.add(node);
-    return config.withNodes(nodes);
+    return RowStoreChanges.join(config, node).withNodes(nodes);
   }
 
   /** The node keeps its number, and with it its place in every group and shard. */

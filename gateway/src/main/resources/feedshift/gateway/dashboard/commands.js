@@ -40,7 +40,7 @@ async function steer(button, dcs, selection) {
   const name = button.dataset.action;
   const rules = ACTIONS[name === "start" && byId("hold").checked ? "hold" : name];
   const plans = dcs.map((dc) => plan(dc, rules, selection));
-  const question = describe(plans, rules);
+  const question = dcs[0]?.say(describe(plans, rules));
   if (!question || (await confirmed(`${button.textContent}?`, question))) {
     await showOutcomes(plans.map((each) => send(each, name, rules)));
   }

@@ -1,6 +1,6 @@
 # One process for a laptop
 
-Current. `feedshift dev` starts quickly and is small, but **it is not nearly idle when idle.**
+Current.
 
 ## The problem
 
@@ -18,8 +18,7 @@ The smallest Feedshift was 18 processes, which took 40 s and 1.7 GiB to give a f
 The roles already worked without a second data center, since their own tests run so. Without list nodes, control's first record makes each shard `finished`, as a refill does.
 Each node keeps to a third of the heap. The gateway leaves out its rehearsal, so its first write takes about 100 ms and its first page 45.
 
-The cluster file's rules still refuse one data center, or no list nodes. `dev` builds its layout in memory and writes only a client file.
-A lone data center vouches for its own disks, so a file from which the west was dropped by mistake must not be taken for one. That needs a guard before `deploy` may offer it.
+`dev` builds its layout in memory, and writes only a client file.
 
 ## Figures
 
@@ -31,6 +30,16 @@ These are single runs on three cores of a busy machine, timed from the launcher'
 | 250 ms, which also slows the heartbeats around control | 3.6 s, beside more load | 139 MiB | 0.21 cores |
 
 I guessed that control's heartbeats were the idle cost, but no thread had over 2.5% of a core. It is spread over some twenty threads, which each wake for their own timers and heartbeats.
-To be nearly idle, every one of them would have to slow down while nothing is written.
 
 A million events of another mix, with a tenth of reviews and a fifth of follows, were imported in 29 s. The process then had 377 MiB, a page took 7 to 28 ms, and it was ready again 3.2 s after a kill. Half a minute after the import it still used 0.17 cores.
+
+## Dozing
+
+| option | verdict |
+| --- | --- |
+| Each role slows its own timers while nothing is written | Not built. Some twenty timers and their timeouts would gain a state that only a laptop needs |
+| Pause the process | Not built. On waking, every timeout has passed, and the first call waits for elections |
+| **Stop the clock that all three nodes go by** | Chosen. They get time only from their host, so they cannot notice |
+
+The clock runs for 15 s after any byte from or to an app, and otherwise for 50 ms in every 2 s, for upkeep. In one run beside 0.8.0, idle CPU fell from 0.20 and 0.18 cores to 0.010 and 0.012.
+The first read, write and page after a doze took 6 to 10 ms, as they did without one. A real node pays one volatile read for each look at the clock.

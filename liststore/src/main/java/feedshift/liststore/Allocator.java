@@ -29,13 +29,19 @@ final class Allocator {
   /** A page whose gaps take more than this part can be packed tighter. */
   private static final int SPARSE_PART = 14;
 
-  /** Blocks up to this long are recycled whole, up to this part of the store. */
+  /** Blocks up to this long are recycled whole. */
   private static final int RECYCLED_UNITS = 40;
 
   private static final int TOUCHED_BLOCKS = 16;
   private static final int LINE_BYTES = 64;
-  private static final int RECYCLED_PART = 256;
-  private static final int MOST_RECYCLED_UNITS = 1 << 18;
+
+  /** They may take this part of the store, which is about what a step of an import replaces. */
+  private static final int RECYCLED_PART = 64;
+
+  /** While pages are short, they may take only what a live step replaces. */
+  private static final int SHORT_RECYCLED_PART = 256;
+
+  private static final int MOST_SHORT_RECYCLED_UNITS = 1 << 18;
 
   /** Marks a closed page's count of taken units. */
   private static final int CLOSED = Integer.MIN_VALUE;
@@ -125,7 +131,9 @@ final class Allocator {
   }
 
   private long mostRecycledUnits() {
-    return Math.min(MOST_RECYCLED_UNITS, takenUnits / RECYCLED_PART);
+    return pages.isShort()
+        ? Math.min(MOST_SHORT_RECYCLED_UNITS, takenUnits / SHORT_RECYCLED_PART)
+        : takenUnits / RECYCLED_PART;
   }
 
   /** Whether sizes that nobody takes are about to crowd the others out. */

@@ -7,7 +7,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * so they lie side by side in a few long blocks, which are freed together. A draft's tag is 0.
  */
 final class Drafts {
-  private static final int MOST_BYTES = 512 << 10;
+  private static final int LIVE_STEP_BYTES = 512 << 10;
+
+  /**
+   * An import's steps are larger, and may take this part of the reserve. The append needs as much
+   * again while the drafts are still there, and the reserve must have that for eight builders.
+   */
+  private static final int RESERVE_PART = 64;
 
   private final Blocks blocks;
   private final int unitBits;
@@ -21,7 +27,8 @@ final class Drafts {
     this.blocks = blocks;
     unitBits = blocks.pages.unitBits;
     sheetBytes = blocks.allocator.mostBlockBytes();
-    mostSheets = Math.min(MOST_BYTES, blocks.pages.spareBytes(Pages.Use.BUILD) / 16) / sheetBytes;
+    long mostBytes = Math.max(LIVE_STEP_BYTES, blocks.pages.reserveBytes() / RESERVE_PART);
+    mostSheets = Math.min(mostBytes, blocks.pages.spareBytes(Pages.Use.BUILD) / 16) / sheetBytes;
   }
 
   static boolean isDraft(Blocks blocks, int block) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,13 +39,8 @@ class AckWaitsTest {
   @ParameterizedTest
   @CsvSource({"6, 1500, 1000", "2, 1500, 1000", "6, 5000, 2000", "3, 10000, 2000"})
   void aWriteWaitsForNoEarlierAppend(int gateways, long roundTripMicros, long syncMicros) {
-    Cluster cluster = start(gateways, roundTripMicros, syncMicros);
-    App app = new App(cluster);
-    for (Dc dc : Dc.values()) {
-      keepWriting(cluster, app, dc);
-    }
-    world.runFor(Duration.ofMillis(200));
-    millis.clear();
+    Cluster cluster = start(PARTITIONS, PARTITIONS, gateways, roundTripMicros, syncMicros);
+    warmUp(cluster);
     Census census = new Census(cluster);
     world.setTap(census);
     world.runFor(COUNTED);
@@ -65,13 +61,33 @@ class AckWaitsTest {
     assertThat(appends + raft).isLessThan(6000);
   }
 
-  private Cluster start(int gateways, long roundTripMicros, long syncMicros) {
+  @Test
+  void aLeaderWhoseNodeHoldsOneReplicaDoesNotMakeThreeGatewaysWait() {
+    warmUp(start(4, 12, 3, 1500, 300));
+    world.runFor(COUNTED);
+
+    millis.sort(null);
+    // Two round trips of up to 2 ms, two syncs, the gateway's turn of 2 ms, and the leader's of 2.
+    assertThat(millis.get(millis.size() * 99 / 100)).isLessThan(2 * 2 + 2 * 0.3 + 2 + 2);
+  }
+
+  private void warmUp(Cluster cluster) {
+    App app = new App(cluster);
+    for (Dc dc : Dc.values()) {
+      keepWriting(cluster, app, dc);
+    }
+    world.runFor(Duration.ofMillis(200));
+    millis.clear();
+  }
+
+  private Cluster start(
+      int partitions, int logNodes, int gateways, long roundTripMicros, long syncMicros) {
     Duration millisecond = Duration.ofMillis(1);
     Shape shape =
         new Shape(
-            PARTITIONS,
+            partitions,
             2,
-            PARTITIONS,
+            logNodes,
             3,
             1,
             false,

@@ -84,7 +84,7 @@ class FillerTest {
     for (int seed = 0; seed < 40; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       disk = new SimDisk();
-      long kept = FILLED + random.nextInt(PER_SEGMENT - FILLED);
+      long kept = (long) FILLED + random.nextInt(PER_SEGMENT - FILLED);
       SegmentLog log = syncedLog(kept + 15);
       log.truncateFrom(kept + 1);
       long synced = kept + 1 + random.nextInt(40);

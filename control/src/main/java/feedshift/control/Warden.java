@@ -46,6 +46,7 @@ final class Warden {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final long COMPLAINT_PERIOD_MILLIS = 10_000;
+  private static final long SILENCE_TO_ABANDON_MILLIS = 10_000;
 
   /** How long a leader's check may take before the nodes and the operator are told of it. */
   private static final long QUIET_MILLIS = 3000;
@@ -62,6 +63,7 @@ final class Warden {
   private final PeerEraWatch peerEras;
   private long leadsSince;
   private long complainAt;
+  private long peerServedAt;
   private int turn;
   private boolean leads;
   private boolean isRecording;
@@ -100,6 +102,7 @@ final class Warden {
     replicas = ControlRole.replicas(layout, dc);
     peerEras = new PeerEraWatch(layout, dc, ledger);
     complainAt = now() + QUIET_MILLIS;
+    peerServedAt = now();
     isChecked = others.length == 0;
     wasForked = isForked(ledger.origin());
     refilling = new Refilling(layout, dc);
@@ -165,6 +168,19 @@ final class Warden {
   void vouch() {
     isChecked = true;
     onChange.run();
+  }
+
+  /** It does nothing while the other data center is heard to serve, or this one does not. */
+  void abandonPeer() {
+    Origin own = ledger.origin();
+    if (own != null
+        && mayMakeCuts()
+        && own.peer() != 0
+        && !DcState.isAbandoned(own.peer())
+        && now() - peerServedAt > SILENCE_TO_ABANDON_MILLIS) {
+      LOG.warn("An operator has abandoned the {}", dc.other());
+      record(own.pairedWith(DcState.abandoned(own.peer())));
+    }
   }
 
   void leading(boolean leading) {
@@ -375,6 +391,7 @@ final class Warden {
 
   private void heard(Introduction other) {
     peer = other;
+    peerServedAt = other.origin().isServing() ? now() : peerServedAt;
     Origin own = ledger.origin();
     if (own == null || !log.isCurrent()) {
       return;

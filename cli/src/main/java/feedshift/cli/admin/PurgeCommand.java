@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -28,6 +30,9 @@ public final class PurgeCommand implements Callable<Integer> {
   @Mixin Target target = new Target();
   @Mixin WaitFlags wait = new WaitFlags();
 
+  @Option(names = "--dc", description = "Only this data center's files: east or west.")
+  @Nullable Dc only;
+
   /** A data center's gateways, and their answer to the order. */
   private record Order(Gateways gateways, JsonNode status) {}
 
@@ -35,7 +40,7 @@ public final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     List<Order> orders = new ArrayList<>();
     for (Dc dc : Dc.values()) {
-      if (dc == Dc.EAST || !target.client().westGateways().isEmpty()) {
+      if (only != null ? dc == only : dc == Dc.EAST || !target.client().westGateways().isEmpty()) {
         Gateways gateways =
             new Gateways(
                 dc,
@@ -56,7 +61,9 @@ public final class PurgeCommand implements Callable<Integer> {
     }
     await(orders);
     System.out.println(
-        "The texts of the posts that were deleted before this purge are erased. Texts of up to 8 bytes stay in the log, in place of their hashes.");
+        "The texts of the posts that were deleted before this purge are erased"
+            + (only == null ? "" : " in the " + only)
+            + ". Texts of up to 8 bytes stay in the log, in place of their hashes.");
     return 0;
   }
 

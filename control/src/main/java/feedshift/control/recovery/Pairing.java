@@ -4,6 +4,7 @@ import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.Origin.Cause;
 import feedshift.control.ledger.Origin.Halt;
 import feedshift.control.ledger.PeerApi.Introduction;
+import feedshift.core.api.DcState;
 import feedshift.core.api.DcState.Phase;
 
 /**
@@ -57,7 +58,7 @@ public final class Pairing {
       // What the replaced data center had witnessed is gone with it.
       return own.pairedWith(theirs.lineage()).haltedBy(null);
     }
-    if (own.isHaltedBy(Cause.SHORT)) {
+    if (own.isHaltedBy(Cause.SHORT) || DcState.isAbandoned(own.peer())) {
       return own;
     }
     // A cluster from before lineages were recorded pairs up at its first meeting.
@@ -77,7 +78,12 @@ public final class Pairing {
       // An answer with fewer refills is from a replica that lags, or from old disks over there.
       return theirs.refills().size() < own.refills().size()
           ? own
-          : halt(own, Cause.FOREIGN, "its data is from before a refill");
+          : halt(
+              own,
+              Cause.FOREIGN,
+              DcState.isAbandoned(theirs.peer())
+                  ? "it was abandoned"
+                  : "its data is from before a refill");
     }
     if (isConfirmed
         || knowsThisSide

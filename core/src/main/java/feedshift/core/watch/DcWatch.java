@@ -190,7 +190,10 @@ public final class DcWatch {
     served = heard.isServing() ? heard : served;
     state = heard;
     askedNanos = pollNanos;
-    pollAgain(heard.isServing() ? heard.isLinked() : heard.phase() == DcState.Phase.STOPPED);
+    pollAgain(
+        heard.isServing()
+            ? heard.isLinked() || DcState.isAbandoned(heard.peerLineage())
+            : heard.phase() == DcState.Phase.STOPPED);
   }
 
   private void doubt(DcState heard) {

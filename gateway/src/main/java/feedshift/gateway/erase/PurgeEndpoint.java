@@ -32,7 +32,7 @@ public final class PurgeEndpoint {
   public void start(Exchange exchange) {
     long[] saved = new long[layout.streams()];
     LogPoll poll = new LogPoll(layout, loop);
-    poll.addSaved(layout.config().dcs(), saved);
+    poll.addSaved(node.awaitedDcs(), saved);
     poll.run(
         () ->
             purger.order(

@@ -14,6 +14,7 @@ import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -138,9 +139,10 @@ public final class Purger {
       return;
     }
     Map<Integer, Refused> refusals = new TreeMap<>();
+    List<Dc> dcs = node.awaitedDcs();
     Runnable settled =
         new Countdown(
-            Dc.values().length,
+            dcs.size(),
             () -> {
               knowsAllUpgraded = refusals.isEmpty();
               onDone.accept(
@@ -153,7 +155,7 @@ public final class Purger {
                       .findFirst()
                       .orElse(null));
             });
-    for (Dc dc : Dc.values()) {
+    for (Dc dc : dcs) {
       Survey.take(
           layout,
           loop,
@@ -231,7 +233,7 @@ public final class Purger {
   private void takeCandidate(DcState state, int attempts, Runnable onDone) {
     Cut here = node.safeCut();
     int[] control = layout.nodes(node.dc().other(), Role.CONTROL);
-    if (control.length == 0) {
+    if (node.isAlone()) {
       candidate = new Shown(here.number(), node.host().nanoTime(), here.positions());
       onDone.run();
       return;

@@ -63,8 +63,7 @@ public final class Export implements VisibleCuts.Reader {
     if (since != null && since.dc() != node.dc()) {
       throw Problem.invalid("since", "comes from " + since.dc() + ", and works only there");
     }
-    isLocal =
-        parameters.choice("scope", "all", "local").equals("local") || layout.isAlone(node.dc());
+    isLocal = parameters.choice("scope", "all", "local").equals("local") || node.isAlone();
   }
 
   public void start() {

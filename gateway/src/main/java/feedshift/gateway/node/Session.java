@@ -217,7 +217,7 @@ public final class Session {
     Dc issuedIn = HOMES[(int) (issuer & 1)];
     long lineage = issuedIn == node.dc() ? state.lineage() : state.peerLineage();
     if (issuer != NO_ISSUER && issuer != issuer(issuedIn, lineage)) {
-      if (lineage == 0 && !node.freshness().isAlone()) {
+      if (lineage == 0 && !node.isAlone()) {
         return; // only the first meeting of the data centers can tell
       }
       if (!isEmpty()) {
@@ -347,7 +347,7 @@ public final class Session {
   /** Goes on from a cut that is proven to hold all that remains, and gives the answer to that. */
   public Problem startOverAt(Cut cut) {
     String fate =
-        hasLoss()
+        hasLoss() || (!isForeign() && node != null && node.hasAbandonedPeer())
             ? "were lost with a data center"
             : "are not in this cluster, as after a restore from a backup";
     if (!isForeign()) {
@@ -544,6 +544,14 @@ public final class Session {
     }
     return writer == NOBODY
         || (holdsWritten(cut, here.other()) && (writer == viewer || holdsWritten(cut, here)));
+  }
+
+  /** Whether only events or news from that data center could let the cut meet this session. */
+  boolean awaits(Dc away, Cut cut) {
+    return lacks(cut, away)
+        || (awaitsEra() && stamps.any((holder, _) -> holder == away))
+        || joined.stream().anyMatch(part -> part.awaits(away, cut))
+        || (ofCursor != null && ofCursor.awaits(away, cut));
   }
 
   /** Whether the cut may lack something with that home, which the client has seen or written. */

@@ -141,6 +141,7 @@ public final class Read {
     isSessionsObstacle = what.equals(SESSIONS_EVENTS);
     GatewayNode node = reads.node;
     if (node.freshness().isCutOff()
+        && !node.isAlone()
         && node.host().nanoTime() - start.nanos() > CUT_OFF_WAIT_NANOS
         && session.lacks(node.safeCut(), node.dc().other())) {
       fail(obstacle);

@@ -1,0 +1,127 @@
+package feedshift.simulation;
+
+import static feedshift.simulation.Scenario.AUTHOR;
+import static feedshift.simulation.Scenario.OF_AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import feedshift.core.api.DcApi;
+import feedshift.core.api.DcState;
+import feedshift.core.config.Dc;
+import feedshift.core.config.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A data center goes on without one that an operator has declared gone, and later takes it back.
+ */
+class AbandonedSideTest {
+  private static final String POSTS = OF_AUTHOR + "/posts";
+  private static final String BEHIND = "Feedshift-Behind";
+
+  /** What becomes of the side that is abandoned. */
+  enum Fate {
+    DIES,
+    DIES_AFTER_A_RESTART,
+    GOES_ON,
+    ABANDONS_TOO
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, WEST, DIES",
+    "2, EAST, DIES_AFTER_A_RESTART",
+    "3, EAST, GOES_ON",
+    "4, WEST, ABANDONS_TOO"
+  })
+  void nothingWaitsForItAndNothingOnItsDisksIsLost(long seed, Dc gone, Fate fate) {
+    SimWorld world = new SimWorld(seed);
+    Cluster cluster = new Cluster(world, Shape.plain(64 << 20), new Diary(world));
+    App app = new App(cluster);
+    Dc left = gone.other();
+    world.runFor(Duration.ofSeconds(12));
+    String mirrored = write(app, gone, 1);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(abandonPeerOf(cluster, left)).as("while it serves").isFalse();
+
+    cluster.cutLink();
+    if (fate == Fate.DIES_AFTER_A_RESTART) {
+      restart(cluster, gone);
+    }
+    String stranded = write(app, gone, 2);
+    if (fate == Fate.DIES || fate == Fate.DIES_AFTER_A_RESTART) {
+      cluster.kill(cluster.nodes(gone));
+    }
+    world.runFor(Duration.ofSeconds(12));
+    assertThat(app.once(left, read(stranded)).status()).isEqualTo(503);
+    assertThat(abandonPeerOf(cluster, left)).isTrue();
+    if (fate == Fate.ABANDONS_TOO) {
+      assertThat(abandonPeerOf(cluster, gone)).isTrue();
+    }
+
+    String goesOn = "";
+    for (int restarts = 0; restarts < 2; restarts++) {
+      world.runFor(Duration.ofSeconds(2));
+      assertThat(app.answer(left, read(mirrored)).status()).isEqualTo(200);
+      Http.Reply told = app.once(left, read(stranded));
+      assertThat(told.status()).as(told::text).isEqualTo(409);
+      Http.Reply page = app.once(left, read(sessionOf(told)));
+      assertThat(page.json().path("entries")).hasSize(1);
+      assertThat(page.headerMap()).doesNotContainKey(BEHIND);
+      Http.Call export = new Http.Call("GET", "/v1/admin/export", "admin", null, new byte[0]);
+      assertThat(app.once(left, export).text()).contains("photo");
+      goesOn = sessionOf(page);
+      if (restarts == 0) {
+        restart(cluster, left);
+      }
+    }
+    write(app, left, 3);
+
+    world.heal();
+    cluster.start(cluster.nodes(gone));
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(app.once(gone, read(null)).text())
+        .contains(fate == Fate.ABANDONS_TOO ? "entries" : "it was abandoned");
+    assertThat(app.once(left, read(goesOn)).status()).isEqualTo(200);
+
+    cluster.refill(gone);
+    cluster.awaitReady(Duration.ofSeconds(90));
+    world.runFor(Duration.ofSeconds(3));
+    for (Dc dc : Dc.values()) {
+      assertThat(app.answer(dc, read(goesOn)).json().path("entries")).hasSize(3);
+    }
+    cluster.cutLink();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.answer(left, read(null)).headerMap()).containsKey(BEHIND);
+  }
+
+  private static boolean abandonPeerOf(Cluster cluster, Dc dc) {
+    cluster.askControl(dc, DcApi.ABANDON_PEER);
+    return DcState.isAbandoned(cluster.askControl(dc, DcApi.STATE).peerLineage());
+  }
+
+  private static void restart(Cluster cluster, Dc dc) {
+    cluster.kill(cluster.nodes(dc));
+    cluster.start(cluster.nodes(dc));
+    cluster.vouch(dc);
+    int gateway = cluster.nodes(dc, Role.GATEWAY)[0];
+    cluster.await(
+        () -> cluster.isReady(gateway), Duration.ofSeconds(30), () -> "no gateway is ready");
+  }
+
+  /** Returns the session. */
+  private static String write(App app, Dc dc, int id) {
+    return sessionOf(app.answer(dc, App.write(List.of(app.photo(AUTHOR, id)))));
+  }
+
+  private static Http.Call read(@Nullable String session) {
+    return new Http.Call("GET", POSTS, "app", session, new byte[0]);
+  }
+
+  private static String sessionOf(Http.Reply reply) {
+    return reply.headerMap().get("Feedshift-Session");
+  }
+}

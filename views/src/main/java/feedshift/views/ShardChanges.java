@@ -5,7 +5,9 @@ import feedshift.views.changes.Slice;
 import feedshift.views.counters.CounterAdvance;
 import feedshift.views.feeds.FeedChanges;
 import feedshift.views.posts.PostBodies;
+import feedshift.views.sort.SecondThread;
 import feedshift.views.sort.Workspace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first pass of a {@link ShardAdvance}, which sorts a shard's slices into runs. It needs
@@ -19,10 +21,16 @@ public final class ShardChanges implements AutoCloseable {
   private final boolean hasFeeds;
 
   public ShardChanges(Sharding sharding, int shard, Workspace space) {
+    this(sharding, shard, space, null);
+  }
+
+  /** A second thread, if there is one, takes most of the counters' work, in the build too. */
+  public ShardChanges(
+      Sharding sharding, int shard, Workspace space, @Nullable SecondThread second) {
     hasFeeds = sharding.holdsFeeds(shard);
     feeds = new FeedChanges(sharding, space.part(2));
     bodies = new PostBodies(space.part(4));
-    counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1));
+    counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1), second);
   }
 
   /** Takes the slices in any order. */

@@ -3,6 +3,7 @@ package feedshift.store.apply;
 import feedshift.core.config.Sharding;
 import feedshift.store.copies.StoreNode;
 import feedshift.views.ShardChanges;
+import feedshift.views.sort.SecondThread;
 import feedshift.views.sort.Workspace;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,7 +118,12 @@ final class Presorter implements AutoCloseable {
     double need = workspaceUse(sharding, shard.number);
     if (shard.changes == null && need <= spareBuilders) {
       spareBuilders -= need;
-      shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index));
+      // A content shard is several times the work of a feed shard, and would end long after them.
+      SecondThread second =
+          sharding.holdsFeeds(shard.number) || node.host().cores() == 1
+              ? null
+              : new SecondThread(threads, spaces.apply(shard.index).pacer());
+      shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index), second);
     }
     return shard.changes != null;
   }

@@ -221,7 +221,9 @@ public final class ScratchFile implements AutoCloseable {
         return false;
       }
       int length = (int) (endOf(last) - start);
-      window = window.length < length ? new byte[length] : window;
+      if (window.length < length) {
+        window = new byte[(int) Math.min(mostBytesAhead, endOf(endBlock - 1) - start)];
+      }
       ScratchFile.this.read(start, window, length);
       windowStart = start;
       windowEnd = start + length;

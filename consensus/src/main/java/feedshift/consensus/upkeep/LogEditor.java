@@ -9,6 +9,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.Loop;
 import feedshift.runtime.archive.Archive;
+import java.util.NavigableSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -57,11 +58,16 @@ public final class LogEditor {
 
   /** See {@link ArchiveEdits#editNext}. */
   public CompletableFuture<ArchiveEdits.Step> editArchived(
-      Archive.@Nullable Copy previous, EntryEditor own, EntryEditor foreign, long spareBytes) {
+      Archive.@Nullable Copy previous,
+      EntryEditor own,
+      EntryEditor foreign,
+      NavigableSet<String> others,
+      long spareBytes) {
     Archiver present = archiver;
     return present == null
         ? CompletableFuture.completedFuture(new ArchiveEdits.Step(null, ""))
-        : inTurn(() -> present.edit(edits -> edits.editNext(previous, own, foreign, spareBytes)));
+        : inTurn(() ->
+            present.edit(edits -> edits.editNext(previous, own, foreign, others, spareBytes)));
   }
 
   /** No segment may move to the archive or back while it is edited. */

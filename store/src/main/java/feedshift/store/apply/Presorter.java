@@ -108,9 +108,16 @@ final class Presorter implements AutoCloseable {
     return shards.stream().filter(shard -> shard.isBusy).count();
   }
 
-  /** A shard with only feeds leaves the content's half of its workspace unused. */
-  static double workspaceUse(Sharding sharding, int shard) {
-    return sharding.isSplit() && sharding.holdsFeeds(shard) ? 0.5 : 1;
+  /**
+   * A shard with only feeds leaves half of its workspace unused. A content shard gets such a half
+   * besides its own, since counters add up better in longer runs.
+   */
+  private double workspaceUse(Sharding sharding, int shard) {
+    if (sharding.holdsFeeds(shard)) {
+      return sharding.isSplit() ? 0.5 : 1;
+    }
+    long withFeeds = shards.stream().filter(each -> sharding.holdsFeeds(each.number)).count();
+    return 2 * withFeeds >= shards.size() && spareBuilders >= 2 ? 1.5 : 1;
   }
 
   private boolean findMemory(Shard shard) {
@@ -123,7 +130,11 @@ final class Presorter implements AutoCloseable {
           sharding.holdsFeeds(shard.number) || node.host().cores() == 1
               ? null
               : new SecondThread(threads, spaces.apply(shard.index).pacer());
-      shard.changes = new ShardChanges(sharding, shard.number, spaces.apply(shard.index), second);
+      Workspace own = spaces.apply(shard.index);
+      long memory = (long) (own.memoryBytes() * Math.max(1, need));
+      shard.changes =
+          new ShardChanges(
+              sharding, shard.number, new Workspace(memory, own.scratch(), own.pacer()), second);
     }
     return shard.changes != null;
   }
@@ -137,8 +148,9 @@ final class Presorter implements AutoCloseable {
             threads,
             () -> {
               int blocks = Math.min(BLOCKS_PER_TASK, shard.slices.blocksToTake());
+              byte[] buffer = {};
               for (; blocks > 0 && !isStopped; blocks--) {
-                shard.slices.takeBlock(changes::add);
+                buffer = shard.slices.takeBlock(buffer, changes::add);
                 space.pacer().step();
               }
               return true;

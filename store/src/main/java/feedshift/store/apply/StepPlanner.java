@@ -2,7 +2,6 @@ package feedshift.store.apply;
 
 import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
-import feedshift.core.config.Sharding;
 import feedshift.runtime.Host;
 import feedshift.runtime.Pacer;
 import feedshift.store.copies.CacheBudget;
@@ -133,17 +132,7 @@ final class StepPlanner {
         room,
         scratch,
         CacheBudget.sorting(host, isReplay)
-            / (isReplay ? workspacesFor(builders) : Math.min(builders, host.cores())));
-  }
-
-  /** Into how many parts a replay's memory is divided. Builders that fill half of one share it. */
-  private int workspacesFor(int builders) {
-    Sharding sharding = node.layout().sharding();
-    double filled =
-        copies.all().stream()
-            .mapToDouble(copy -> Presorter.workspaceUse(sharding, copy.shard))
-            .sum();
-    return Math.min(builders, Math.max(allThreads() + 1, (int) Math.ceil(filled)));
+            / (isReplay ? builders : Math.min(builders, host.cores())));
   }
 
   /** Later rounds chase live traffic, and might never catch it at a low pace. */

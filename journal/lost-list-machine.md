@@ -28,10 +28,20 @@ The east had five list nodes, three row nodes, 20 shards and 10M entries, with n
 | the four lost shards serve again | 12.7, 12.0, 15.4 | 4.4, 3.8, 3.5 |
 | all shards have moved | 12.8, 12.1, 15.5 | 15.0, 14.6, 14.4 |
 
-The cost is a second pass over the log for the other shards, or over its unsaved part if the loss comes later. A later loss gains less, since builds under way end first.
+In 0.8.0 the cost was a second pass over the log for the other shards, or over its unsaved part if the loss came later. A later loss gains less, since builds under way end first.
 **At full scale the outage is still not a matter of seconds.** The fetch took 74 s there, and no order shortens it. That size has not been run. With one list node, as in a local cluster, all shards are lost and there is nothing to put first.
 
-**A hurry that begins with the move did harm at full scale.** Copies that are paused from the start fetch nothing, so [the log was fetched twice](runs/full-run-of-0.8.0.md#the-second-round), and the hurried shards moved no sooner than all had without it.
+**A hurry that begins with the move did harm at full scale.** Copies that were paused from the start fetched nothing, so [the log was fetched twice](runs/full-run-of-0.8.0.md#the-second-round), and the hurried shards moved no sooner than all had without it.
+
+Since 0.9.0 a paused backfill joins the step of one that begins, and only its build is skipped. The step also saves what it has fetched before it skips any build, so a later step fetches only what the log has gained since.
+In `AdvancerTest` the log sent 10,000 events for a history of 5,000, and now 5,000. The fix has not run at full scale.
+
+| other ways | verdict |
+| --- | --- |
+| control hurries only once every copy reports progress | A restart or a late row node would still fetch twice |
+| a flag in the plan that tells giving way from an operator's pause | It changes the wire, and a step already goes on fetching for copies that an operator pauses later |
+
+The skipped copies still lose their presort, and the posts are sorted again for them.
 
 ## The wait for a witness
 

@@ -9,6 +9,8 @@ import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
 import feedshift.runtime.NewerFormat;
 import feedshift.runtime.archive.Archive;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,10 @@ public final class ArchiveCatalog {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveCatalog.class);
   private static final int VERSION = 1;
   private static final int ROW_BYTES = 2 * Integer.BYTES + 6 * Long.BYTES;
+
+  /** One segment, as any replica of the log would list it. */
+  public record Row(
+      long firstIndex, long lastIndex, long size, long hash, long marksSize, long marksHash) {}
 
   private final Retention.Archiving settings;
   private final DiskFile file;
@@ -176,13 +182,41 @@ public final class ArchiveCatalog {
       return null;
     }
     NewerFormat.check(FILE, in.getInt(), VERSION);
-    long first = in.getLong();
+    return segmentOf(
+        new Row(
+            in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong()));
+  }
+
+  /** This replica's own objects for a row, which may or may not exist. */
+  public ArchivedSegment segmentOf(Row row) {
     return new ArchivedSegment(
         settings.archive(),
-        first,
-        in.getLong(),
-        new Archive.Copy(recordsName(first), in.getLong(), in.getLong()),
-        new Archive.Copy(marksName(first), in.getLong(), in.getLong()));
+        row.firstIndex,
+        row.lastIndex,
+        new Archive.Copy(recordsName(row.firstIndex), row.size, row.hash),
+        new Archive.Copy(marksName(row.firstIndex), row.marksSize, row.marksHash));
+  }
+
+  /** Up to so many rows, from the one with this entry on. */
+  public synchronized List<Row> rowsFrom(long index, int most) {
+    return LongStream.range(rowOf(index), rows)
+        .limit(most)
+        .mapToObj(this::intact)
+        .map(it ->
+            new Row(
+                it.firstIndex(),
+                it.lastIndex(),
+                it.size(),
+                it.records().hash(),
+                it.marks().size(),
+                it.marks().hash()))
+        .toList();
+  }
+
+  /** Durably lists the segments that follow the last one. */
+  public void putAll(List<Row> more) {
+    more.forEach(row -> write(segmentOf(row)));
+    file.sync();
   }
 
   private static int checksum(byte[] row) {

@@ -52,7 +52,7 @@ public final class OldSegments {
   }
 
   /** For a log that has lost all its local segments, and so starts again from nothing. */
-  void clear() {
+  public void clear() {
     recalled().forEach(Segment::delete);
     recalled.clear();
     catalog.clear();

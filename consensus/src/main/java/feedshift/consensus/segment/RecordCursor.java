@@ -99,7 +99,7 @@ public final class RecordCursor {
     return at() + HEADER_BYTES;
   }
 
-  Entry toEntry() {
+  public Entry toEntry() {
     byte[] body = Arrays.copyOfRange(buffer, bodyAt(), bodyAt() + length());
     return new Entry(index(), term(), committed(), isInternal(), body);
   }

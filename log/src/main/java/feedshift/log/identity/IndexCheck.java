@@ -33,6 +33,7 @@ public final class IndexCheck {
   private final LogPoint claimed;
   private volatile boolean hasPassed;
   private boolean hasFailed;
+  private boolean isReading;
 
   public IndexCheck(
       Partition partition, Loop loop, Disk folder, Supplier<ReplicatedLog> log, LogPoint claimed) {
@@ -78,28 +79,46 @@ public final class IndexCheck {
 
   /** Makes the check once the log has committed the entry that the index names. */
   public void runIfDue() {
-    if (hasPassed || hasFailed || log.get().committedIndex() < claimed.index()) {
+    if (hasPassed || hasFailed || isReading || log.get().committedIndex() < claimed.index()) {
+      return;
+    }
+    if (claimed.index() < log.get().firstLocalIndex()) {
+      isReading = true;
+      log.get()
+          .readSlice(
+              claimed.index(), this::check, this::restartUnlessPassed, _ -> isReading = false);
       return;
     }
     try {
-      log.get()
-          .read(
-              claimed.index(),
-              (index, bytes, offset, length) -> {
-                hasPassed = new LogEntry(index, bytes, offset, length).after().equals(claimed);
-                return false;
-              });
-      if (!hasPassed) {
-        folder.open(MARKER).close();
-        folder.sync();
-        hasFailed = true;
-        LOG.warn(
-            "The identity index of partition {} is not of its log. The node restarts, and rebuilds it",
-            partition.number());
-        loop.send(partition.host().node(), DcApi.RESTART, Method.NONE);
-      }
+      log.get().read(claimed.index(), this::check);
+      restartUnlessPassed();
     } catch (DamagedData | UncheckedIOException e) {
       LOG.debug("The index of partition {} is not checked yet", partition.number(), e);
     }
+  }
+
+  /** Looks at the entry that the index names, and wants no other. */
+  private boolean check(long index, byte[] bytes, int offset, int length) {
+    hasPassed = new LogEntry(index, bytes, offset, length).after().equals(claimed);
+    return false;
+  }
+
+  private void restartUnlessPassed() {
+    isReading = false;
+    if (hasPassed) {
+      return;
+    }
+    try {
+      folder.open(MARKER).close();
+      folder.sync();
+    } catch (UncheckedIOException e) {
+      LOG.debug("The index of partition {} is checked again", partition.number(), e);
+      return;
+    }
+    hasFailed = true;
+    LOG.warn(
+        "The identity index of partition {} is not of its log. The node restarts, and rebuilds it",
+        partition.number());
+    loop.send(partition.host().node(), DcApi.RESTART, Method.NONE);
   }
 }

@@ -52,8 +52,8 @@ public final class RecentEntries {
 
   private final Dc home;
 
-  /** The home position before the first entry that it ever held. */
-  private final long startPosition;
+  /** The home position before the entries that it has held without a gap. */
+  private volatile long startPosition;
 
   /**
    * By a hash of the actor, the home position after the last event that has left the window. So one
@@ -96,6 +96,12 @@ public final class RecentEntries {
     for (long actor : held.actors()) {
       droppedEnds.setRelease(slotOf(actor), ++end);
     }
+  }
+
+  /** Goes on after a later entry, without those in between. */
+  public void skipTo(LogPoint point) {
+    startPosition = point.place().position(home);
+    window = new Window(point, new Held[CAPACITY], 0);
   }
 
   public void add(LogEntry entry) {

@@ -153,6 +153,15 @@ public final class Archive {
     }
   }
 
+  /** Whether the store lists a copy with its size. It reads none of its bytes. */
+  public boolean has(Copy copy) {
+    requireOwnThread(copy.name());
+    String key = keyOf(copy);
+    return store
+        .list(key.substring(0, key.lastIndexOf('/')), key.substring(0, key.length() - 1))
+        .contains(new ObjectStore.Listed(key, copy.size()));
+  }
+
   /** See {@link ObjectStore#dropUnfinished}. */
   public void dropUnfinished(String folder) {
     requireOwnThread(folder);

@@ -33,3 +33,10 @@ Nothing in a log node could be closed. Restarting the process would have been si
 A folder is deleted only if it has the mark of a learner or of a given seat, and all three holders are ready. One without the mark comes from a disk that was put back. It may have taken writes there, so it is left to the operator.
 
 The archive's objects are never deleted, since an earlier copy of the disk refers to them. Sharing one folder for each seat would have let the learner's uploads damage the holder's objects. So each node keeps its own, and erasure also passes over those of former holders.
+
+## What the tests showed
+
+`SeatMovesTest` keeps moving seats under load, and often wipes a peer's disk right after a move. If the holder gives its seat without comparing the logs, all 20 seeds fail.
+
+On real processes, a side added three log nodes and drained its first three, beside 100 calls a second on three busy cores. None of 10,439 calls failed, and the slowest took 0.59 s.
+The copy is not paced, and its cost to pages at full rates has not been measured.

@@ -51,11 +51,21 @@ It is safe only if no peer still honours it once the replica has made another pr
 
 The first design also made a proven replica *away*. It stays *restarted* instead, and uses the receipt only while a peer is silent. So a start among three running members is as it was, with all its guards against two old disks.
 
+## What the tests showed
+
+`RandomFaultsTest` starts a copy of a stopped disk twice, each time with another peer. With receipts that any start may use, 13 of its 40 seeds lose committed entries. With the rule intact, none does.
+On real processes and three busy cores, a side with one dead node served again 12.9 and 8.6 s after the launch of the restarted one.
+
 ## Limits
 
 - A kill, a crash or a power loss leaves no receipt. A replica that may have voted for the dead member, or acknowledged its entries, cannot be told from one that did not.
 - If both peers run at the stop, and the one that gave the receipt dies before the start, the replica waits.
 - The replica no longer greets both peers first. Suppose that the giver's machine is replaced, and its process still runs, cut off from everyone. If the replica then gets both its stopped disk and its old cluster file back, the two form a majority until either hears from any other node. Two replaced machines that return together could already do that.
+
+## Two open bugs that the table does not settle
+
+[A late old disk](bugs/late-old-disk-lets-a-lagging-newest-one-in.md) is in the same state as a newest disk that had fallen behind, and its peers say the same, so no row can tell them apart.
+[The needless 409](bugs/quiet-side-put-back-gives-a-needless-409.md) is decided by eras, above any one group.
 
 ## Naming the remedy
 

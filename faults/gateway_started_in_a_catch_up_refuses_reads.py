@@ -15,7 +15,7 @@ from loss_lib import CONTROL, WEST, need, run
 
 CUT_SECONDS = 60
 # More would leave the starved node too much to gain on, and then both gateways rightly refuse reads.
-FOLLOWS_PER_SECOND = 3750
+FOLLOWS_PER_SECOND = 2000
 RESTARTED = "west-gateway-2"
 COUNTERS = "/v1/restaurants/7/counters"
 

@@ -97,3 +97,7 @@ The mirror was the bound in every run: control waited for it in over eight steps
 
 Two smaller changes were not measured alone. The source read twice as much log as it sent, since it expected both streams there. And a backlog now stays within about two seconds of the visible cut,
 so quick partitions wait for slow ones, and a busy machine does not spend a catch-up's first seconds on the mirror alone. The price is that slow stores also delay the events' second copy. Stores that stand still for a second do not.
+
+### A second question for separate machines
+
+With the chosen sizes, how long does a minute's catch-up take while the row store serves? And does a history now load as fast as with the first flow control? The same small cluster answers both.

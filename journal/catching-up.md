@@ -101,3 +101,17 @@ so quick partitions wait for slow ones, and a busy machine does not spend a catc
 ### A second question for separate machines
 
 With the chosen sizes, how long does a minute's catch-up take while the row store serves? And does a history now load as fast as with the first flow control? The same small cluster answers both.
+
+It ran once, with row machines of four cores. The link was cut for 60 s in mid-move, and both sides had cut over by the heal. One log machine on each side led two partitions.
+
+| | east | west |
+| --- | --- | --- |
+| from the heal until the backlog was visible, polled every 2 s | 6 s | 6 s |
+| most events shown in a second, where the traffic has 82,000 | 634,000 | 696,000 |
+| ack p99 at the gateways, before and at worst | 13, 73 ms | 13, 57 ms |
+| page p99 at the gateways, before and at worst | 9, 26 ms | 9, 28 ms, and up to 41 in the next 6 s |
+
+So acknowledgements still take five times as long for those seconds. No answer was found wrong, but I ended the run during its final check, so it has no count of failed calls. **The full scale has not been run again.**
+Its identity index is eight times as large for each partition, and the slowest of eleven partitions counts.
+
+The next gain is in the leader's loop. Judging a mirrored event takes 1 µs on an idle machine and 3 to 4 on a busy one, and the filters could be asked on another thread.

@@ -72,12 +72,16 @@ These are single runs on separate machines, in events a second. The stores were 
 I first blamed the noise of the samples, and smoothed it. The second row was measured after that, and a trace showed that the batches really differ. Now all kinds share one speed.
 A new kind starts with a tenth of the window, and holds up nobody unless its own next slice is due. The speed falls only slowly while the stores have time to spare, since clients move between gateways.
 
+On quieter machines, three partitions then loaded 25M events in 38 s, and release 0.8.0 in about 41. The new build also had cheaper list steps and log syncs, so the windows alone may still be a little slower.
+The machines of one core loaded 192,000 events a second, with longer memories and a larger least window for their rare cuts, and before the shared speed.
+
 ## What is left
 
 - It has about 1,300 lines, and 1,700 with its messages and the gateway's `LogWriter`, which the 2,049 included. The aim was 1,024.
 - **A flood of live writes in a partition can cost reads after it.** On four cores that all nodes share, 200 callers saved 2.2 to 3.4 million follows in 55 s, which is three to five times the sized peak.
   The other side needed 28 to 48 s for them, with no idle core, and over a third of its time went to compiling cold code. It gained too little at first, so it refused reads for 3 to 37 s.
   The first design slowed such callers. `many_live_writers_outlast_a_partitions_catch_up` shows it.
+- `import_that_turns_dear_delays_others` still misses its 3 s at times: a post showed abroad after 3.2 s, beside other tests on the same cores.
 - A live fetch over a narrow link is sent twice if it outlasts its timeout, which larger slices make likelier.
 
 ## The first design

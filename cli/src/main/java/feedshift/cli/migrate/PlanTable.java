@@ -36,6 +36,9 @@ final class PlanTable {
           .max(Comparator.comparingDouble(PlanTable::share))
           .ifPresent(peak -> out.append(describe(role, peak)));
     }
+    if (plan.path("peaks").findValuesAsString("role").stream().noneMatch("list"::equals)) {
+      return out.toString();
+    }
     double untilFull = plan.path("list_seconds_to_full").asDouble(-1);
     out.append(
         untilFull < 0

@@ -309,7 +309,7 @@ class Town:
     def read_everything(self) -> None:
         kinds = [*FEEDS, "post", "rating", "follows", "counters", *(kind for view in self.towns.views for kind in READS_OF_VIEWS[view])]
         try:
-            for side in self.sides if self.is_sound else []:
+            for side in self.towns.gateways if self.is_sound else []:
                 queries = [
                     self.query_of(kind, user, (self.users[index - 1], user), self.some_post(), self.restaurants[index % 3], None)
                     for kind in kinds

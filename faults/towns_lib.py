@@ -290,7 +290,7 @@ class Town:
             rivals.append(dict(first, restaurant=self.random.choice(self.restaurants)))
         events = [first, self.random.choice(rivals)]
         with ThreadPoolExecutor(2) as pool:
-            bodies = list(pool.map(lambda event, side: self.send([event], side, in_session=False)[0], events, self.sides))
+            bodies = [body for body, _ in pool.map(lambda event, side: self.send([event], side, in_session=False), events, self.sides)]
         taken = [(event, side) for event, side, body in zip(events, self.sides, bodies) if not body.get("conflicts")]
         if len(taken) < (2 if events[0] == events[1] else 1):
             raise Wrong(f"{events} got {bodies}")

@@ -18,9 +18,9 @@ export class Answer {
     private readonly body: string,
   ) {}
 
-  /** Whether another try would get the same. */
+  /** Whether another try would get the same. A view that is off, or being built, gives 501. */
   get isFinal(): boolean {
-    return this.status !== 429 && this.status < 500;
+    return (this.status !== 429 && this.status < 500) || this.status === 501;
   }
 
   /** The body of a 200. Anything else is thrown. */

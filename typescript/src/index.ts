@@ -8,6 +8,7 @@ import type { Id } from "./types.js";
 export { FeedshiftError, RefusedError, UnavailableError } from "./errors.js";
 export type { Feed, FeedOptions, Refresh } from "./feed.js";
 export type * from "./types.js";
+export type { Users } from "./users.js";
 export type { Batcher, Options, Session, SessionOptions };
 
 /** A client of one cluster. Keep one for the whole app, since it learns which gateways are quick. */

@@ -4,7 +4,8 @@ import { conflict } from "./errors.js";
 import { Feed, type FeedOptions, type Query } from "./feed.js";
 import type { RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
-import type { Counters, Entry, Event, Id, PostId, Rating, Receipt } from "./types.js";
+import type { Counters, Entry, Event, Id, PostId, Rating, Receipt, Totals } from "./types.js";
+import { Users } from "./users.js";
 import { MAX_EVENTS } from "./write-size.js";
 
 export interface SessionOptions {
@@ -12,10 +13,14 @@ export interface SessionOptions {
   viewer?: Id;
   /** The {@link Session.token} to go on from, as the app has kept it. */
   token?: string | null;
+  /** Whether entries have `likers` and `liked`. It needs the view likes. */
+  includeLikes?: boolean;
 }
 
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
 const SENDABLE = /^[!-~]{0,16000}$/;
+
+const pathOf = (post: PostId) => `/v1/users/${digits(post.author)}/posts/${digits(post.id)}`;
 
 /**
  * A series of calls, each of which sees all that the earlier ones wrote or saw, in either data
@@ -23,6 +28,7 @@ const SENDABLE = /^[!-~]{0,16000}$/;
  */
 export class Session {
   private readonly viewer?: string;
+  private readonly include?: "likes";
   private state: string;
   private behind = 0;
   private lastCall: Promise<unknown> = Promise.resolve();
@@ -30,9 +36,10 @@ export class Session {
   constructor(
     private readonly transport: Transport,
     private readonly refused: RefusedTokens,
-    { viewer, token }: SessionOptions,
+    { viewer, token, includeLikes }: SessionOptions,
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
+    this.include = includeLikes ? "likes" : undefined;
     this.state = SENDABLE.test(token ?? "") ? (token ?? "") : "damaged";
   }
 
@@ -91,14 +98,14 @@ export class Session {
 
   /** A post, or null if it is unknown or deleted. */
   async post(post: PostId): Promise<Entry | null> {
-    const answer = await this.read(`/v1/users/${digits(post.author)}/posts/${digits(post.id)}`);
+    const answer = await this.read(pathOf(post), { include: this.include });
     return answer.saysPostIsAbsent() ? null : answer.expect();
   }
 
   /** Up to 200 posts from one snapshot, in the given order. An unknown or deleted one is null. */
   async posts(posts: readonly PostId[]): Promise<(Entry | null)[]> {
     const keys = posts.map(postKey);
-    const answer = await this.read("/v1/posts", { ids: keys.join(",") });
+    const answer = await this.read("/v1/posts", { ids: keys.join(","), include: this.include });
     const found = answer.expect<{ posts: Record<string, Entry | null> }>().posts;
     return keys.map((key) => found[key] ?? null);
   }
@@ -127,8 +134,34 @@ export class Session {
     return answer.expect();
   }
 
+  /** The users who like a post. It needs the view likes. */
+  likers(post: PostId, options?: FeedOptions): Users {
+    return this.users(`${pathOf(post)}/likers`, options);
+  }
+
+  /** Those who follow a user. It needs the view graph. */
+  followers(user: Id, options?: FeedOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/followers`, options);
+  }
+
+  /** Those whom a user follows, with that user's own writes. It needs the view graph. */
+  following(user: Id, options?: FeedOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/following`, options, digits(user));
+  }
+
+  /** The totals of up to 500 subjects in all. It needs the view graph. */
+  async totals(subjects: { users?: readonly Id[]; restaurants?: readonly Id[] }): Promise<Totals> {
+    const query = { users: joined(subjects.users), restaurants: joined(subjects.restaurants) };
+    return (await this.read("/v1/totals", query)).expect();
+  }
+
+  private users(path: string, options?: FeedOptions, owner?: string): Users {
+    return new Users((query) => this.read(path, query, owner), options);
+  }
+
   private feed(path: string, options?: FeedOptions, owner?: string): Feed {
-    return new Feed((query) => this.read(path, query, owner), options);
+    const { include } = this;
+    return new Feed((query) => this.read(path, { ...query, include }, owner), options);
   }
 
   /** `owner` is the user in the path of a home feed or a follow, who is its viewer. */

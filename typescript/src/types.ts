@@ -62,6 +62,10 @@ export interface Entry {
   url?: string;
   text?: string;
   counters: { post: Reactions; author: PostCounts; restaurant: PostCounts };
+  /** How many users like it now. Only a session with `includeLikes` gets this. */
+  likers?: number;
+  /** Whether the read's viewer likes it now. That too takes `includeLikes`. */
+  liked?: boolean;
 }
 
 export interface Page {
@@ -76,4 +80,22 @@ export interface Page {
 export interface Rating {
   reviews: number;
   stars: number;
+}
+
+export interface UserItem {
+  user: string;
+  /** The time of the deciding like or follow, in Unix milliseconds. */
+  time: number;
+}
+
+export interface UserPage {
+  items: UserItem[];
+  /** The following page's cursor, or null on the last page. */
+  next: string | null;
+}
+
+/** Counts of undeleted posts and present follows. */
+export interface Totals {
+  users: Record<string, PostCounts & { followers: number; following: number }>;
+  restaurants: Record<string, PostCounts & { stars: number }>;
 }

@@ -71,6 +71,30 @@ test("a refresh reads every page and keeps the first one's top, or reloads after
   assert.deepEqual(await feed.refresh("new"), { entries: [4], top: "fresh", reloaded });
 });
 
+test("a list of users is read page by page, and a view that is off is refused at once", async () => {
+  const replies = [
+    { json: { items: [{ user: "5" }], next: "on" } },
+    { json: { items: [{ user: "4" }], next: null } },
+    { status: 501 },
+  ];
+  const { client, seen } = scripted((_, number) => replies[number - 1]);
+  const session = client.session({ includeLikes: true });
+  const likers = [];
+  for await (const { user } of session.likers({ author: 1, id: 2 }, { pageSize: 1 })) {
+    likers.push(user);
+  }
+  assert.deepEqual(likers, ["5", "4"]);
+  await assert.rejects(session.homeFeed(1).page(), { status: 501 });
+  assert.deepEqual(
+    seen.map(({ url }) => url.pathname + url.search),
+    [
+      "/v1/users/1/posts/2/likers?limit=1",
+      "/v1/users/1/posts/2/likers?cursor=on&limit=1",
+      "/v1/users/1/feed?include=likes",
+    ],
+  );
+});
+
 test("a client that is logged does not show its token", () => {
   assert.doesNotMatch(inspect(scripted().client, { depth: null }), /secret/);
 });

@@ -70,10 +70,9 @@ def command(c, *args):
         verdict(False, "%s: %s" % (" ".join(args), (done.stdout + done.stderr)[-600:]))
 
 
-def upgrade(c, bin):
-    c.bin = bin
-    for name in c.names("east") + c.names("west"):
-        command(c, "local", "stop", name)
+def restart(c, names):
+    for name in names:
+        c.kill(name)
         command(c, "local", "start", name)
 
 
@@ -85,7 +84,8 @@ def main():
     with Cluster(os.environ.get("OLD_RELEASE", launcher()), "--shards", "4", "--partitions", "2", "--memory-gb", "6") as c:
         c.save(history)
         if c.bin != launcher():
-            upgrade(c, launcher())
+            c.bin = launcher()
+            restart(c, c.names("east") + c.names("west"))
         likes = sum(e["type"] == "like" and e["post"]["author"] == 1 for e in history)
         if not until(lambda: all("'likes': %d," % likes in str(c.get("/v1/users/1/posts/1/counters", g)[1]) for g in GATEWAYS), 120):
             verdict(False, "the history never showed")
@@ -93,10 +93,7 @@ def main():
         command(c, "migrate", "start", "--dc", "east")
         for view, roles in (("likes", ("list", "log")), ("graph", ("row", "control"))):
             command(c, "views", "enable", view)
-            for role in roles:
-                name = c.names("east", role)[-1]
-                c.kill(name)
-                command(c, "local", "start", name)
+            restart(c, [c.names("east", role)[-1] for role in roles])
         for view in ("likes", "graph"):
             command(c, "views", "enable", view, "--wait")
         until(lambda: all(tapper.answers > 20 for tapper in tappers), 30)

@@ -49,3 +49,13 @@ To avoid that, the stores would have to send each cut's changes of counts, since
 - The first call ids were already those of erasure, and no row node could start. Compiling does not show that, but any simulation test does.
 - In a quiet cluster, control dropped a record that changed only a view, as empty.
 - A list node that restarted could give a view memory that its feeds needed. A simulation test for this passed without the fix, so a unit test in `RebuildShareTest` took its place.
+
+## Runs on real processes
+
+Each had both data centers on four cores of a busy machine, so its latencies say little.
+
+| run | result |
+| --- | --- |
+| `bench --scale small --shape social` | 468,248 events and a move; none wrong of 211,841 answers, and no failed call |
+| `chaos --views --minutes 2 --rate 150` | six faults; none wrong of 41,141 answers |
+| `faults/views_are_built_while_nodes_die.py`, from 0.6.1 | both views were built under writes, a move and four kills; none wrong of 699 answers, and all lists right |

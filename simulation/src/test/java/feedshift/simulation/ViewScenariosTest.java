@@ -56,8 +56,7 @@ class ViewScenariosTest {
           assertThat(s.app.get(EAST, OF_AUTHOR + "/followers").text()).contains("501", "graph");
 
           s.operator.reach("start", "moved");
-          views.enableAll();
-          views.awaitAll();
+          views.buildAll();
           s.operator.reach("finish", "finished");
           s.operator.reach("rollback", "idle");
           s.inBothOnceFresh(dc -> {
@@ -74,9 +73,7 @@ class ViewScenariosTest {
         2,
         HEAP,
         s -> {
-          Views views = admire(s);
-          views.enableAll();
-          views.awaitAll();
+          admire(s).buildAll();
           int list = s.east(Role.LIST)[0];
           s.world.setLoss((from, _, method) -> from == list && method.endsWith("changes"));
 
@@ -147,9 +144,7 @@ class ViewScenariosTest {
         5,
         HEAP,
         s -> {
-          Views views = admire(s);
-          views.enableAll();
-          views.awaitAll();
+          admire(s).buildAll();
           s.clients.readViews();
           s.operator.reach("start", "moved");
           int node = s.east(Role.ROW)[0];
@@ -173,9 +168,7 @@ class ViewScenariosTest {
         6,
         HEAP,
         s -> {
-          Views views = admire(s);
-          views.enableAll();
-          views.awaitAll();
+          admire(s).buildAll();
 
           s.clients.losing(
               EAST,

@@ -39,6 +39,11 @@ final class Views {
     }
   }
 
+  void buildAll() {
+    enableAll();
+    awaitAll();
+  }
+
   void enableAll() {
     for (Dc dc : Dc.values()) {
       Arrays.stream(View.values()).forEach(view -> enable(dc, view));

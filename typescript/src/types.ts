@@ -62,10 +62,27 @@ export interface Entry {
   url?: string;
   text?: string;
   counters: { post: Reactions; author: PostCounts; restaurant: PostCounts };
-  /** How many users like it now. Only a session with `includeLikes` gets this. */
+  /** How many users like it now, if the session includes likes. */
   likers?: number;
-  /** Whether the read's viewer likes it now. That too takes `includeLikes`. */
+  /** Whether the viewer is one of them. */
   liked?: boolean;
+}
+
+/** A user in a list, with the time of their like or follow. */
+export interface UserItem {
+  user: string;
+  time: number;
+}
+
+export interface UserPage {
+  items: UserItem[];
+  next: string | null;
+}
+
+/** Undeleted posts and present follows. Unlike counters, they can fall. */
+export interface Totals {
+  users: Record<string, PostCounts & { followers: number; following: number }>;
+  restaurants: Record<string, PostCounts & { stars: number }>;
 }
 
 export interface Page {
@@ -80,22 +97,4 @@ export interface Page {
 export interface Rating {
   reviews: number;
   stars: number;
-}
-
-export interface UserItem {
-  user: string;
-  /** The time of the deciding like or follow, in Unix milliseconds. */
-  time: number;
-}
-
-export interface UserPage {
-  items: UserItem[];
-  /** The following page's cursor, or null on the last page. */
-  next: string | null;
-}
-
-/** Counts of undeleted posts and present follows. */
-export interface Totals {
-  users: Record<string, PostCounts & { followers: number; following: number }>;
-  restaurants: Record<string, PostCounts & { stars: number }>;
 }

@@ -48,6 +48,7 @@ To avoid that, the stores would have to send each cut's changes of counts, since
 
 - The first call ids were already those of erasure, and no row node could start. Compiling does not show that, but any simulation test does.
 - In a quiet cluster, control dropped a record that changed only a view, as empty.
+- A planted wrong count on the list store was found by the verification, and yet the view was called `serving`. The mismatch had ended the trust in every row copy, so none was left to wait for. The barred copies answered nothing, but `views enable --wait` would have succeeded. `MismatchTest` now has the case.
 - A list node that restarted could give a view memory that its feeds needed. A simulation test for this passed without the fix, so a unit test in `RebuildShareTest` took its place.
 
 ## Runs on real processes

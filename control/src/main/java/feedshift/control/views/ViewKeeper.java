@@ -155,12 +155,14 @@ public final class ViewKeeper {
     Fleet fleet = store.fleet;
     Shard shard = store.shards[number];
     Shard.Check check = shard.check();
-    long trusted = Shard.ROWS & shard.holders() & check.verified();
+    long rows = Shard.ROWS & shard.holders();
+    // A mismatch can end the trust in every copy, and the view may be its cause.
+    if (rows != 0 && !check.fault().isEmpty()) {
+      return new Wait("shard " + number + ": " + check.fault(), true);
+    }
+    long trusted = rows & check.verified();
     if (trusted == 0 && !(check.wanted() && check.cut() > 0 && check.cut() < state.firstCut())) {
       return Wait.NONE;
-    }
-    if (!check.fault().isEmpty()) {
-      return new Wait("shard " + number + ": " + check.fault(), true);
     }
     long absent = trusted & fleet.stuck(number);
     if (absent != 0) {

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.control.Bench;
 import feedshift.core.api.ControlApi.Action;
+import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardGoal;
 import feedshift.core.api.ControlApi.ShardState;
+import feedshift.core.api.ViewApi;
+import feedshift.core.config.View;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,21 @@ class MismatchTest {
     assertThat(bench.shard(SHARD).live()).isEmpty();
     assertListCopyIsKept();
     assertThat(bench.shard(SHARD).blocked()).isTrue();
+  }
+
+  @Test
+  void aViewWhoseCopiesDifferDoesNotServe() {
+    move();
+    List.of(LIST, ROW_A, ROW_B, ROW_C).forEach(this::buildLikes);
+    bench.store(LIST).spoiledShard = SHARD;
+    bench.commands(Command.enable(View.LIKES, "test"));
+    bench.run(60_000);
+    assertThat(bench.status().of(View.LIKES).phase()).isEqualTo(ViewApi.Phase.VERIFYING);
+    assertThat(bench.status().of(View.LIKES).detail()).contains("list-4", "differs");
+
+    bench.restart(LIST);
+    buildLikes(LIST);
+    bench.runUntil(() -> bench.status().of(View.LIKES).phase() == ViewApi.Phase.SERVING);
   }
 
   @Test
@@ -181,6 +199,10 @@ class MismatchTest {
     Arrays.stream(wrong).forEach(node -> bench.store(node).damage(SHARD));
     bench.command(Action.VERIFY);
     bench.runUntil(() -> !bench.shard(SHARD).mismatch().isEmpty());
+  }
+
+  private void buildLikes(int node) {
+    bench.store(node).builds = List.of(new ViewApi.Build(View.LIKES, 1, true, new int[0], ""));
   }
 
   private void freeze(int node) {

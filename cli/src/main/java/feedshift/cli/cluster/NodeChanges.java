@@ -7,7 +7,7 @@ import feedshift.cli.sizing.JoinPlanner;
 import feedshift.cli.sizing.Machine;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
-import feedshift.core.config.ClusterConfig.Reshard;
+import feedshift.core.config.Dc;
 import feedshift.core.config.Hosts;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
@@ -34,10 +34,11 @@ public final class NodeChanges {
 
   public static ClusterConfig add(ClusterConfig config, Machine machine) {
     List<Role> roles = machine.roles().isEmpty() ? List.of(Role.ROW) : machine.roles();
-    if (!List.of(Role.ROW, Role.GATEWAY).containsAll(roles)) {
-      throw Failure.usage("only row nodes and gateways can be added, unlike " + machine.name());
+    if (!List.of(Role.ROW, Role.LOG, Role.GATEWAY).containsAll(roles)) {
+      throw Failure.usage(
+          "only row nodes and gateways, and log nodes, can be added, unlike " + machine.name());
     }
-    return append(config, machine, roles, holds(config, machine, roles));
+    return append(config, nodeOn(config, machine, roles, holds(config, machine, roles)));
   }
 
   /** Adds the machines of a second data center, whose row nodes are of the newest row store. */
@@ -45,22 +46,14 @@ public final class NodeChanges {
     List<Machine> machines = JoinPlanner.assign(config, unassigned);
     ClusterConfig joined = config;
     for (Machine machine : machines) {
-      joined = append(joined, machine, machine.roles(), machine.holds());
-    }
-    List<Reshard> stores = new ArrayList<>(config.reshards());
-    if (!stores.isEmpty()) {
-      Reshard newest = stores.removeLast();
-      Stream<String> rows =
-          machines.stream().filter(it -> it.roles().contains(Role.ROW)).map(Machine::name);
-      stores.add(
-          new Reshard(newest.sharding(), Stream.concat(newest.nodes().stream(), rows).toList()));
+      joined = withLast(joined, nodeOn(joined, machine, machine.roles(), machine.holds()));
     }
     List<String> forWrites = new ArrayList<>(config.writeGateways());
     forWrites.addAll(JoinPlanner.writeGateways(machines));
-    return joined.withReshards(stores).withWriteGateways(forWrites);
+    return joined.withWriteGateways(forWrites);
   }
 
-  private static ClusterConfig append(
+  private static Node nodeOn(
       ClusterConfig config, Machine machine, List<Role> roles, Sharding.@Nullable Kind holds) {
     Node model =
         config.nodes().stream()
@@ -72,7 +65,7 @@ public final class NodeChanges {
         Node.unplaced(machine.name(), machine.dc(), roles, machine.cores(), heapMb)
             .holding(holds)
             .withDataDir(Path.of(model.dataDir()).resolveSibling(machine.name()).toString());
-    return append(config, placed(config, machine.bound(unplaced), machine.host()));
+    return placed(config, machine.bound(unplaced), machine.host());
   }
 
   /**
@@ -81,8 +74,8 @@ public final class NodeChanges {
   private static Sharding.@Nullable Kind holds(
       ClusterConfig config, Machine machine, List<Role> roles) {
     boolean isDivided =
-        config.nodes().stream()
-            .filter(node -> node.dc() == machine.dc() && node.roles().contains(Role.ROW))
+        RowStoreChanges.activeNodes(config, RowStoreChanges.newestInUse(config)).stream()
+            .filter(node -> node.dc() == machine.dc())
             .anyMatch(node -> node.holds() != null);
     return machine.holds() == null && isDivided && roles.contains(Role.ROW)
         ? Sharding.Kind.FEEDS
@@ -90,9 +83,13 @@ public final class NodeChanges {
   }
 
   static ClusterConfig append(ClusterConfig config, Node node) {
+    return node.roles().contains(Role.LOG) ? LogPlanner.add(config, node) : withLast(config, node);
+  }
+
+  static ClusterConfig withLast(ClusterConfig config, Node node) {
     List<Node> nodes = new ArrayList<>(config.nodes());
     nodes.add(node);
-    return config.withNodes(nodes);
+    return RowStoreChanges.join(config, node).withNodes(nodes);
   }
 
   /** The node keeps its number, and with it its place in every group and shard. */
@@ -103,6 +100,41 @@ public final class NodeChanges {
     nodes.set(
         number, placed(config, old, Hosts.parse(host)).withIncarnation(old.incarnation() + 1));
     return config.withNodes(nodes);
+  }
+
+  /**
+   * Drains one role of the nodes. Without one, that is the row store if a node has it, or else the
+   * log.
+   */
+  public static ClusterConfig setDrained(
+      ClusterConfig config, List<String> names, @Nullable Role role, boolean drained) {
+    List<Node> nodes =
+        names.stream().map(name -> config.nodes().get(Target.nodeNumber(config, name))).toList();
+    List<Node> ofLog = nodes.stream().filter(node -> drainedRole(node, role) == Role.LOG).toList();
+    ClusterConfig changed =
+        setDrained(
+            config,
+            nodes.stream().filter(node -> !ofLog.contains(node)).map(Node::name).toList(),
+            drained);
+    for (Dc dc : ofLog.stream().map(Node::dc).distinct().toList()) {
+      changed =
+          LogPlanner.setDrained(
+              changed,
+              dc,
+              ofLog.stream().filter(node -> node.dc() == dc).map(Node::name).toList(),
+              drained);
+    }
+    return changed;
+  }
+
+  private static Role drainedRole(Node node, @Nullable Role asked) {
+    return Stream.of(Role.ROW, Role.LOG)
+        .filter(role -> node.roles().contains(role) && (asked == null || asked == role))
+        .findFirst()
+        .orElseThrow(() ->
+            Failure.usage(
+                "only row nodes and log nodes can be drained, each of its own role, and %s has %s"
+                    .formatted(node.name(), node.roles())));
   }
 
   public static ClusterConfig setDrained(

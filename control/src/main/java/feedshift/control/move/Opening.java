@@ -20,7 +20,7 @@ public final class Opening {
   private Opening() {}
 
   public static boolean isDue(Layout layout, Dc dc, Ledger ledger) {
-    if (newest(layout, dc) <= ledger.target().rowStore()) {
+    if (layout.newestRowStoreInUse(dc) <= ledger.target().rowStore()) {
       return false;
     }
     List<Shard> shards = ledger.shards();
@@ -29,7 +29,7 @@ public final class Opening {
   }
 
   public static Decision record(Layout layout, Dc dc, Ledger ledger) {
-    Layout target = layout.ofRowStore(newest(layout, dc));
+    Layout target = layout.ofRowStore(layout.newestRowStoreInUse(dc));
     StoreLedger source = ledger.serving();
     long version = ledger.version() + 1;
     int epoch = ledger.shards().stream().mapToInt(Shard::epoch).max().orElseThrow() | 1;
@@ -45,13 +45,5 @@ public final class Opening {
         null,
         0,
         new RowStores(source.rowStore(), source.sharding(), target.rowStore(), target.sharding()));
-  }
-
-  /** A store whose nodes are all drained has been given up. */
-  private static int newest(Layout layout, Dc dc) {
-    return IntStream.rangeClosed(1, layout.newestRowStore())
-        .filter(number -> !layout.ofRowStore(number).isRetired(dc))
-        .max()
-        .orElse(0);
   }
 }

@@ -39,6 +39,8 @@ With 70 log nodes, two would have had two replicas. A large log now grows by who
 | At each change of a shard's health, every gateway placed all list copies again | A profile of the simulation: by my estimate 3 ms each time, in compiled code | It places them once | That work is gone |
 | After `finish`, every gateway tried each of 106 stopped list nodes three times a second | reading the code. It may be the unexplained stall of [the first run](thousand-machines.md#on-real-machines) | New attempts take their turn among the first ones | At most 40 attempts a second, where there were 330 |
 | Twenty minutes after a start, all 256 gateways surveyed all 976 nodes for erasure, in the same second and largely over new connections | reading the code | Gateways take turns, 5 s apart | |
+| Relays formed circles of at most 24, and each circle has the whole log scanned | A trial with two circles fetched for 66 to 106 s, at the log's pace. The thousand would have had six | A circle has up to 96 nodes. Each node's bytes and calls stay the same, but more nodes keep in step with the slowest | Two scans in place of six |
+| A row node with one shard sorted nothing during its fetch | In that trial, content nodes were over half idle in the fetch, and then built for 23 to 50 s | Such a node gets one task for it | See [the run](runs/all-data-on-a-thousand.md) |
 
 Profiling the simulation was cheap and worth it. Its nodes take no simulated time to work, but their code is the real one, at the real size of the cluster.
 
@@ -53,8 +55,9 @@ A tenth of the history went into 44 machines a side, with cuts 400 ms apart.
 | 0.8.0's | 142,000 | Their lag swung between 0 and 2.6 s, about every 7 s |
 | the first version of [the windows](flow-control.md) | 54,000 | They were idle |
 | the same, with a price that is averaged over 3 s | about 65,000 | The same. That was my wrong guess |
+| with kinds that change only at a doubling, and a least window that grows with the cuts' interval | 192,000, on other machines and with the hot sets off | A content node was 63% busy |
 
 A window's log showed the cause. The noise of the sampled fan-out put like batches into three kinds, and the smallest window, once full, held up all kinds for a whole cycle of 1.4 s.
 A gateway has only two or three requests at a time, so no kind's window ever grew.
 
-That trial had a flaw: with 13 gateways a side the hot sets were on, as they are not on the thousand. It therefore said nothing about gathers, and its log nodes sent three times their share.
+The first three had a flaw: with 13 gateways a side the hot sets were on, as they are not on the thousand. They therefore said nothing about gathers, and their log nodes sent three times their share.

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /** How a store node shares the log with the other store nodes, by the cluster file. */
 public final class Peers {
-  /** Larger clusters form several circles, so that no relay feeds more nodes than this. */
-  private static final int MOST_IN_A_CIRCLE = 24;
+  /** More nodes form several circles, to bound their connections. Each costs a scan of the log. */
+  private static final int MOST_IN_A_CIRCLE = 96;
 
   /** For each log node, which sends so many in about four seconds. See journal/relays.md. */
   private static final long MOST_EVENTS_SCANNED_TWICE = 5_000_000;

@@ -7,6 +7,7 @@ import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
@@ -23,6 +24,7 @@ import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.Plan;
 import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.Cut;
+import feedshift.core.api.DcState;
 import feedshift.core.api.PlanApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
@@ -267,6 +269,8 @@ final class Controller {
       plans.clear();
     }
     flow.background().setLimit(ledger.limitPercent());
+    Origin origin = ledger.origin();
+    flow.noteRemoteIsAbandoned(origin != null && DcState.isAbandoned(origin.peer()));
     keepers().forEach(keeper -> keeper.refresh(now));
   }
 

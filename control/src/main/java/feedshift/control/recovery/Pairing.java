@@ -58,8 +58,19 @@ public final class Pairing {
       // What the replaced data center had witnessed is gone with it.
       return own.pairedWith(theirs.lineage()).haltedBy(null);
     }
-    if (own.isHaltedBy(Cause.SHORT) || DcState.isAbandoned(own.peer())) {
+    if (own.isHaltedBy(Cause.SHORT)) {
       return own;
+    }
+    if (DcState.isAbandoned(own.peer())) {
+      // If each has abandoned the other, both would go on with answers that lack the other's
+      // events.
+      boolean yields =
+          theirs.isServing()
+              && theirs.peer() == DcState.abandoned(own.lineage())
+              && (hasLaterRefill
+                  || (theirs.refills().size() == own.refills().size()
+                      && own.lineage() < theirs.lineage()));
+      return yields ? halt(own, Cause.FOREIGN, "it was abandoned") : own;
     }
     // A cluster from before lineages were recorded pairs up at its first meeting.
     boolean isFirstMeeting = own.peer() == 0 && theirs.phase() == Phase.SERVING;

@@ -92,7 +92,8 @@ class UpgradeIT {
     "0.5.0, 7803ca8",
     "0.6.0, 1adee28",
     "0.6.1, 8ff1d4c",
-    "0.7.0, 98af50c"
+    "0.7.0, 98af50c",
+    "0.8.0, 5f4dd7e"
   })
   void aClusterOfARecentReleaseServesAfterEveryStep(String release, String commit)
       throws IOException, GeneralSecurityException {
@@ -102,7 +103,7 @@ class UpgradeIT {
       town.writeAndCheck(cluster.gateway());
       String oldSession = cluster.gateway().save(editedLongPosts()).session();
       cluster.command("migrate", "start", "--shards", "0", "--wait").succeeded();
-      boolean knowsWatchTokens = release.equals("0.7.0");
+      boolean knowsWatchTokens = release.compareTo("0.7.0") >= 0;
       if (!knowsWatchTokens) {
         Shell.feedshift(
                 "tokens", "add", "eyes", "--scope=watch", "--config", dir.resolve("cluster.json"))

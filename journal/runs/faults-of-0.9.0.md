@@ -1,0 +1,58 @@
+# Fault runs on the way to 0.9.0
+
+## The method
+
+Each run had real processes on four busy cores, and often two faults at once. Purges followed each other throughout, and clusters with a list store got random commands of the move.
+
+The load is `faults/towns_lib.py`, which shares no code with the product. A *town* is eight users and three restaurants that only one thread writes for, so its model knows the saved events exactly.
+A read in its session must equal the model. A read without one must show an actor all their own writes, and show others an ever longer beginning of them.
+It also sends repeats, conflicts, and one identity to both sides at once. At the end it reads every feed on each store, and compares the export with what was saved.
+
+It does not judge delays, refreshes, `Feedshift-Behind` or epochs. No error was planted to test it. Writes stopped before each loss of a side, so no refill had unmirrored events to save.
+
+## The runs
+
+None of these gave a wrong answer, and no node ended by itself.
+
+| commit | aim | faults | events |
+| --- | --- | --- | --- |
+| 5f4dd7ef | a rolling upgrade from 0.7.0, then a refill after purges | 8 restarts, a refill and a wipe | 29,000 |
+| 5f4dd7ef | one of three list nodes lost as a move starts | 20 | 38,000 |
+| 5f4dd7ef | erasure in an archive of 250 MB, with old disks, hot sets of 1 MiB and a refill of each side | 7 | 68,000 |
+| 650807da | a clean restart beside a dead peer, and then a second start from a copy of the stopped folder | 6 rounds | 31,000 |
+| e5f68159 | `likes` and `graph` from the start | 11 | 27,000 |
+| 4e17eb36 | both views enabled among faults, then a refill | 11 | 49,000 |
+| 17911524 | log nodes drained and filled again all the time, with 51 replicas closed | 14 | 28,000 |
+| 17911524 | a lone data center with views, resharded from 4 to 7 to 3 shards, with rollbacks before and after `finish` | 20 | 38,000 |
+| 17911524 | a lone side gains views, changes a log node, reshards, restarts as a whole, and is joined by the west | that restart | 26,000 |
+| 6508335a | a rolling upgrade from 0.8.0 | 8 restarts | 20,000 |
+| 75b7b1ca | moving seats, views, an archive, emptied and old disks, and a refill of the side whose seats had moved | 6 | 51,000 |
+
+In `dev`, lists of 25,000 likers, followers and followed users were exact with equal times, after nearly all were turned off, and after a kill. Seven kills during its very first start did no harm.
+
+## Three bugs, all fixed
+
+**A bulk write ended a gateway that had just started, in a cluster without list nodes.** Until a gateway has fetched a cut, it assumes the list store's epochs, and `FanOutSampler` took the first node of that empty route.
+A client that retried 500 events ended `dev` of 0.8.0 at each of six starts. `faults/bulk_write_ends_a_gateway_that_starts.py` shows it, and passes there with small batches.
+
+**Two sides that abandoned each other in a partition both served after the heal,** without each other's events and without `Feedshift-Behind`. `Pairing` stopped listening to a peer that it had abandoned.
+`faults/sides_that_abandon_each_other_both_serve.py` failed twice on 6508335a, passed there with one `abandon`, and passes on 04f6c31e. The bug was in no release.
+
+**`purge` could not be used with one data center.** In 0.8.0 it asked for `--dc`, a flag that it lacked.
+
+## Seen once, and not explained
+
+On 650807da, a node was stopped with SIGTERM just after a peer was killed, and three seconds after a cut between them had ended. At its start, two of its four groups waited for the dead peer, as if they had no receipt.
+Eighteen further tries without the cut all went on. It costs an outage until the dead node is started, as before receipts.
+
+## A purge slows as seats move
+
+The last run's final purge took about 67 s in the east, whose seats had moved many times, and 21 s in the west. The likely cause is that each holder also passes over the archive objects of all former holders.
+
+## Not tried
+
+- A move that is large enough to sort on disk or to share relays, and any load near the peak. So the new flow control met only batches of up to 1,500 events.
+- Copies from siblings under a control leader of 0.7.0. The upgrade run wiped no node until it had ended.
+- A second move with two data centers under faults, a refill in the middle of one, and nodes that lack its cluster file.
+- Views on a list store that is nearly full, and a drain that leaves more replicas on a log node than its heap was sized for.
+- `abandon` under load, and `refill` in a lone data center.

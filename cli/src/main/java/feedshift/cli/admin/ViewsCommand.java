@@ -34,11 +34,17 @@ public final class ViewsCommand {
 
     List<Gateways> open(Duration patience) {
       ClientFile client = target.client();
-      return target.dcs(only).stream()
-          .map(dc ->
-              new Gateways(
-                  dc, client.gateways(dc), target.credentials().adminTokens(), TIMEOUT, patience))
-          .toList();
+      List<Dc> all = client.westGateways().isEmpty() ? List.of(Dc.EAST) : List.of(Dc.values());
+      return (only == null ? all : List.of(only))
+          .stream()
+              .map(dc ->
+                  new Gateways(
+                      dc,
+                      client.gateways(dc),
+                      target.credentials().adminTokens(),
+                      TIMEOUT,
+                      patience))
+              .toList();
     }
   }
 

@@ -40,3 +40,6 @@ The archive's objects are never deleted, since an earlier copy of the disk refer
 
 On real processes, a side added three log nodes and drained its first three, beside 100 calls a second on three busy cores. None of 10,439 calls failed, and the slowest took 0.59 s.
 The copy is not paced, and its cost to pages at full rates has not been measured.
+
+One directed test found what no random seed had: founders take writes on old disks, hear that their seats have moved, and are refilled. The first version judged a log that was set aside by the mark of the partition's present folder, and so deleted it.
+Nor would anything have read that log on a node with no replica. It is now kept, and the refill names it.

@@ -195,7 +195,7 @@ final class SeatChanges {
 
   private String clear(Leftover folder, Loop loop) {
     int partition = folder.partition();
-    if (!Leftovers.isSpare(folderOf(partition))) {
+    if (!Leftovers.isSpare(host.disk().folder(folder.name()))) {
       return "its folder %s is from before its seat moved: see \"Drain a log node\" in the runbook"
           .formatted(folder.name());
     }

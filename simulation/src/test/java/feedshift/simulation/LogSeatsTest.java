@@ -6,6 +6,8 @@ import feedshift.cli.cluster.LogPlanner;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
+import feedshift.simhost.SimWorld;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -119,6 +121,53 @@ class LogSeatsTest {
 
           assertThat(s.world.disk(founders(s, Dc.EAST)[0]).list()).contains("log-0");
         });
+  }
+
+  @Test
+  void aRefillNamesTheLogsOfFoundersThatTookWritesOnOldDisks() {
+    SimWorld world = new SimWorld(SEED);
+    Shape shape = Shape.plain(1 << 20);
+    Cluster cluster =
+        new Cluster(world, shape, Reseating.withSpares(shape.config(), shape, 3), new Diary(world));
+    App app = new App(cluster);
+    int[] logs = cluster.nodes(Dc.WEST, Role.LOG);
+    world.runFor(Duration.ofSeconds(3));
+    Disks old = Disks.of(cluster);
+    Reseating reseating = new Reseating(cluster);
+    reseating.useOnly(Dc.WEST, logs[3], logs[4], logs[5]);
+    reseating.finish();
+    cluster.cutLink();
+    old.putBack(cluster.nodes(Dc.WEST));
+    cluster.vouch(Dc.WEST);
+    cluster.kill(logs[3], logs[4], logs[5]);
+    app.save(Dc.WEST, app.photo(Scenario.AUTHOR, 1));
+    world.heal();
+    world.runFor(Duration.ofSeconds(3));
+    cluster.start(logs);
+    world.runFor(Duration.ofSeconds(5));
+    cluster.refill(Dc.WEST);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.stuckOldLogs(Dc.WEST)).hasSize(3 * shape.partitions());
+    assertThat(cluster.isReady(logs[0])).isFalse();
+    Folders folders = Folders.of(cluster);
+    for (int place = 0; place < 3; place++) {
+      String founder = cluster.name(logs[place]);
+      cluster.kill(logs[3 + place]);
+      for (String name : folders.within(founder, "before-refill-\\w+-log-\\d+")) {
+        folders.put(
+            founder + "/" + name,
+            cluster,
+            logs[3 + place],
+            name.replaceFirst("refill-\\w+", "refill-old"));
+        Folders.remove(cluster, logs[place], name);
+      }
+      cluster.start(logs[3 + place]);
+      world.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(cluster.stuckOldLogs(Dc.WEST)).isEmpty();
+    cluster.awaitReady(Duration.ofSeconds(30));
+    assertThat(app.counter(Dc.EAST, Scenario.OF_AUTHOR, "photos")).isEqualTo(1);
   }
 
   @Test

@@ -65,6 +65,11 @@ public final class ChaosCommand implements Callable<Integer> {
   private boolean views;
 
   @Option(
+      names = "--reshard",
+      description = "Finishes the first move, and has the faults meet a second.")
+  private boolean reshard;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description =
@@ -103,6 +108,11 @@ public final class ChaosCommand implements Callable<Integer> {
       System.out.println("starting a cluster in " + cluster.dir());
       Stream<String> ofViews = views ? Stream.of("--views", "likes,graph") : Stream.empty();
       cluster.up(Stream.concat(ChaosRun.UP_OPTIONS.stream(), ofViews).toList());
+      if (reshard) {
+        cluster.run("migrate", "start", List.of("--wait"));
+        cluster.run("migrate", "finish", List.of("--wait"));
+        cluster.run("reshard", "--shards=7", List.of("--content-shards=2"));
+      }
       ObjectNode summary = JSON.createObjectNode().put("seed", seed);
       Consumer<String> progress = System.out::println;
       History history;

@@ -66,7 +66,7 @@ final class ChaosRun implements AutoCloseable {
       log.accept("reading everything from the row store");
       clients.readEverything();
       operator.bringAll("rollback", Set.of("idle"));
-      log.accept("reading everything from the list store");
+      log.accept("reading everything again after a rollback");
       clients.readEverything();
       switches = operator.switches();
       nodes.dead().forEach(node -> failures.add(node.name() + " ended by itself"));

@@ -40,6 +40,9 @@ final class Operator {
   private final Set<String> failures = new TreeSet<>();
   private int commands;
 
+  /** The shards of a second move go together, and each change of store adds two to their epoch. */
+  private volatile boolean isSecondMove;
+
   Operator(Recorder recorder, SplittableRandom random, Consumer<String> log) {
     this.recorder = recorder;
     this.random = random;
@@ -56,7 +59,7 @@ final class Operator {
               .map(shard -> shard.path("shard").asInt())
               .filter(_ -> picks.nextBoolean())
               .toList();
-      List<Integer> chosen = random.nextBoolean() ? some : List.of();
+      List<Integer> chosen = random.nextBoolean() && !isSecondMove ? some : List.of();
       carryOut(PLANS.get(random.nextInt(PLANS.size())), dcs, chosen);
     }
   }
@@ -127,7 +130,8 @@ final class Operator {
   long switches() {
     return Stream.of(0, 1)
         .flatMap(dc -> shards(dc).stream())
-        .mapToLong(shard -> shard.path("epoch").asLong() % EPOCHS_PER_REFILL - 1)
+        .mapToLong(
+            shard -> shard.path("epoch").asLong() % EPOCHS_PER_REFILL / (isSecondMove ? 2 : 1) - 1)
         .sum();
   }
 
@@ -160,10 +164,11 @@ final class Operator {
   /** Empty if the data center does not answer. */
   private List<JsonNode> shards(int dc) {
     Reply reply = recorder.admin(dc, Call.STATUS_PATH, "");
-    List<JsonNode> shards =
-        reply.status() == 200
-            ? JsonMapper.shared().readTree(reply.body()).path("shards").valueStream().toList()
-            : List.of();
+    JsonNode status = JsonMapper.shared().readTree(reply.status() == 200 ? reply.body() : "{}");
+    if (status.has("reshard")) {
+      isSecondMove = true;
+    }
+    List<JsonNode> shards = status.path("shards").valueStream().toList();
     for (JsonNode shard : shards) {
       if (shard.path("state").asString().equals("failed")) {
         failures.add(

@@ -202,15 +202,21 @@ final class Saboteur {
 
   /** It excuses nothing, and does not wait, so the next fault meets copies on their way. */
   private void drain(String dc) throws IOException {
-    if (group(dc, "row").size() == ROW_COPIES) {
+    if (newestRowStore(dc).size() == ROW_COPIES) {
       during("add_node", List.of(), () -> nodes.addRowNode(dc));
     }
-    List<String> rows = group(dc, "row").stream().map(ClusterFile.Node::name).toList();
+    List<String> rows = newestRowStore(dc);
     cluster.run("nodes", "drain", Stream.concat(Stream.of("--undo"), rows.stream()).toList());
     String victim = any(rows);
     log.accept("drain " + victim);
     cluster.run("nodes", "drain", List.of(victim));
     cluster.run("nodes", "rebalance", List.of("--dc", dc));
+  }
+
+  /** A run adds at most one node to a store, so it has twice the copies only with two stores. */
+  private List<String> newestRowStore(String dc) {
+    List<String> rows = group(dc, "row").stream().map(ClusterFile.Node::name).toList();
+    return rows.subList(rows.size() < 2 * ROW_COPIES ? 0 : ROW_COPIES, rows.size());
   }
 
   private void restoreOldDisk(String dc) throws IOException {

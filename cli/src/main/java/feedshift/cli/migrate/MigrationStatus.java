@@ -68,6 +68,11 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
   }
 
   static MigrationStatus of(JsonNode json, BitSet chosen) {
+    // A second move's source has a part of every shard, so a rebalance waits for it too.
+    boolean isSourceRelocating =
+        json.at("/reshard/source_shards")
+            .valueStream()
+            .anyMatch(shard -> shard.path("relocating").asBoolean(false));
     return new MigrationStatus(
         json,
         json.path("shards")
@@ -81,7 +86,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     shard.path("goal").asString(""),
                     shard.path("progress").asDouble(0),
                     shard.path("paused").asBoolean(false),
-                    shard.path("relocating").asBoolean(false),
+                    shard.path("relocating").asBoolean(false) || isSourceRelocating,
                     shard.path("mismatch").asString(""),
                     shard.path("blocked").asBoolean(false),
                     shard.path("verifying").asBoolean(false),

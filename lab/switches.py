@@ -1,0 +1,26 @@
+from ed import *
+import re
+s=subprocess.check_output('git show b13c690c:runtime/src/main/java/feedshift/runtime/Lab.java',shell=True,text=True)
+s=s.replace('public final class Lab','@SuppressWarnings("all")\npublic final class Lab').replace('BINS = 800','BINS = 4000').replace('250_000','50_000').replace('length + 400','length + 600')
+open('runtime/src/main/java/feedshift/runtime/Lab.java','w').write(s)
+L='feedshift.runtime.Lab'
+def timed(stmt,name): return (stmt,'long t_%s=System.nanoTime(); %s %s.time("%s",System.nanoTime()-t_%s);'%(name,stmt,L,name,name))
+sub('Filler','new byte[BYTES]','new byte[1<<20]','appendEnd + BYTES,',f'appendEnd + ({L}.get("fill",BYTES>>10)<<10),','> LARGEST_APPEND_BYTES',f'> ({L}.get("fill",BYTES>>10)<<8)')
+sub('LiveWrites','    lane.record(Measurements.Metric.ACK',f'    {L}.time("ack", now - due);\n    lane.record(Measurements.Metric.ACK')
+sub('Reasons','    record(false,',f'    {L}.time("page", finished - due);\n    record(false,')
+sub('WriteTimes','    return ServerTiming.of',f'    for (int i=1;i<6;i++) {{{L}.time(STAGES[i].name(), nanos[i]);}}\n    return ServerTiming.of')
+sub('AppendRounds','      timer = loop.schedule(',f'      gap = {L}.get("round", gap/1000)*1000;\n      timer = loop.schedule(')
+sub('ingest/Leadership',': crowdedGapNanos()',f': {L}.get("gap",(long)crowdedGapNanos()/1000)*1000.0',*timed('appendHome(ready, index);','judge'),*timed('judge.mirrored(slice, next.found);','mirror'),'    answer.request().answer().complete(answer.app',f'    {L}.time("commit",commitNanos);\n    answer.request().answer().complete(answer.app')
+sub('RaftStorage',*timed('attempt(() -> fitness.timeSync(log::sync));','sync'))
+sub('SegmentLog','      syncFailed = true;\n      newest().sync();',f'      syncFailed = true;\n      if (!{L}.on("nosync")) {{newest().sync();}}')
+sub('ReadAttempt','turn % 2 == 0 ? 0 : Layout.RAFT_REPLICAS - 1',f'{L}.get("own",0)==1 ? 1 : {L}.get("own",0)==2 ? turn % 3 : {L}.get("own",0)==3 || {L}.get("own",0)==4 ? 0 : turn % 2 == 0 ? 0 : Layout.RAFT_REPLICAS - 1','read.detour("own_writes_again");',f'read.detour("own_writes_again");{L}.time("again",0);')
+sub('HedgedCall','route.nodes().length / 2 + 1',f'query instanceof feedshift.core.api.LogApi.OwnWritesQuery && {L}.get("own",0)==3 ? 1 : route.nodes().length / 2 + 1')
+sub('EarlierPosts','cached = cache.get(',f'cached = {L}.on("nocache") ? new long[authors.length][] : cache.get(')
+sub('ChangesFetch','int replica = source.replicas[partition];',f'int replica = {L}.on("hot2") && failures==0 ? 2 : source.replicas[partition];')
+sub('Loader','      long done = sent',f'      {L}.time("batch",0);\n      long done = sent')
+sub('harness/pom.xml','<dependencies>','<dependencies><dependency><groupId>${project.groupId}</groupId><artifactId>feedshift-runtime</artifactId><version>${project.version}</version></dependency>')
+sub('runtime/Lab','  private Lab() {}','  public static volatile long burstAt, lastAsk;\n  private Lab() {}')
+sub('RangeService','> live(ChangesQuery query) {','> live(ChangesQuery query) {\n long tt=System.nanoTime(); if (tt-%s.lastAsk>25_000_000) {%s.burstAt=tt;} %s.lastAsk=tt;'%(L,L,L))
+sub('ingest/Leadership',f'{L}.time("commit",commitNanos);',f'{L}.time("commit",commitNanos); {L}.time("ph"+Math.min(9,(System.nanoTime()-{L}.burstAt)/5_000_000),commitNanos+queueNanos);')
+sub('ChangesFetch','''      goOn(partition, Place.of(from.positions(), partition));''',f'''      int p = partition; long d = {L}.get("stagger",0);
+      if (d==0) {{goOn(p, Place.of(from.positions(), p));}} else {{source.loop.schedule(Duration.ofMillis(source.loop.random().nextLong(d)), () -> {{ goOn(p, Place.of(from.positions(), p)); if (isDone() && !isCancelled) {{onChunk.run();}} }});}}''')

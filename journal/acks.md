@@ -156,7 +156,30 @@ I did not build these:
 
 - **Serving a Raft connection on its group's loop,** which would save a follower's two changes of thread.
 - **Syncing beside the leader's loop.** An entry could then be acknowledged before the leader's disk has it, and the marks of what a log has served would have to allow for that.
-- **Segments that are filled with zeros in advance.** A log node wrote 25 MB/s to take in 4.6, merges included, and each sync also writes the file's new length.
+
+## Filler ahead of the records
+
+A sync of a file that has grown also writes its length and its new blocks, and waits for each. So a busy segment now gets 64 KiB of filler ahead of its records, and the next records overwrite it.
+
+| | appending | over filler |
+| --- | --- | --- |
+| one machine, 2,500 bytes for each sync: the thread's CPU, in alternating runs | 344 and 362 µs | 191 µs; 241 and 262 with 256 KiB of filler |
+| [separate machines](runs/what-a-log-machine-spends.md): the median sync | 0.5 to 0.7 ms | 0.4 to 0.5 ms |
+| there, a log machine's busy cores | 1.41 | 1.35 |
+
+Zeros would have been the plain choice. But a sector that cannot be read shows as zeros too, and a refill must tell a lost last entry from a log that just ends. A full segment never has filler, so archives and indexes are as before.
+Large appends get none, since they would use it up at once. An earlier release takes it for a torn tail, and cuts it off.
+
+## What would not pay
+
+[A trial](runs/what-a-log-machine-spends.md) bounded these before I built them. **The floor of 25 ms is still missed,** on hosts where pages missed theirs too.
+
+- **Asking only the leader for own writes.** It can be made safe without clocks, if a new leader first notes its term at a majority of control, which every read asks anyway. It would save 0.05 cores and about 1 ms, and a failover would then need control.
+- **Serving connections on the groups' loops.** In the full run a thread waited about 0.1 ms for a core each time that it woke, by my estimate of the wake-ups. Four changes of thread are then 0.4 ms of 21.
+- **Pacing the merges.** Seconds with a large merge were no slower at the median. A resting merge would also hold one of the two threads that a move's scans need.
+- **Syncing beside the leader's loop** would not be enough for a stalled disk, since the loop also reads the identity index for each false alarm of a filter.
+
+One partition for three log nodes is the only change that saved much. It needs the mirror's events to be judged in small pieces, or beside the loop, before it can make acknowledgements quicker.
 
 ## Order, and being saved once
 

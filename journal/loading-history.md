@@ -124,3 +124,41 @@ The generator used 0.4 cores and parsing 0.3, and the identity index never slowe
 Two fault scripts on imports ran once each afterwards, on three cores of a busy machine. `import_harms_readers.py` passed. **`import_that_turns_dear_delays_others.py` failed:** a post showed abroad after 3.8 s, where 3 are allowed, and no call failed.
 Its import took 294 s, against about 110 s on four cores when the script was written. It has [failed before](bugs/import-that-turns-dear-delays-others.md) on busy machines, and release 0.6.1 was not run beside it, so the cause is not known.
 Its import has no follows, so it makes no calls for earlier posts. An earlier attempt was interrupted before it had a result.
+
+## At full scale
+
+Release 0.8.0 loaded the full history in 687 s, at 1.4M events a second at first and under 1.0M at the end. No machine was full, but two stages nearly were.
+
+- **A log node's workers** grew from 0.4 to 0.9 cores as the post directory grew, on machines that were 2.2 of 3 cores busy. Every follow read its author's posts from several files.
+- **A content shard has one thread.** Each list node held three shards. Most of those with a content shard used 1.6 to 1.9 cores, and the others 1.3. So I infer that this thread was 0.7 to 0.9 busy. Every like and every follow changes two counters.
+
+The hot sets took two thirds of the bytes that left the log. The generator and the gateways for writes used under half a core each.
+
+### Earlier posts come from memory
+
+An author is followed about 44 times and posts 6 times, so most follows find the same posts as the one before. `NewestPostsCache` keeps them until the author posts or deletes. It notes the place of each change, so an answer that was read before it is not kept.
+Changing the kept posts in place would save the last seventh of the reads, but would repeat the directory's rules for rivals and deletes.
+
+On [separate machines](runs/what-a-log-machine-spends.md), with 0.06 of the history, the cache was switched off for one slot of 6 s in three. A side's log machines used a median of **11.4 µs for each event with it, and 14.0 without.** The load's rate did not change beyond the noise.
+A full-scale partition has three to nine times as many posts as those did, so it should gain more. That has not been run.
+
+### An import's steps were too large for the list store's fast paths
+
+A profile of a list node had a fifth of its time in taking and freeing blocks, and 7% in following a batch's own queue. A batch had 512 KiB of drafts, and a shard recycled 2 MiB of blocks at most. Both were sized for a live step.
+An import's step is many times as large, so nearly every key took a block from a scattered gap, missed the processor's cache when it was read again, and was freed.
+
+One thread applied such steps to one shard of about 500 MB, with made-up keys. The tool is at 80c7c990.
+
+| CPU ns for each key | content: 160,000 counters a step | feeds: 50,000 rows a step |
+| --- | --- | --- |
+| before | 625 | 1,681 |
+| all of a step's short blocks are drafts | 560 | 1,331 |
+| and a step's worth of blocks is recycled | 478 | 1,035 |
+| a second series, side by side: before, and as it ships | 777, **607** | 1,859, **1,115** |
+| the same for steps of a live size | 450, 404 | 960, 940 |
+
+The shard holds 1.5% more pages for it, and goes back to the old limit when pages are short. Drafts stay within a 64th of the reserve, because an append cannot be undone and needs as much again.
+
+Two further tries gained nothing: touching a row's second link and a new key's bucket ahead (556 and 1,219 against 510 and 1,155), and recycling blocks four times as long.
+
+By this arithmetic the content shard allows about 1.5M events a second, so the floor of 480 s is at best just in reach. The goal of 180 s needs more content shards than five, or several threads for one.

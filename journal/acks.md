@@ -195,3 +195,6 @@ A link that stalls now holds up several appends in place of one. So no more are 
 - That a lower priority for the log's workers would help. They use 0.07 cores.
 - That a commit's notice could always wait 10 ms for the next entry. A follower of a quiet group then learns of a commit that much later, so it waits so long only in a steady stream.
 - My first threshold for a starved leader was 10%. During an import every machine crosses that now and then, and the lead moved for nothing.
+
+**The full scale is still unexplained.** With the same rates on each log machine, the trial had a median of 14 to 19 ms and 1.4 busy cores, and the full run 20 ms and 1.85 on calmer hosts. Eleven partitions in place of six explain a part.
+My untested guess for the rest is each cut's burst: 34 nodes fetch about 1 MB from every log node at the same moment, nine of them hot sets that could wait. To test it, sort a leader's commit times by the time since that burst began.

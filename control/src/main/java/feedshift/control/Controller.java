@@ -7,6 +7,7 @@ import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.ledger.Decision;
 import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
@@ -23,6 +24,7 @@ import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.Plan;
 import feedshift.core.api.ControlApi.Status;
 import feedshift.core.api.Cut;
+import feedshift.core.api.DcState;
 import feedshift.core.api.PlanApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
@@ -121,9 +123,7 @@ final class Controller {
 
   void heard(ControlApi.GatewayReport report) {
     flow.background().add(report);
-    if (report.live() != null) {
-      flow.heardLive(report.live());
-    }
+
     watch.add(report);
     target.trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
@@ -269,6 +269,8 @@ final class Controller {
       plans.clear();
     }
     flow.background().setLimit(ledger.limitPercent());
+    Origin origin = ledger.origin();
+    flow.noteRemoteIsAbandoned(origin != null && DcState.isAbandoned(origin.peer()));
     keepers().forEach(keeper -> keeper.refresh(now));
   }
 
@@ -281,6 +283,9 @@ final class Controller {
             || Arrays.stream(shards)
                 .anyMatch(
                     shard -> Math.max(shard.epochCut(), shard.check().cut()) > newest.number());
+    if (needed || Arrays.equals(positions, newest.positions())) {
+      flow.leftNothingOut();
+    }
     return IntStream.range(0, needed ? positions.length : 0)
         .mapToObj(stream -> positions[stream] - newest.positions()[stream])
         .toList();
@@ -382,9 +387,9 @@ final class Controller {
         listUsage(),
         ledger.limitPercent(),
         timeLeft.seconds(),
-        flow.batchCutback(),
-        flow.liveNanos(),
-        flow.usualLiveNanos(),
+        flow.isEitherSideBehind() ? 1 : 0,
+        0,
+        0,
         reshard(visible),
         views.statuses());
   }

@@ -4,6 +4,7 @@ import feedshift.control.ledger.Origin;
 import feedshift.control.ledger.Origin.Cause;
 import feedshift.control.ledger.Origin.Halt;
 import feedshift.control.ledger.PeerApi.Introduction;
+import feedshift.core.api.DcState;
 import feedshift.core.api.DcState.Phase;
 
 /**
@@ -60,6 +61,17 @@ public final class Pairing {
     if (own.isHaltedBy(Cause.SHORT)) {
       return own;
     }
+    if (DcState.isAbandoned(own.peer())) {
+      // If each has abandoned the other, both would go on with answers that lack the other's
+      // events.
+      boolean yields =
+          theirs.isServing()
+              && theirs.peer() == DcState.abandoned(own.lineage())
+              && (hasLaterRefill
+                  || (theirs.refills().size() == own.refills().size()
+                      && own.lineage() < theirs.lineage()));
+      return yields ? halt(own, Cause.FOREIGN, "it was abandoned") : own;
+    }
     // A cluster from before lineages were recorded pairs up at its first meeting.
     boolean isFirstMeeting = own.peer() == 0 && theirs.phase() == Phase.SERVING;
     if ((isKnown || isFirstMeeting) && (knowsThisSide || theirs.peer() == 0)) {
@@ -77,7 +89,12 @@ public final class Pairing {
       // An answer with fewer refills is from a replica that lags, or from old disks over there.
       return theirs.refills().size() < own.refills().size()
           ? own
-          : halt(own, Cause.FOREIGN, "its data is from before a refill");
+          : halt(
+              own,
+              Cause.FOREIGN,
+              DcState.isAbandoned(theirs.peer())
+                  ? "it was abandoned"
+                  : "its data is from before a refill");
     }
     if (isConfirmed
         || knowsThisSide

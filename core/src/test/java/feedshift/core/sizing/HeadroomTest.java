@@ -17,7 +17,7 @@ class HeadroomTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private long now;
   private CpuTimes times = new CpuTimes(1, 1, 0);
-  private final Headroom headroom = new Headroom(() -> now, () -> times);
+  private Headroom headroom = new Headroom(() -> now, () -> times);
   private DoubleSummaryStatistics idle = new DoubleSummaryStatistics();
 
   /**
@@ -65,6 +65,14 @@ class HeadroomTest {
       run(24, 0.1, () -> 0.2);
       assertThat(headroom.pace()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void workThatNeedLeaveOnlyAFifthIdleTakesTheRest() {
+    headroom = new Headroom(() -> now, () -> times, 0.2);
+    run(40, 0.9, () -> 0.3);
+    run(200, 0.9, () -> 0.3);
+    assertThat(idle.getAverage()).isBetween(0.17, 0.23);
   }
 
   @Test

@@ -21,6 +21,15 @@ has a third of its cores for the move, which the nodes of one role on it share.
 By arithmetic these give about 245 s for that run, whose sides took 243 and 312 s. They were fitted to it, so that is no test. The earlier rates, from a run at a quarter of the data, give 218 s.
 On one machine that other work kept at a load of 100, those gave 15 s for a move of 43 s: the model assumes that the machines are the cluster's own.
 
+Those were the rates until 0.8.0. [Its full run](runs/full-run-of-0.8.0.md) gave today's: 85 MB a core-second for the build, 8% for the catch-up, 400 MB/s for a list digest and 350 MB a core-second for a row digest.
+[A later move of 139 s](runs/relays-derive-beside-0.8.0.md), to which they were not fitted, showed these times left:
+
+| true, s | 134 | 120 | 106 | 92 | 78 | 64 | 50 | 36 | 22 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| shown, s | 166 | 138 | 113 | 95 | 84 | 69 | 34 | 29 | 35 | 15 |
+
+A node's progress counts bytes, so the figure is too low while one content shard is built alone.
+
 ## The time left
 
 It is the model's work that is left, at the speed of about the last half of the move. The model's own speed counts until a twentieth of the move has been seen.

@@ -35,7 +35,9 @@ final class Presorter implements AutoCloseable {
     final Spool.Shard slices;
     @Nullable ShardChanges changes;
     boolean isBusy;
-    boolean isTaken;
+
+    /** The threads of its build, once that has taken it. */
+    volatile @Nullable Executor builders;
 
     Shard(int index, int number, Spool.Shard slices) {
       this.index = index;
@@ -96,7 +98,7 @@ final class Presorter implements AutoCloseable {
     for (Shard shard : shards.stream().sorted(byBacklog).toList()) {
       if (tasks() < mostTasks
           && !shard.isBusy
-          && !shard.isTaken
+          && shard.builders == null
           && backlog[shard.index] > 0
           && findMemory(shard)) {
         start(shard);
@@ -129,7 +131,9 @@ final class Presorter implements AutoCloseable {
       SecondThread second =
           sharding.holdsFeeds(shard.number) || node.host().cores() == 1
               ? null
-              : new SecondThread(threads, spaces.apply(shard.index).pacer());
+              : new SecondThread(
+                  task -> Objects.requireNonNullElse(shard.builders, threads).execute(task),
+                  spaces.apply(shard.index).pacer());
       Workspace own = spaces.apply(shard.index);
       long memory = (long) (own.memoryBytes() * Math.max(1, need));
       shard.changes =
@@ -182,11 +186,13 @@ final class Presorter implements AutoCloseable {
   /**
    * Once it has stopped, gives what it has sorted of the shard at a place, if anything. The spool
    * gives the rest. The caller closes it.
+   *
+   * @param builders where its second thread, if it has one, is to come from
    */
-  @Nullable ShardChanges take(int index) {
+  @Nullable ShardChanges take(int index, Executor builders) {
     ShardChanges changes = shards.get(index).changes;
     shards.get(index).changes = null;
-    shards.get(index).isTaken = true;
+    shards.get(index).builders = builders;
     return changes;
   }
 

@@ -67,7 +67,20 @@ final class StepPlanner {
     long most = manner.isReplay() ? Math.max(memory, reserve.freeBytes() / 5 * 3) : memory;
     Workspace space =
         new Workspace(memory, manner.isReplay() ? manner.scratch() : null, Pacer.NONE);
-    return new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
+    Step step = new Step(node, owner, group, target, manner, new Spool(group.size(), space, most));
+    // A content shard is the longest task, and a worker gets three times a background thread's
+    // share.
+    if (manner.isReplay() && areWorkersFree()) {
+      step.buildContentOn(host.workers());
+    }
+    return step;
+  }
+
+  private boolean areWorkersFree() {
+    return throttle.isHarmless()
+        && node.view() == null
+        && host.cores() > 1
+        && copies.all().stream().noneMatch(copy -> copy.isLive);
   }
 
   private Step.Manner manner(List<Copy> group, Cut target, Cut newest) {

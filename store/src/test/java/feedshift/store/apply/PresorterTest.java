@@ -167,7 +167,7 @@ class PresorterTest {
     StepPosts sorted = new StepPosts(posts.finish(Pacer.NONE), null);
     for (int shard = 0; shard < SHARDS; shard++) {
       ShardAdvance.Slices rest = keepsSpool ? spool.of(shard).kept() : spool.of(shard);
-      assertThat(digest(shard, sorted, presorter.take(shard), rest))
+      assertThat(digest(shard, sorted, presorter.take(shard, host.background()), rest))
           .isEqualTo(digest(shard, sorted, null, untouched.of(shard)));
     }
     assertThat(sortFolder.list()).isEmpty();

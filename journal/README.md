@@ -22,6 +22,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [transfers](transfers.md) | large answers are judged by their progress, and the mirror sizes its window |
 | [erasure](erasure.md) | texts are erased in place, in passes that read everything, and archive objects keep their keys |
 | [loading-history](loading-history.md) | imports find the pace of the slowest store |
+| [log-seats](log-seats.md) | log nodes are added and drained by giving seats away |
+| [join-first](join-first.md) | an emptied replica joins before it reads its archived past |
 
 ## Control
 
@@ -38,6 +40,9 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [not-waiting](not-waiting.md) | a move leaves slow copies behind, and separate builds take over from a lost list copy |
 | [lost-list-machine](lost-list-machine.md) | a lost or full list node's shards move first |
 | [changing-machines](changing-machines.md) | nodes keep their numbers, and control's records hold the placement |
+| [second-move](second-move.md) | the source row store plays the list copy |
+| [one-data-center](one-data-center.md) | a west joins by a restart and a refill |
+| [abandoned-side](abandoned-side.md) | a side that is gone gets a lineage that no data has |
 
 ## The stores
 
@@ -63,6 +68,10 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [memory-budget](memory-budget.md) | until 0.3.0: reads filled one cache with summaries and merged cells |
 | [file-indexes](file-indexes.md) | each row file has a hash index, which is built before anything reads it |
 | [silent-replica](silent-replica.md) | a store node passes over a silent log replica |
+| [optional-views](optional-views.md) | a view is a separate store beside each copy |
+| [move-without-idle-cores](move-without-idle-cores.md) | where the full move's 200 s went, and six changes |
+| [relays-derive](relays-derive.md) | relays derive changes for a busy log |
+| [one-core-machines](one-core-machines.md) | what did not fit one core and 4 GiB |
 
 ## Reads and the network
 
@@ -99,6 +108,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [live-page](live-page.md) | gateways keep the history that the dashboard plots, and a button sends what it showed |
 | [hubs](hubs.md) | hubs batch the gateways' calls, and store nodes take turns at the log |
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
+| [typescript-client](typescript-client.md) | a package of its own, with no dependency |
 
 ## Checking and measuring
 
@@ -125,6 +135,11 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
+| [runs/all-data-on-a-thousand](runs/all-data-on-a-thousand.md) | the trials and the run on a thousand machines |
+| [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
+| [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |
+| [runs/what-a-log-machine-spends](runs/what-a-log-machine-spends.md) | what syncs, packets and merges cost a log machine |
+| [runs/the-stall-after-an-eviction](runs/the-stall-after-an-eviction.md) | two wrong guesses, and what load machines add |
 | [runs/full-run-of-0.8.0](runs/full-run-of-0.8.0.md) | 0.8.0 at full scale, with a partition and a repair |
 | [runs/box-runs-of-0.8.0](runs/box-runs-of-0.8.0.md) | its runs on one machine, beside 0.7.0 |
 | [runs/faults-of-0.8.0](runs/faults-of-0.8.0.md) | an independent test of its changes under faults |

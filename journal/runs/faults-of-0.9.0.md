@@ -27,6 +27,9 @@ None of these gave a wrong answer, and no node ended by itself.
 | 17911524 | a lone side gains views, changes a log node, reshards, restarts as a whole, and is joined by the west | that restart | 26,000 |
 | 6508335a | a rolling upgrade from 0.8.0 | 8 restarts | 20,000 |
 | 75b7b1ca | moving seats, views, an archive, emptied and old disks, and a refill of the side whose seats had moved | 6 | 51,000 |
+| 1adb975a | split shards on six row nodes, with views, beside bulk writes of 415,000 further events | 7 | 12,000 |
+
+One more run, on 04f6c31e, used the recording checker of [the last release's runs](faults-of-0.8.0.md), which also judges refreshes, freshness and epochs. It passed with 15,600 events and 15 kills, wipes and cuts.
 
 In `dev`, lists of 25,000 likers, followers and followed users were exact with equal times, after nearly all were turned off, and after a kill. Seven kills during its very first start did no harm.
 
@@ -51,7 +54,7 @@ The last run's final purge took about 67 s in the east, whose seats had moved ma
 
 ## Not tried
 
-- A move that is large enough to sort on disk or to share relays, and any load near the peak. So the new flow control met only batches of up to 1,500 events.
+- A move that is large enough to sort on disk or to share relays, and any load near the peak. The heaviest run saved about 4,500 events a second.
 - Copies from siblings under a control leader of 0.7.0. The upgrade run wiped no node until it had ended.
 - A second move with two data centers under faults, a refill in the middle of one, and nodes that lack its cluster file.
 - Views on a list store that is nearly full, and a drain that leaves more replicas on a log node than its heap was sized for.

@@ -68,9 +68,9 @@ All ran with both data centers on three cores of a busy machine, so they say not
 
 | run | result |
 | --- | --- |
-| simulation, 57 seeds of eleven or twelve digits, of which 30 had the optional views and 8 an archive | 56 passed. Seed 100000000014 hung in the test, which took `east-row-100` for the drained `east-row-1` |
+| simulation, 77 seeds of eleven or twelve digits, of which 30 had the optional views and 8 an archive | 76 passed. A few more were still running when their sweeps were stopped. Seed 100000000014 hung in the test, which took `east-row-100` for the drained `east-row-1` |
 | the documented steps on a deployed cluster: 6 shards to 8 + 3, a rollback, the same again, a drain, and on to 2 shards with a purge and a rollback after `finish` | No call of about 13,500 failed, and no answer was wrong. Five reads took 1.2 to 1.6 s while six new nodes started. The checker predates erasure, and first had to learn that an export has `erased` lines after a purge |
-| the same with random faults and commands | void: its random operator drained a store below three nodes by hand, and restarted nodes rightly refused that file |
+| the same with random faults and commands | The first try was void: its random operator drained a store below three nodes by hand, and restarted nodes rightly refused that file. Without those drains the same seed passed, through 11 faults that included a wiped target node and a kill of each whole side |
 | `chaos --reshard --views --seed 5 --minutes 2.5 --rate 80`: 5 faults, 153 commands, 16 changes of store | **It failed.** None of 27,880 answers was wrong, but outside any fault ten reads took 1.0 to 1.7 s and one write got 503. All were in the first 13 s, in which control lost its leader twice. 25 cold processes on three cores are the likely cause, which no run has confirmed |
 | the benchmark's history at 0.003 of full scale (2.2 million events, 6.0 million entries), from 16 shards to 31 + 9 | The sums agreed. The second move took 133 s, of which 107 were the backfill, and the first had taken 113 s. The traffic ended midway, and the final check against the model ran through the cutover and a rollback. It had found no difference in 1.9 million entries when it was stopped |
 

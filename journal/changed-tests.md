@@ -140,9 +140,13 @@ Someone who had not written a change gave each verdict, by reading its diff.
 | `FlowControlTest`, `PopularRunsTest`, `WriteFlowTest`, and `LaneTest` for `LiveBatchesTest` | ported to the new flow control | as strict, after three looser versions were refused |
 | `partition_lib.py`, `PartedSurgeTest`, the partition cases of `LiveBatchesTest`, two `Batcher` cases of `WriteFlowTest` | a catch-up may take twice the partition's length in place of 11 s, but no call may fail | **looser in time,** since live writes are no longer slowed in a partition |
 | `CutPlannerTest` | a backlog of 200,000 must be admitted within 5 s, where half of it had to be in one cut | accepted as a change of design |
-| `gateway_started_in_a_catch_up_refuses_reads` | paces its follows, as 0.8.0's own throttle did | as strict, if it still fails on 0.8.0 |
+| `gateway_started_in_a_catch_up_refuses_reads` | paces its follows, as 0.8.0's own throttle did | as strict. It still fails on 0.8.0 |
 | `many_live_writers_outlast_a_partitions_catch_up` | passed on 0.8.0 | **it fails now, and is a known issue** |
 | `DeployPlannerTest` | a page may call 10 content nodes in place of 8, on 500 one-core machines | **looser on purpose,** since an eighth of the content does not fit 4 GiB. Its test of their memory is stricter |
 | `ClusterFileTest` | no longer refuses a side with no list node | dropped rightly. `deploy` and a node's start now have that check |
 | `ForecastTest`, `AdvancerTest`, `LedgerTest`, `AdminTest`, `OperationsTest`, `OpenApiIT` | follow new rates, fields and calls | as strict |
 | the simulation's `Diary`, `Purges`, `Operator` and `StaleReader` | know seats and second moves, and match whole node names | as strict |
+| `PresorterTest`, `RelaysTest`, `HeadroomTest`, `JoinedSessionsTest`, control's `Bench`, the history checker | fixtures follow the code, or know the views | as strict |
+| `DashboardIT`, `UpgradeIT` | more cases | stricter |
+| `Nemesis` | also restarts nodes cleanly | its checks and each old fault's chance are the same, but **every fixed seed now draws other faults** |
+| `Thousand` | has 488 machines a side in place of 500 | **no verdict.** Its author had not named the change |

@@ -70,6 +70,8 @@ public final class ViewsEndpoint {
     int[] nodes =
         Stream.of(Role.CONTROL, Role.LOG)
             .flatMapToInt(role -> IntStream.of(layout.nodes(node.dc(), role)))
+            .filter(other ->
+                layout.hasLogWork(other) || layout.node(other).roles().contains(Role.CONTROL))
             .distinct()
             .toArray();
     SortedSet<String> silent = new TreeSet<>();

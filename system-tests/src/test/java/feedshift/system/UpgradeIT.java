@@ -23,12 +23,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Takes clusters of earlier releases through the changelog's upgrades, step by step. */
 @Order(SharedCluster.FIRST)
+@Execution(ExecutionMode.CONCURRENT)
 class UpgradeIT {
   /** Release 0.2.0, which needs every step. Release 0.3.0 is 2b930da. */
   private static final String FROM = System.getProperty("upgrade.from", "521e8fc");

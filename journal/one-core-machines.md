@@ -35,7 +35,7 @@ With 70 log nodes, two would have had two replicas. A large log now grows by who
 | --- | --- | --- | --- |
 | A list node called control five times for each cut. With cuts 400 ms apart it is idle long enough to free memory after each, and reported every such step. While it waited for its turn, each report was answered at once | `simulation/thousand` | A node that takes turns reports early only if it has applied a cut | The reports at control's leader fell from 3,355 messages a second to 1,245, and all of its messages from 4,496 to 2,391 |
 | A busy node waited out its whole turn, up to 175 ms, before a cut that was already waiting | reading the code | It waits at most as long as it has just been idle | Not measured alone |
-| The reads of a copy that was passed over all went to the next one | The simulation's busiest row node had 5,880 messages a second after the cutover, and the mean 3,449 | With over three copies, all the others take turns at standing in | A lost copy of seven adds a sixth to each, where it doubled one |
+| The reads of a copy that was passed over all went to the next one | The simulation's busiest row node had 5,880 messages a second after the cutover, and the mean 3,449 | With over three copies, all the others take turns at standing in | A lost copy of seven adds a sixth to each, where it doubled one. That busiest node still has 5,111, probably because a shard may cut over with five of its seven copies |
 | At each change of a shard's health, every gateway placed all list copies again | A profile of the simulation: by my estimate 3 ms each time, in compiled code | It places them once | That work is gone |
 | After `finish`, every gateway tried each of 106 stopped list nodes three times a second | reading the code. It may be the unexplained stall of [the first run](thousand-machines.md#on-real-machines) | New attempts take their turn among the first ones | At most 40 attempts a second, where there were 330 |
 | Twenty minutes after a start, all 256 gateways surveyed all 976 nodes for erasure, in the same second and largely over new connections | reading the code | Gateways take turns, 5 s apart | |

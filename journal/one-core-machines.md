@@ -1,7 +1,7 @@
 # What did not fit one core and 4 GiB
 
 [Split shards](split-shards.md) and [hubs](hubs.md) were built for a thousand small machines, but for six releases only the simulation ran them, and nobody ran that again.
-Before [the first run with all of the data](runs/all-data-on-a-thousand.md), I went through each role's memory, disk, messages and CPU on 488 machines a side.
+Before [trying them on real machines](runs/five-hundred-machines.md), I went through each role's memory, disk, messages and CPU on 488 machines a side.
 
 ## The arithmetic
 
@@ -40,7 +40,7 @@ With 70 log nodes, two would have had two replicas. A large log now grows by who
 | After `finish`, every gateway tried each of 106 stopped list nodes three times a second | reading the code. It may be the unexplained stall of [the first run](thousand-machines.md#on-real-machines) | New attempts take their turn among the first ones | At most 40 attempts a second, where there were 330 |
 | Twenty minutes after a start, all 256 gateways surveyed all 976 nodes for erasure, in the same second and largely over new connections | reading the code | Gateways take turns, 5 s apart | |
 | Relays formed circles of at most 24, and each circle has the whole log scanned | A trial with two circles fetched for 66 to 106 s, at the log's pace. The thousand would have had six | A circle has up to 96 nodes. Each node's bytes and calls stay the same, but more nodes keep in step with the slowest | Two scans in place of six |
-| A row node with one shard sorted nothing during its fetch | In that trial, content nodes were over half idle in the fetch, and then built for 23 to 50 s | Such a node gets one task for it | See [the run](runs/all-data-on-a-thousand.md) |
+| A row node with one shard sorted nothing during its fetch | In that trial, content nodes were over half idle in the fetch, and then built for 23 to 50 s | Such a node gets one task for it | The median build fell from 32 s to 12, on other machines |
 
 Profiling the simulation was cheap and worth it. Its nodes take no simulated time to work, but their code is the real one, at the real size of the cluster.
 

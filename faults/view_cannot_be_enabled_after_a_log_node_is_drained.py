@@ -20,7 +20,8 @@ def body(bin, control):
             c.stop("l4")
         enable = c.run("views", "enable", "graph", "--wait")
         status, totals, _ = c.get("e1", "/v1/totals?users=1")
-        return status == 200 and totals["users"]["1"]["checkins"] == 1, "enable gave %d %r, and totals %d %s" % (enable.returncode, enable.stderr, status, totals)
+        saw = "enable gave %d %r, and totals %d %s" % (enable.returncode, enable.stderr, status, totals)
+        return status == 200 and totals["users"]["1"]["checkins"] == 1, saw
 
 
 main(body)

@@ -52,10 +52,34 @@ Eighteen further tries without the cut all went on. It costs an outage until the
 
 The last run's final purge took about 67 s in the east, whose seats had moved many times, and 21 s in the west. The likely cause is that each holder also passes over the archive objects of all former holders.
 
+## Where the features meet
+
+These runs combined the new features. None lost an event or gave a wrong value. Those without towns compared only counters.
+
+| commit | steps | check |
+| --- | --- | --- |
+| 1adb975a | `likes`, a log node added and another stopped for good, a second move, a wipe and refill of the west before `finish`, and a rollback | towns, 10,700 events |
+| 1adb975a | each side in turn is killed under writes, abandoned and refilled, with purges in between | sessions that resend after their 409, 6,500 events, and a search of the disks for deleted texts |
+| e99b1029 | the west moves all its seats while the east is down, is abandoned, loses four of its six disks, and is refilled | all 270 unmirrored events came back |
+| e99b1029 | the east goes back to old disks, is vouched for, abandons the west, and refills it | both sides' events came back from the west's old logs |
+| e99b1029 | two added log nodes of a lone side lose their disks, and one starts with `--new-cluster` | all 1,000 events were kept |
+| e99b1029 | a second move on both sides, with rollbacks, moving seats, views and purges, under 13 faults | towns, 14,300 events |
+| 21038ff5 | a lone side gives up a second move's target, gains views, changes a row node, and is joined by the west | towns, 5,700 events |
+| 21038ff5 | the first move, once under 14 cuts and pauses, and once under 8 kills, stops and wipes | the recording checker, 13,700 events |
+
+They showed four more bugs, and none needs a fault. Each script's control leaves the trigger out, and passes.
+
+| what happened | cause | script in `faults` | state |
+| --- | --- | --- | --- |
+| A lone east gave 503 to every read once it had the file of a join, and `nodes restart` waited for its gateways | Since `abandon`, a gateway went by the newest file to tell whether it was alone. But it decided only at its start whether to sample the other side | `joined_cluster_file_stops_the_lone_sides_reads` | fixed in 21038ff5 |
+| `views enable` failed once a drained log node was stopped | It asked every log node in the file | `view_cannot_be_enabled_after_a_log_node_is_drained` | fixed in 21038ff5 |
+| A refill turns off a view that only the refilled side had | `Refilling` takes the survivor's views alone | `refill_turns_a_view_off` | open |
+| After a second move is rolled back, `migrate verify` cannot verify the store that serves | `Controller` gives that command only to the target | `source_of_a_second_move_cannot_be_verified` | open |
+
 ## Not tried
 
 - A move that is large enough to sort on disk or to share relays, and any load near the peak. The heaviest run saved about 4,500 events a second.
 - Copies from siblings under a control leader of 0.7.0. The upgrade run wiped no node until it had ended.
-- A second move with two data centers under faults, a refill in the middle of one, and nodes that lack its cluster file.
+- A second move beside nodes that lack its cluster file.
 - Views on a list store that is nearly full, and a drain that leaves more replicas on a log node than its heap was sized for.
-- `abandon` under load, and `refill` in a lone data center.
+- `refill` in a lone data center, a join or a second move with an archive, and chains of refreshes across `abandon`.

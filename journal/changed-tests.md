@@ -149,4 +149,4 @@ Someone who had not written a change gave each verdict, by reading its diff.
 | `PresorterTest`, `RelaysTest`, `HeadroomTest`, `JoinedSessionsTest`, control's `Bench`, the history checker | fixtures follow the code, or know the views | as strict |
 | `DashboardIT`, `UpgradeIT` | more cases | stricter |
 | `Nemesis` | also restarts nodes cleanly | its checks and each old fault's chance are the same, but **every fixed seed now draws other faults** |
-| `Thousand` | has 488 machines a side in place of 500 | **no verdict.** Its author had not named the change |
+| `Thousand` | has 488 machines a side in place of 500 | **slightly looser.** Its author had not named the change |

@@ -98,3 +98,5 @@ Something may have closed a descriptor that was not its own, which could also se
 2. Let a leader hand over only for stolen time that lasts, and that its own load does not explain.
 3. Send fewer messages for a page, with a hot set that is split over small teams. Then plan for about 1,500 messages a second on each node that a page passes.
 4. Let relays derive the changes when content and feeds have circles of their own.
+
+I also looked for the stray close by tracing every failed `close` in a whole run at the small scale, since a second close of a descriptor would mostly fail. There were two, both of descriptor 4, which no segment has.

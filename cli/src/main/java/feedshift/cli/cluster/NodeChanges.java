@@ -43,7 +43,9 @@ public final class NodeChanges {
 
   /** Adds the machines of a second data center, whose row nodes are of the newest row store. */
   public static ClusterConfig join(ClusterConfig config, List<Machine> unassigned) {
-    List<Machine> machines = JoinPlanner.assign(config, unassigned);
+    List<Machine> machines =
+        JoinPlanner.assign(
+            config, config.shardingOf(RowStoreChanges.newestInUse(config)), unassigned);
     ClusterConfig joined = config;
     for (Machine machine : machines) {
       joined = withLast(joined, nodeOn(joined, machine, machine.roles(), machine.holds()));

@@ -11,7 +11,8 @@ public final class JoinPlanner {
   private JoinPlanner() {}
 
   /** The west starts on the row store, whichever store serves in the east. */
-  public static List<Machine> assign(ClusterConfig config, List<Machine> machines) {
+  public static List<Machine> assign(
+      ClusterConfig config, Sharding sharding, List<Machine> machines) {
     if (config.dcs().contains(Dc.WEST)) {
       throw Failure.usage("this cluster has both data centers already");
     }
@@ -19,7 +20,6 @@ public final class JoinPlanner {
       throw Failure.usage("the hosts file must list the machines of the west, and no others");
     }
     List<Machine> assigned = RolePlanner.assign(machines, config.rowCopies(), FirstStore.ROW);
-    Sharding sharding = config.shardingOf(config.reshards().size());
     return sharding.isSplit()
         ? ShardPlanner.dedicate(assigned, sharding.contentShards(), config.rowCopies())
         : assigned;

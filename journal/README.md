@@ -135,6 +135,8 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [figures-of-0.2.0](figures-of-0.2.0.md) | its figures at full scale and on one machine |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | its figures on one machine, on twenty, and for one node |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | its figures at full scale |
+| [runs/full-run-of-0.9.0](runs/full-run-of-0.9.0.md) | 0.9.0 at full scale, with a partition and an emptied log node |
+| [runs/box-runs-of-0.9.0](runs/box-runs-of-0.9.0.md) | its runs on one machine, where the move is slower than 0.8.0's |
 | [runs/five-hundred-machines](runs/five-hundred-machines.md) | three fifths of the full scale on one-core machines, and why its pages, writes and move missed |
 | [runs/faults-of-0.9.0](runs/faults-of-0.9.0.md) | fault runs on the way to 0.9.0 |
 | [runs/relays-derive-beside-0.8.0](runs/relays-derive-beside-0.8.0.md) | new row nodes beside 0.8.0's |

@@ -6,9 +6,45 @@ The trials of pages had a seventh of the history, and that of the move a fifth o
 Does a 60 s partition in mid-move, at 300,000 events a second, still fail reads, and how long does its catch-up take? How long does an emptied row node need for a sibling's files?
 One machine cannot carry those rates or that data. All of them share one loaded history.
 
+## The method and the figures
+
+It was `bench --scale full --seed 802551` at ce35196, a little before release 0.8.0's last fix, through [`machines/run`](../../docs/benchmark.md#separate-machines): 2.2B entries, 300,000 events and 20,000 pages a second.
+Nodes had `deploy`'s defaults but for `--write-gateways 3`, TLS between them and [tuned machines](../../docs/deploying.md#tuning-a-machine), and did not run as root. [full-0.8.0.json](full-0.8.0.json) is its last line, and [full-0.8.0.svg](full-0.8.0.svg) its plot.
+
+The **344** cores were small shared virtual machines with 4 GiB a core, in two sites 60 ms apart, taken as they came. Each site had 11 log and 15 row nodes of 3 cores, 10 list nodes and 12 gateways of 4, and 3 control nodes of 2.
+Another 24 machines sent the load, and one of those was replaced before the run because it was starved. A machine lost about 0.1 cores to its host on average, and some load machines lost two for seconds at a time. Bare messages were not timed.
+
+| | baseline | move | `finish` | after | floor |
+| --- | --- | --- | --- | --- | --- |
+| page p99, worst 10 s | **51** | **47** | **32** | **51** | 30 |
+| page p50, p99 and p99.9 | 7, 19, 49 | 7, 20, 42 | 9, 29, 81 | 9, 18, 39 | |
+| pages that needed no gather | 99.4% | 99.4% | 99.4% | 99.4% | 95% |
+| p50 and p99 of the other pages | 10, 23 | 10, 24 | 15, 39 | 14, 28 | |
+| ack p99 | **144** | **75** | **58** | **60** | 25, and 1.25 times the baseline's |
+
+The run's worst 10 s had a page p99 of **56**, and held the moment at which the row store's files were evicted from the page cache. In the worst windows of the baseline and the move, the slow pages spent nearly all of their time outside the gateways,
+where the load machines' own waits count too. The baseline's acknowledgements were so slow that the ratio of 0.52 says nothing.
+
+| | | floor |
+| --- | --- | --- |
+| wrong answers and failed calls | 0, in 20.6M checked answers | 0 |
+| the move | **200 s** | 120 s |
+| longest delay of a read by a cutover | 76 ms | 1 s |
+| longest time until an event shows | 1.1 s | 3 s |
+| loading the history | **687 s** | 480 s |
+
+A second round on the same cluster had these faults, each once. All but the rollback came in mid-move, at the full rates.
+
+| | cost | floor |
+| --- | --- | --- |
+| a rollback after `finish`, with no traffic | **221 s** | 150 s |
+| a partition of 60 s | no failed call. The catch-up took **16.5 s**, so 768 probes counted as wrong for being late. Each of their answers had `Feedshift-Behind` | 10 s, and no failed call |
+| a lost list machine, near the move's end | 14,026 reads failed in 9 s, all on its own side, and no write | writes and the other side go on |
+| an emptied row node | whole again after 232 s, with no failed call | 300 s |
+
 ## The first round
 
-[The manual](../../docs/performance.md#full-scale) has the method and the main figures. Both rounds ran once, at ce351964, on 440 cores with the load machines, for 41 minutes.
+Both rounds ran once, at ce351964, on 440 cores with the load machines, for 41 minutes.
 
 | | 0.7.0 | this run |
 | --- | --- | --- |

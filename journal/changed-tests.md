@@ -150,3 +150,4 @@ Someone who had not written a change gave each verdict, by reading its diff.
 | `DashboardIT`, `UpgradeIT` | more cases | stricter |
 | `Nemesis` | also restarts nodes cleanly | its checks and each old fault's chance are the same, but **every fixed seed now draws other faults** |
 | `Thousand` | has 488 machines a side in place of 500 | **slightly looser.** Its author had not named the change |
+| `StoredClusterTest` | sorts the stored clusters by number. By name, `10.zip` came before `2.zip`, so one case left out the new cluster and took one with row files of version 1 | the same checks, now also of `10.zip`. Only its author has judged this |

@@ -1,6 +1,6 @@
 """A rollback after `finish` cannot leave a row store whose disks hang on reads: it waits without limit for a row digest.
 
-The row copies stay live, since applying cuts reads no file, so Handover.hasWitness holds. The list copy is rebuilt and live, and never
+The row copies stay live, since applying cuts reads no file, so RollbackCheck.hasWitness holds. The list copy is rebuilt and live, and never
 gets the reads. A second `rollback` does not help. Release 0.5.0 rolls back. With `control`, the disks are sound.
 """
 

@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options, what was measured and what went wrong. An
 entry's figures are those of its time. The [docs](../docs/architecture.md) describe the present.
 
-[bugs](bugs) has a file for each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
+The [measured runs](runs/README.md) and the [bugs](bugs/README.md) have indexes of their own. The second has each bug that was found after release 0.4.0, and [runs-of-0.5.0](runs-of-0.5.0.md) what their fixes cost.
 
 ## The log
 
@@ -11,7 +11,7 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | --- | --- |
 | [raft-library](raft-library.md) | MicroRaft, fitted to a log that is kept for ever |
 | [restart-rule](restart-rule.md) | a restarted replica trusts nothing on its disk |
-| [replica-states](replica-states.md) | when a replica may trust its disk, and a design for going on with two of three, which is not built |
+| [replica-states](replica-states.md) | when a replica may trust its disk, and a design for going on with two of three |
 | [lost-disks](lost-disks.md) | a log that has lost saved events refuses to go on |
 | [lineage-and-refill](lineage-and-refill.md) | data carries its identity, a short data center stops, and the other refills it |
 | [identities-at-the-leader](identities-at-the-leader.md) | a partition's leader decides what is a repeat |
@@ -110,10 +110,23 @@ entry's figures are those of its time. The [docs](../docs/architecture.md) descr
 | [one-page-for-two-data-centers](one-page-for-two-data-centers.md) | the dashboard reaches the other side through its gateway |
 | [typescript-client](typescript-client.md) | a package of its own, with no dependency |
 
+## Accounts, comments and streams
+
+| entry | decision |
+| --- | --- |
+| [new-event-types](new-event-types.md) | new types are refused until every node knows them |
+| [closing-accounts](closing-accounts.md) | how one event ends all of an account's posts and follows |
+| [mutes-and-blocks](mutes-and-blocks.md) | they write an unfollow's markers, so a page does no more work |
+| [comments](comments.md) | how a post's comments are stored and counted |
+| [streams](streams.md) | a position is a session, and watchers share ordinary reads |
+
 ## Checking and measuring
 
 | entry | decision |
 | --- | --- |
+| [promises-of-0.10.0](promises-of-0.10.0.md) | each promise, how it was checked, and the result |
+| [a-shorter-move](a-shorter-move.md) | cheaper builds of the optional views, and tries that did not shorten the move |
+| [package-cycles](package-cycles.md) | packages have no cycles, and classes have the trade's names |
 | [roofline](roofline.md) | the limits of a page, a write and an event, beside what they cost |
 | [fault-scripts-in-ci](fault-scripts-in-ci.md) | CI runs a share of the fixed bugs' scripts, chosen by the day |
 | [simulation](simulation.md) | whole clusters on one seeded thread, and the faults that this found |

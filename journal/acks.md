@@ -157,6 +157,30 @@ I did not build these:
 - **Serving a Raft connection on its group's loop,** which would save a follower's two changes of thread.
 - **Syncing beside the leader's loop.** An entry could then be acknowledged before the leader's disk has it, and the marks of what a log has served would have to allow for that.
 
+### Do the hand-overs pay at full scale?
+
+The full run of 0.9.0 had 103 of them. For a later trial of that release, with log machines of four cores, I lined up each side's seconds by their distance from a hand-over. There were 36 seconds with one.
+
+| seconds from a hand-over | -3 | -2 | -1 | 0 | 1 | 2 | over 2 from any |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ack p99 of the median second, ms | 35 | 38 | 45 | 46 | 35 | 35 | 34 |
+| seconds with a p99 over 50 ms | 19% | 31% | 42% | 39% | 22% | 16% | 9% |
+
+The second of a hand-over is no worse than the one before it, and the next is back to normal. So they stay as they are. This does not prove a gain, since the host's spell might have ended by itself.
+They do leave the leaders uneven: at one moment, five of the east's twelve log nodes led nothing, and three led two partitions or more. A successor is chosen by its stolen time alone, and counting what it already leads is untried.
+
+### Screening identities
+
+In that trial's profile of a log node, asking the identity index's filters took 15% of the process's time, and 70% of a leader's work on appends. Nearly half of that was the search in each file's directory, whose cache misses came one after another.
+Now a batch first touches the entries at which its searches start. I timed that search alone, over eight directories with cold caches, with old and new taking turns on a busy machine.
+
+| ns for each event, in four rounds | before | after |
+| --- | --- | --- |
+| 40 events, as in a live entry | 1,206, 1,232, 1,015, 888 | 1,125, 821, 683, 616 |
+| 768 events, as in a backlog's | 632, 574, 526, 390 | 455, 428, 407, 316 |
+
+That is about a quarter of the search, and by the profile under 2% of the process. It was not timed on a cluster.
+
 ## Filler ahead of the records
 
 A sync of a file that has grown also writes its length and its new blocks, and waits for each. So a busy segment now gets 64 KiB of filler ahead of its records, and the next records overwrite it.

@@ -115,3 +115,19 @@ So acknowledgements still take five times as long for those seconds. No answer w
 Its identity index is eight times as large for each partition, and the slowest of eleven partitions counts.
 
 The next gain is in the leader's loop. Judging a mirrored event takes 1 µs on an idle machine and 3 to 4 on a busy one, and the filters could be asked on another thread.
+
+## A flood leaves an equal side no room to gain
+
+`many_live_writers_outlast_a_partitions_catch_up` has failed since live writes stopped being slowed in a partition. I traced one run, on four cores that all nodes shared.
+The east saved 51,000 follows a second for 55 s. The west applied them at 72,000 a second, and was done after 39 s, where the script allows 110. Yet it refused reads for 22 s.
+
+Gain is counted in the age of the oldest event that is not shown. To gain half a second each second, the west must apply 1.5 times the flood's rate, even though the flood has ended. It reached 1.4 times on average, and less at first.
+A flood that only its own side's stores hold back leaves an equal side no such room. The backlog's window was seldom the bound: the stores had work waiting in nearly every sample.
+
+| option | verdict |
+| --- | --- |
+| also count it as gain when the backlog shrinks by half a second of the partition's writes each second | Not taken. It is the same rule under a steady load, has the same latest end, and this run averaged 1.4 s each second by it. But answers could be older meanwhile than is promised, and the checker would have to allow that |
+| slow live writes in a partition, as the first flow control did | It breaks the promise that they are not slowed for a side that cannot be reached |
+| make the stores apply a backlog faster than they apply live writes | Not tried. It is the only one that keeps both promises |
+
+So the bug stays open.

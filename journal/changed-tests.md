@@ -151,3 +151,36 @@ Someone who had not written a change gave each verdict, by reading its diff.
 | `Nemesis` | also restarts nodes cleanly | its checks and each old fault's chance are the same, but **every fixed seed now draws other faults** |
 | `Thousand` | has 488 machines a side in place of 500 | **slightly looser.** Its author had not named the change |
 | `StoredClusterTest` | sorts the stored clusters by number. By name, `10.zip` came before `2.zip`, so one case left out the new cluster and took one with row files of version 1 | the same checks, now also of `10.zip`. Only its author has judged this |
+
+These changes of 0.9.0 had no independent verdict. A model that had not written them read their diffs before 0.10.0.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FlowModel` | its imports use the gateway's window, where they followed control's pace | as strict. The fixture follows the new flow control, and asserts nothing itself |
+| `FakeCluster` | works out the stores' lag from the saved events, where it always reported none | as strict. The lag is still zero unless a test gives events a cost |
+| `LargeClusterTest`, `AckWaitsTest` | share their set-up with three new cases | stricter. The old cases keep their shapes and bounds |
+| the simulation's `Trial` | large seeds also build views and make further moves, and seeds with a 7 in the place of the millions move log seats | the same checks, but **one fixed seed has another workload.** Seed 7401002 in `failed-once.csv` now has spare log nodes and never drains a row node, so it no longer repeats the run that once failed |
+| the fault run's `Operator` | in a second move it names all shards, and counts two epochs for each change of store | as strict. A first move makes the same random draws as before |
+| `clients_lib.py`, `migrate_steers_the_wrong_data_center` | start Java and nginx through shared functions | as strict. No case or limit has changed |
+| `StoredClusterTest` | sorts the stored clusters by number, and builds the views on each | stricter |
+
+## Release 0.10.0
+
+A model that had written none of them read the changes that took lines from a test or a checker, from the renaming of classes in 462389dd to 96252b64. Later changes have no verdict here.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FlowModel`, `FlowControlTest`, `SlowShardTest`, `CutPlannerTest`, `FakeCluster`, `LopsidedDataTest`, the simulation's `App` | follow new fields and arguments | as strict |
+| `ChangesTest`, `PackingTest` | draw from the nine counted types of events, where they drew from all types | as strict, since those are the same nine. They do not cover the six new types |
+| the history checker | knows closes, mutes, blocks, comments and the stream | as strict for a history without those. A refresh's 410 is now also excused by a mute or a block, which the contract takes for an unfollow |
+| the checker's `World` and `Traffic` | send the new events where a run asks for them | as strict. Other runs make the same random draws, but a seed of `feedshift chaos` now has other traffic |
+| the simulation's `Clients` | also read the stream, in clusters that have the new events | stricter |
+| `StreamScenariosTest` | has seed 5000001 in place of 1, since only such a seed's cluster serves the stream | as strict. With the old seed the stream got 501, and no check has changed |
+| `CommentScenariosTest` | a rival post names restaurant 1, since the random traffic counts restaurant 0 | as strict |
+| `SimulatedGateway`, `GatewayMetricsTest`, `StoreCopiesTest`, `BodyMemoryTest`, `ExportChunksTest`, `WatcherScenariosTest`, `OptionalViewsTest` | follow classes that have moved | as strict |
+| the simulation's `Cluster` | in runs with new events, tells a shared layout that all nodes know them | as strict. Those runs do not test how an upgrade is recorded |
+| `TypeScriptClientIT` | also reads the stream and watches a counter | stricter |
+
+## Without a verdict
+
+`PlantedBugsTest` now passes over a run that a hot set's own check has ended, so a later seed must give the expected failure. Its assertions are unchanged. Only its author has checked this.

@@ -83,6 +83,12 @@ on three log nodes, with no traffic. The bytes read include those from the page 
 By the code, a rewritten segment takes four syncs, and the newest one a fifth on the writing thread. Between passes there is no I/O but for the orders.
 Not measured: the latency of writes during a pass, a post directory that is not in memory, and a row node's merges.
 
+## Short texts
+
+Up to 0.9.0, a text under 9 bytes had no room for the hash and the CRC. A gateway now pads such an event with up to 9 zeros. The content hash and the stores leave them out, so a padded event
+and its unpadded original are one event. Older nodes would hash the zeros, so padding begins only once they are shut out. Events that are already in the log cannot grow without changing
+their checksums, so their short texts stay.
+
 ## Not built
 
-The event `close`, erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.
+Erasure of the texts that edits replace in living posts, and a way to declare the other data center gone.

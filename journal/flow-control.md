@@ -75,13 +75,48 @@ A new kind starts with a tenth of the window, and holds up nobody unless its own
 On quieter machines, three partitions then loaded 25M events in 38 s, and release 0.8.0 in about 41. The new build also had cheaper list steps and log syncs, so the windows alone may still be a little slower.
 The machines of one core loaded 192,000 events a second, with longer memories and a larger least window for their rare cuts, and before the shared speed.
 
+## Imports shared the stores by chance
+
+In [the full run of 0.9.0](runs/full-run-of-0.9.0.md) the west had loaded its half of the history after 365 s, and the east after 612.
+A window's size was its own measured speed times its limit. That keeps whatever share an import happens to have, and nothing pulled the shares together.
+
+Now each gateway reports its speed, and the two sides exchange their means. Control moves each waiting import's window a quarter of the way to the mean, and lets it grow by a quarter at most.
+Each side also tells the other the age of its oldest unapplied events. Before, the slower side's imports saw a larger lag than the other side's, and were stopped more often.
+
+In `FlowControlTest`, a second import starts in the west 10 s after one in the east. This is its share of the next two minutes:
+
+| | equal stores | the west's are 1.3 times slower |
+| --- | --- | --- |
+| as in 0.9.0 | 0.2% | 0.1% |
+| only the same lag on both sides | 0.2% | 0.2% |
+| only the pull to the mean | 46% | 1.4% |
+| both | 44% | 44% |
+
+The rows with the same lag had it folded into the existing figure. It ships as a field of its own, since with rare cuts the larger figure would have slowed live writes too. The test demands 40 to 60%.
+
+Real processes are far noisier. These are single loads of 0.015 of the history, with all 18 nodes on four cores of a busy machine, and each was stopped after 150 s.
+
+| | the east's share while both sides sent | the most uneven 13 s | events a second |
+| --- | --- | --- | --- |
+| before | 61% | 10 to 1 | 76,000 |
+| after | 52% | 6 to 1 | 66,000 |
+
+**The second run was slower,** and one pair cannot tell whether the change or the machine's other work did that. In the model, the stores were 85 to 89% busy with the change, and 79 to 93% without.
+
+My first guess was that the two sides always see different lags. A trace of the first run showed nearly the same lag on both, so there the shares simply wandered.
+
+**This is not shown to be what cost the 612 s.** A later trial of 0.9.0, with more and larger log machines, happened to share evenly and took 421 s. And the east's slow end needs no fault of the flow control.
+If feed entries grow with the square of the events loaded, the last 22% of the events make 39% of the entries, and they took 40% of the time.
+
 ## What is left
 
-- It has about 1,300 lines, and 1,700 with its messages and the gateway's `LogWriter`, which the 2,049 included. The aim was 1,024.
+- It has about 1,350 lines, and 1,750 with its messages and the gateway's `LogWriter`, which the 2,049 included. The aim was 1,024.
 - **A flood of live writes in a partition can cost reads after it.** On four cores that all nodes share, 200 callers saved 2.2 to 3.4 million follows in 55 s, which is three to five times the sized peak.
   The other side needed 28 to 48 s for them, with no idle core, and over a third of its time went to compiling cold code. It gained too little at first, so it refused reads for 3 to 37 s.
-  The first design slowed such callers. `many_live_writers_outlast_a_partitions_catch_up` shows it.
+  The first design slowed such callers. `many_live_writers_outlast_a_partitions_catch_up` shows it, and [a trace](catching-up.md#a-flood-leaves-an-equal-side-no-room-to-gain) has the cause.
+- `live_batches_fail_reads_abroad` failed its one run after the change above, with 12 reads refused. A build ran on the same cores.
 - `import_that_turns_dear_delays_others` still misses its 3 s at times: a post showed abroad after 3.2 s, beside other tests on the same cores.
+  After the change above it took 3.2 s alone, and 5.4 s beside a build. Its reader asks for single posts, and only pages count as reading, so its import gets the window of 900 ms in place of 600. Counting every read is the next thing to try.
 - A live fetch over a narrow link is sent twice if it outlasts its timeout, which larger slices make likelier.
 
 ## The first design

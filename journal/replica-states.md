@@ -10,7 +10,7 @@ The first row that fits decides.
 | own state | what the peers say | outcome | what ends a wait |
 | --- | --- | --- | --- |
 | away | anything, or nothing | enters with the best related log, and keeps its term and vote | |
-| restarted | one answers, has kept running, and has the receipt that this disk stored at its clean stop | enters with the better of the two logs, and keeps its term and vote | |
+| restarted | one answers, has kept running, and has the receipt that this disk and this machine's memory stored at its clean stop | enters with the better of the two logs, and keeps its term and vote | |
 | restarted | fewer than two answer | waits | starting the missing node, also with an empty disk |
 | restarted | both are of another history, or its log has no lineage and commits that neither has | astray | the right disks, or a refill |
 | restarted | one is of another history, and cannot be outvoted as an empty disk | waits | the odd member's newest disk, or an empty one |
@@ -60,7 +60,27 @@ On real processes and three busy cores, a side with one dead node served again 1
 
 - A kill, a crash or a power loss leaves no receipt. A replica that may have voted for the dead member, or acknowledged its entries, cannot be told from one that did not.
 - If both peers run at the stop, and the one that gave the receipt dies before the start, the replica waits.
-- The replica no longer greets both peers first. Suppose that the giver's machine is replaced, and its process still runs, cut off from everyone. If the replica then gets both its stopped disk and its old cluster file back, the two form a majority until either hears from any other node. Two replaced machines that return together could already do that.
+- A reboot loses the receipt, for the reason below.
+- Two replaced machines that return together are a majority of the old group, with or without receipts.
+
+## A replaced machine kept its receipt
+
+In 0.9.0 the argument above had a hole. If the giver is replaced while its process runs on, the new machine answers the next survey, and the old one keeps the receipt.
+If the replica later got its stopped disk and its old cluster file back, the two formed a second majority. `faults/replaced_machine_honours_an_old_receipt.py` shows it on real processes: 21 events were acknowledged, and 20 counted.
+That was one run of two without the fix. The other passed, for a reason that was not found. With the fix, the one run passed, and the case in `CleanStopTest` fails without it.
+
+The two nodes see exactly what they would see after an ordinary restart beside a dead third member. So no message between them can close the hole. These were the options, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Let receipts expire, and make a replacement wait that long | Safety would depend on clocks. A term that covers a reboot would also add minutes to the outage that a replacement is meant to end |
+| Ask a majority of the data center's other nodes | With three machines that each have all roles, those nodes are the same two machines |
+| Drop receipts | Every restart beside a dead node would stop the data center again |
+| **Keep the receipt in the machine's memory too, and have every start remove it** | No disk brings it back. The price is that a reboot or a new container needs both peers, as in 0.8.0 |
+
+The systemd unit lost `RemoveIPC`, which would delete the file. The changed unit has not been run under systemd.
+
+Reading found a second hole. `CleanStop.forget` was never called, so a replica that dropped a damaged end of its log could use its receipt again, although it had lost entries. `CleanStopTest` has that case too, and fails without the call.
 
 ## Two open bugs that the table does not settle
 

@@ -40,3 +40,11 @@ export function lineOf(event: Event): Line {
   });
   return { actor: digits(event.actor, "actor"), bytes: UTF8.encode(`${json}\n`) };
 }
+
+/** A path with those of the parameters that have a value. */
+export function withQuery(path: string, query: Record<string, unknown>): string {
+  const parameters = Object.entries(query)
+    .filter(([, value]) => value !== undefined && value !== null)
+    .map(([name, value]) => [name, String(value)]);
+  return `${path}?${new URLSearchParams(parameters)}`;
+}

@@ -1,12 +1,25 @@
 import { type Answer, SESSION_HEADER } from "./answer.js";
-import { digits, joined, lineOf, postKey } from "./encoding.js";
+import { Comments } from "./comments.js";
+import { digits, joined, lineOf, postKey, withQuery } from "./encoding.js";
 import { conflict } from "./errors.js";
 import { Feed } from "./feed.js";
 import type { PageOptions, Query } from "./paging.js";
 import type { RefusedTokens } from "./refused-tokens.js";
 import type { Transport } from "./transport.js";
-import type { Counters, Entry, Event, Id, PostId, Rating, Receipt, Totals } from "./types.js";
+import type {
+  Counters,
+  Entry,
+  Event,
+  Id,
+  PostId,
+  Rating,
+  Receipt,
+  Subjects,
+  Totals,
+  WatchedCounters,
+} from "./types.js";
 import { Users } from "./users.js";
+import { watch } from "./watch.js";
 import { MAX_EVENTS } from "./write-size.js";
 
 export interface SessionOptions {
@@ -16,6 +29,8 @@ export interface SessionOptions {
   token?: string | null;
   /** Gives each entry its `likers` and `liked`. It needs the view `likes`. */
   includeLikes?: boolean;
+  /** Gives each entry its number of `comments`. */
+  includeComments?: boolean;
 }
 
 /** A cookie can hold anything, and the gateway must be the one to judge it. */
@@ -35,10 +50,11 @@ export class Session {
   constructor(
     private readonly transport: Transport,
     private readonly refused: RefusedTokens,
-    { viewer, token, includeLikes }: SessionOptions,
+    { viewer, token, includeLikes, includeComments }: SessionOptions,
   ) {
     this.viewer = viewer === undefined ? undefined : digits(viewer, "viewer");
-    this.forEntries = includeLikes ? { include: "likes" } : {};
+    const included = [includeLikes && "likes", includeComments && "comments"].filter(Boolean);
+    this.forEntries = included.length > 0 ? { include: included.join(",") } : {};
     this.state = SENDABLE.test(token ?? "") ? (token ?? "") : "damaged";
   }
 
@@ -109,6 +125,12 @@ export class Session {
     return keys.map((key) => found[key] ?? null);
   }
 
+  /** Reading it throws a `RefusedError` with 404 if the post is unknown, or 410 if it is deleted. */
+  comments(post: PostId, options?: PageOptions): Comments {
+    const path = `${pathOf(post)}/comments`;
+    return new Comments((query) => this.read(path, query), options);
+  }
+
   async rating(restaurant: Id): Promise<Rating> {
     return (await this.read(`/v1/restaurants/${digits(restaurant)}/rating`)).expect();
   }
@@ -120,17 +142,14 @@ export class Session {
   }
 
   /** The counters of up to 500 subjects in all, from one snapshot. */
-  async counters(subjects: {
-    users?: readonly Id[];
-    restaurants?: readonly Id[];
-    posts?: readonly PostId[];
-  }): Promise<Counters> {
-    const answer = await this.read("/v1/counters", {
-      users: joined(subjects.users),
-      restaurants: joined(subjects.restaurants),
-      posts: subjects.posts?.map(postKey).join(","),
-    });
-    return answer.expect();
+  async counters(subjects: Subjects): Promise<Counters> {
+    return (await this.read("/v1/counters", queryOf(subjects))).expect();
+  }
+
+  /** The same counters at once and after each change, until the loop is left or the signal fires. */
+  watchCounters(subjects: Subjects, signal?: AbortSignal): AsyncGenerator<WatchedCounters, void> {
+    const url = withQuery("/v1/counters", { ...queryOf(subjects), viewer: this.viewer });
+    return watch(this.transport, url, this.state, signal);
   }
 
   /** The users who like a post now. It needs the view `likes`. */
@@ -145,6 +164,14 @@ export class Session {
 
   following(user: Id, options?: PageOptions): Users {
     return this.users(`/v1/users/${digits(user)}/following`, options, digits(user));
+  }
+
+  mutes(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/mutes`, options, digits(user));
+  }
+
+  blocks(user: Id, options?: PageOptions): Users {
+    return this.users(`/v1/users/${digits(user)}/blocks`, options, digits(user));
   }
 
   async totals(subjects: { users?: readonly Id[]; restaurants?: readonly Id[] }): Promise<Totals> {
@@ -162,11 +189,8 @@ export class Session {
 
   /** `owner` is the user in the path of a home feed or a follow, who is its viewer. */
   private read(path: string, query: Query = {}, owner?: string): Promise<Answer> {
-    const parameters = Object.entries({ ...query, viewer: this.viewer })
-      .filter(([, value]) => value !== undefined && value !== null)
-      .map(([name, value]) => [name, String(value)]);
+    const url = withQuery(path, { ...query, viewer: this.viewer });
     return this.inTurn(async () => {
-      const url = `${path}?${new URLSearchParams(parameters)}`;
       const answer = await this.transport.read(url, this.state);
       if (answer.status === 409) {
         this.refused.add(this.state, this.viewer ?? owner);
@@ -191,4 +215,12 @@ export class Session {
 
 function pathOf(post: PostId): string {
   return `/v1/users/${digits(post.author)}/posts/${digits(post.id)}`;
+}
+
+function queryOf(subjects: Subjects): Query {
+  return {
+    users: joined(subjects.users),
+    restaurants: joined(subjects.restaurants),
+    posts: subjects.posts?.map(postKey).join(","),
+  };
 }

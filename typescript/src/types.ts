@@ -12,8 +12,9 @@ export type Event = { id: Id; actor: Id; time: Date | number | string } & (
   | { type: "photo"; restaurant: Id; url: string; text?: string }
   | { type: "checkin"; restaurant: Id; text?: string }
   | { type: "like" | "unlike" | "delete"; post: PostId }
-  | { type: "edit"; post: PostId; text: string }
-  | { type: "follow" | "unfollow"; user: Id }
+  | { type: "edit" | "comment"; post: PostId; text: string }
+  | { type: "follow" | "unfollow" | "mute" | "unmute" | "block" | "unblock"; user: Id }
+  | { type: "close" }
 );
 
 export interface Receipt {
@@ -66,6 +67,21 @@ export interface Entry {
   likers?: number;
   /** Whether the viewer is one of them. */
   liked?: boolean;
+  /** How many undeleted comments it has, if the session includes comments. */
+  comments?: number;
+}
+
+/** A comment with its current text. An edit or a delete names it as its `post`. */
+export interface Comment {
+  id: string;
+  author: string;
+  time: number;
+  text: string;
+}
+
+export interface CommentPage {
+  items: Comment[];
+  next: string | null;
 }
 
 /** A user in a list, with the time of their like or follow. */
@@ -97,4 +113,49 @@ export interface Page {
 export interface Rating {
   reviews: number;
   stars: number;
+}
+
+/** Up to 500 subjects of counters in all. */
+export interface Subjects {
+  users?: readonly Id[];
+  restaurants?: readonly Id[];
+  posts?: readonly PostId[];
+}
+
+export interface WatchedCounters extends Counters {
+  /** For how many seconds the data center has lacked the other's events, if it does. */
+  behind?: number;
+}
+
+/** An event as the stream gives it. It has the fields of its type. */
+export interface SavedEvent {
+  id: string;
+  actor: string;
+  time: number;
+  type: Event["type"];
+  restaurant?: string;
+  rating?: number;
+  post?: { author: string; id: string };
+  user?: string;
+  url?: string;
+  text?: string;
+  /** A hash that stands in place of the text and the URL, once those are erased. */
+  erased?: string;
+}
+
+export interface StreamOptions {
+  types?: readonly Event["type"][];
+  /** One share of the actors, counted from 0, so that several readers can share the work. */
+  part?: readonly [part: number, parts: number];
+  /** The most events in a page: 1,000 by default, and up to 10,000. */
+  limit?: number;
+  /** How long to wait for a first event: 0 by default, and up to 30. */
+  waitSeconds?: number;
+}
+
+export interface StreamPage {
+  events: SavedEvent[];
+  position: string;
+  /** Whether further events may be there already. */
+  more: boolean;
 }

@@ -34,6 +34,21 @@ test("an entry can stand for its post", async () => {
   assert.deepEqual(seen[0].events[0].post, { author: "1", id: "2" });
 });
 
+test("a post's comments come page by page, and entries can count them", async () => {
+  const { client, seen } = scripted((_, number) => ({
+    json: { items: [{ text: `comment ${number}` }], next: number === 1 ? "more" : null },
+  }));
+  const session = client.session({ includeLikes: true, includeComments: true });
+  const texts = [];
+  for await (const comment of session.comments({ author: 1, id: 2 })) {
+    texts.push(comment.text);
+  }
+  await session.post({ author: 1, id: 2 });
+  assert.deepEqual(texts, ["comment 1", "comment 2"]);
+  assert.match(String(seen[1].url), /users\/1\/posts\/2\/comments\?cursor=more$/);
+  assert.match(String(seen[2].url), /include=likes%2Ccomments$/);
+});
+
 test("positions count from the caller's first event", async () => {
   const problem = { detail: "event 1: bad", position: 1, also: [2], field: "user" };
   const { client } = scripted((_, number) => number === 2 && { status: 400, json: problem });

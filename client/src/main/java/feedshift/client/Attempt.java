@@ -14,8 +14,13 @@ import java.util.concurrent.TimeoutException;
 record Attempt(URI gateway, CompletableFuture<Answer> outcome) {
   /** The request's own timeout would cover only the headers, and not a body that stalls. */
   static Attempt begin(
-      HttpClient http, Gateways gateways, URI gateway, HttpRequest request, Duration timeout) {
-    var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+      HttpClient http,
+      Gateways gateways,
+      URI gateway,
+      HttpRequest request,
+      Duration timeout,
+      HttpResponse.BodyHandler<byte[]> body) {
+    var pending = http.sendAsync(request, body);
     gateways.requestBegan(gateway);
     CompletableFuture<Answer> outcome =
         pending

@@ -61,12 +61,16 @@ public final class Event {
       return new Event(about("unlike", post));
     }
 
-    /** Changes the text of one of the actor's own posts. */
+    public Event comment(PostId post, String text) {
+      return new Event(about("comment", post).put("text", text));
+    }
+
+    /** Changes the text of one of the actor's own posts or comments. */
     public Event edit(long postId, String text) {
       return new Event(about("edit", new PostId(actor, postId)).put("text", text));
     }
 
-    /** Deletes one of the actor's own posts, for good. */
+    /** Deletes one of the actor's own posts or comments, for good. */
     public Event delete(long postId) {
       return new Event(about("delete", new PostId(actor, postId)));
     }
@@ -77,6 +81,29 @@ public final class Event {
 
     public Event unfollow(long user) {
       return new Event(fields("unfollow").put("user", user));
+    }
+
+    /** Keeps a user's posts out of the actor's home feed. */
+    public Event mute(long user) {
+      return new Event(fields("mute").put("user", user));
+    }
+
+    public Event unmute(long user) {
+      return new Event(fields("unmute").put("user", user));
+    }
+
+    /** Keeps each of the two users' posts out of the other's home feed. */
+    public Event block(long user) {
+      return new Event(fields("block").put("user", user));
+    }
+
+    public Event unblock(long user) {
+      return new Event(fields("unblock").put("user", user));
+    }
+
+    /** Ends the actor's account for good, with all of its posts, comments and follows. */
+    public Event close() {
+      return new Event(fields("close"));
     }
 
     private ObjectNode about(String type, PostId post) {

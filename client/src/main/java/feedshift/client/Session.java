@@ -26,7 +26,8 @@ public final class Session {
   private volatile String token;
   private volatile long viewer = RefusedTokens.ANYONE;
   private volatile String viewerParameter = "";
-  private volatile String included = "";
+  private volatile boolean includesLikes;
+  private volatile boolean includesComments;
   private volatile Duration behind = Duration.ZERO;
 
   Session(Transport transport, String token) {
@@ -43,12 +44,21 @@ public final class Session {
 
   /** Has each entry say how many like it, and whether the viewer does. It needs the view likes. */
   public Session includeLikes() {
-    included = "&include=likes";
+    includesLikes = true;
+    return this;
+  }
+
+  /** Has each entry say how many comments it has. */
+  public Session includeComments() {
+    includesComments = true;
     return this;
   }
 
   String included() {
-    return included;
+    if (includesComments) {
+      return includesLikes ? "&include=likes,comments" : "&include=comments";
+    }
+    return includesLikes ? "&include=likes" : "";
   }
 
   /** The state of this session, to keep in a cookie and pass to {@link Feedshift#resume}. */
@@ -106,17 +116,21 @@ public final class Session {
 
   /** A post, unless it is unknown or deleted. */
   public Optional<Entry> post(PostId post) {
-    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), included);
+    Answer answer = read("/v1/users/" + post.author() + "/posts/" + post.id(), included());
     return answer.saysPostIsAbsent() ? Optional.empty() : Optional.of(answer.expect(Entry.class));
   }
 
   /** Up to 200 posts from one snapshot, in the given order, less the unknown and deleted ones. */
   public Map<PostId, Entry> posts(Collection<PostId> posts) {
     Map<String, @Nullable Entry> answers =
-        read("/v1/posts", "ids=" + joined(posts) + included).expect(PostBatch.class).posts();
+        read("/v1/posts", "ids=" + joined(posts) + included()).expect(PostBatch.class).posts();
     Map<PostId, Entry> found = new LinkedHashMap<>();
     posts.forEach(post -> found.computeIfAbsent(post, id -> answers.get(id.toString())));
     return Collections.unmodifiableMap(found);
+  }
+
+  public Comments comments(PostId post) {
+    return new Comments(this, post, PAGE_SIZE);
   }
 
   public Rating rating(long restaurant) {
@@ -149,6 +163,16 @@ public final class Session {
     return new Users(this, "/v1/users/" + user + "/following", user, PAGE_SIZE);
   }
 
+  /** The users whom a user has muted, with that user's own writes. */
+  public Users mutes(long user) {
+    return new Users(this, "/v1/users/" + user + "/mutes", user, PAGE_SIZE);
+  }
+
+  /** The users whom a user has blocked, with that user's own writes. */
+  public Users blocks(long user) {
+    return new Users(this, "/v1/users/" + user + "/blocks", user, PAGE_SIZE);
+  }
+
   /** The totals of up to 500 subjects in all. It needs the view graph. */
   public Totals totals(Collection<Long> users, Collection<Long> restaurants) {
     return read("/v1/totals", "users=" + joined(users) + "&restaurants=" + joined(restaurants))
@@ -158,14 +182,22 @@ public final class Session {
   /** The counters of up to 500 subjects in all. */
   public Counters counters(
       Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
-    String query =
-        "users="
-            + joined(users)
-            + "&restaurants="
-            + joined(restaurants)
-            + "&posts="
-            + joined(posts);
-    return read("/v1/counters", query).expect(Counters.class);
+    return read("/v1/counters", subjects(users, restaurants, posts)).expect(Counters.class);
+  }
+
+  /**
+   * The same counters as they change, from what this session has seen so far. Close it after use.
+   */
+  public CounterWatch watchCounters(
+      Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
+    return new CounterWatch(
+        transport, "/v1/counters?" + subjects(users, restaurants, posts) + viewerParameter, token);
+  }
+
+  private static String subjects(
+      Collection<Long> users, Collection<Long> restaurants, Collection<PostId> posts) {
+    return "users=%s&restaurants=%s&posts=%s"
+        .formatted(joined(users), joined(restaurants), joined(posts));
   }
 
   private Answer read(String path, String query) {

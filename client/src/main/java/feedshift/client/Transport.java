@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +33,16 @@ final class Transport {
   private static final long LONGEST_PAUSE_MILLIS = 2000;
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
+  /** How long a gateway may search the log for a stream's next event. */
+  private static final Duration LONGEST_SEARCH = Duration.ofSeconds(10);
+
   /** A final answer, and how many events its request held. */
   record Outcome(Answer answer, int events) {}
+
+  /** How a read asks one gateway. */
+  private interface Getter {
+    Attempt get(URI gateway, HttpRequest.Builder request, String path) throws InterruptedException;
+  }
 
   private final HttpClient http;
   private final Gateways gateways;
@@ -62,18 +71,47 @@ final class Transport {
   }
 
   Answer read(String path, String session, long viewer) {
-    Answer answer = send(path, List.of(), SESSION_HEADER, session).answer();
+    Answer answer = send(path, List.of(), SESSION_HEADER, session, this::get).answer();
     if (answer.status() == 409) {
       refused.add(session, viewer);
     }
     return answer;
   }
 
+  /** A read that may wait, so it is neither hedged nor held against its gateway. */
+  Answer poll(String path, Duration wait) {
+    Duration timeout = attemptTimeout.plus(wait).plus(LONGEST_SEARCH);
+    Getter patient =
+        (gateway, request, target) ->
+            begin(gateway, request, target, timeout, HttpResponse.BodyHandlers.ofByteArray());
+    return send(path, List.of(), SESSION_HEADER, "", patient).answer();
+  }
+
+  /**
+   * A read of server-sent events. It returns with a success's head, whose body goes to new lines.
+   */
+  Answer open(String path, String session, Supplier<OpenLines> lines) {
+    HttpResponse.BodyHandler<byte[]> body =
+        head ->
+            head.statusCode() == 200
+                ? lines.get().asBody()
+                : HttpResponse.BodySubscribers.ofByteArray();
+    Getter opening =
+        (gateway, request, target) ->
+            begin(
+                gateway,
+                request.setHeader("Accept", "text/event-stream"),
+                target,
+                attemptTimeout,
+                body);
+    return send(path, List.of(), SESSION_HEADER, session, opening).answer();
+  }
+
   /** Sends the first of the events, and as many more as fit. An empty header is left out. */
   Outcome writeFirst(List<Event> events, String header, String value) {
     Outcome outcome;
     do {
-      outcome = send(EVENTS_PATH, events, header, value);
+      outcome = send(EVENTS_PATH, events, header, value, this::get);
     } while (outcome.answer().status() == 413 && outcome.events() > 1);
     return outcome;
   }
@@ -84,7 +122,8 @@ final class Transport {
   }
 
   /** A GET, or a POST if there are events. */
-  private Outcome send(String path, List<Event> events, String header, String value) {
+  private Outcome send(
+      String path, List<Event> events, String header, String value, Getter getter) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -96,14 +135,14 @@ final class Transport {
       request.header("Content-Type", "application/x-ndjson");
     }
     try {
-      return retry(request, path, events);
+      return retry(request, path, events, getter);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UnavailableException("interrupted while waiting for a gateway");
     }
   }
 
-  private Outcome retry(HttpRequest.Builder request, String path, List<Event> events)
+  private Outcome retry(HttpRequest.Builder request, String path, List<Event> events, Getter getter)
       throws InterruptedException {
     boolean isRead = events.isEmpty();
     long start = System.nanoTime();
@@ -120,7 +159,7 @@ final class Transport {
         }
         try {
           List<Event> sent = events.subList(0, size.fitting(events));
-          Attempt read = isRead ? get(gateway, request, path) : null;
+          Attempt read = isRead ? getter.get(gateway, request, path) : null;
           Answer answer = read != null ? read.await() : post(gateway, request, sent);
           if (answer.isFinal()) {
             gateways.answered(read != null ? read.gateway() : gateway);
@@ -260,7 +299,16 @@ final class Transport {
   }
 
   private Attempt begin(URI gateway, HttpRequest.Builder request, String path) {
+    return begin(gateway, request, path, attemptTimeout, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private Attempt begin(
+      URI gateway,
+      HttpRequest.Builder request,
+      String path,
+      Duration timeout,
+      HttpResponse.BodyHandler<byte[]> body) {
     return Attempt.begin(
-        http, gateways, gateway, request.uri(locate(gateway, path)).build(), attemptTimeout);
+        http, gateways, gateway, request.uri(locate(gateway, path)).build(), timeout, body);
   }
 }

@@ -5,13 +5,13 @@ import feedshift.control.fleet.CutTimes;
 import feedshift.control.fleet.Health;
 import feedshift.control.flow.BackgroundPace;
 import feedshift.control.flow.FlowControl;
+import feedshift.control.ledger.BakePeriod;
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.Origin;
-import feedshift.control.ledger.Probation;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
-import feedshift.control.move.Brake;
+import feedshift.control.move.CutoverGuard;
 import feedshift.control.move.Opening;
 import feedshift.control.move.RowStoreWatch;
 import feedshift.control.move.SourceCopy;
@@ -47,13 +47,13 @@ final class Controller {
 
   private final Layout layout;
   private final Dc dc;
-  private final Ledger ledger;
+  private final ControlState ledger;
   private final CutTimes times;
   private final CutPlanner planner;
   private final Verifier.Inspector inspector;
   private final RowStoreWatch watch = new RowStoreWatch();
   private final TimeLeft timeLeft = new TimeLeft();
-  private final Brake brake;
+  private final CutoverGuard brake;
   private final FlowControl flow;
   private final ViewKeeper views;
   private final Map<StoreKeeper, Plan> plans = new HashMap<>();
@@ -70,7 +70,7 @@ final class Controller {
     }
   }
 
-  Controller(Layout layout, Dc dc, Ledger ledger, Verifier.Inspector inspector, long now) {
+  Controller(Layout layout, Dc dc, ControlState ledger, Verifier.Inspector inspector, long now) {
     this.layout = layout;
     this.dc = dc;
     this.ledger = ledger;
@@ -80,7 +80,7 @@ final class Controller {
     flow = new FlowControl(layout, dc, now);
     planner = new CutPlanner(layout, dc, ledger.newest(), flow, now);
     views = new ViewKeeper(ledger);
-    brake = new Brake(ledger.probation());
+    brake = new CutoverGuard(ledger.probation());
     target = newKeeper(ledger.target(), now);
     StoreLedger left = ledger.source();
     source = left == null ? null : new Source(newKeeper(left, now), target);
@@ -127,6 +127,13 @@ final class Controller {
     watch.add(report);
     target.trial.add(report);
     outcomes = outcomes.plus(report.outcomes());
+  }
+
+  void heardViewsAbroad(List<View> enabled) {
+    // A replica of a release before 0.9.0 would stop at a record that names a view.
+    if (layout.allKnowNewEvents()) {
+      views.heardAbroad(enabled);
+    }
   }
 
   void cutCommitted(long now) {
@@ -205,15 +212,19 @@ final class Controller {
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       Shard[] before = next.clone();
+      boolean verifiesSource = false;
       // A second move may have been opened while the command waited.
       if (objection(withItsShards(command)) == null) {
         target.obey(withItsShards(command), next, version);
+        verifiesSource = verifyLoneSource(command, next, ofSource, version);
       }
       if (source != null && command.action() == ControlApi.Action.REBALANCE) {
         source.keeper().rebalance(ofSource, version);
       }
       int[] changed =
-          IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
+          verifiesSource
+              ? withItsShards(command).shards()
+              : IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
       audit.add(AuditEntry.of(wallMillis, command, changed));
     }
     if (source != null) {
@@ -238,7 +249,7 @@ final class Controller {
             .mapToObj(n -> new Decision.Change(n, n < 0 ? ofSource[~n] : next[n]))
             .filter(change -> change.shard().version() == version)
             .toList();
-    Probation probation = brake.probation();
+    BakePeriod probation = brake.probation();
     return new Decision(
         version,
         advance(
@@ -251,6 +262,23 @@ final class Controller {
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier),
         null,
         viewStates);
+  }
+
+  /**
+   * While a second move's target has no copies, a verification compares the source's copies with
+   * each other. Returns whether the command has begun one.
+   */
+  private boolean verifyLoneSource(
+      Command command, Shard[] ofTarget, Shard[] ofSource, long version) {
+    if (source == null
+        || command.action() != ControlApi.Action.VERIFY
+        || withItsShards(command).shards().length == 0
+        || Arrays.stream(ofTarget).anyMatch(shard -> shard.phase() != Shard.Phase.IDLE)) {
+      return false;
+    }
+    Shard[] before = ofSource.clone();
+    source.keeper().obey(command.forAll(ofSource.length), ofSource, version);
+    return !Arrays.equals(before, ofSource);
   }
 
   private List<View> wantedViews(List<Command> commands) {

@@ -5,8 +5,8 @@ import feedshift.control.cuts.VisiblePublisher;
 import feedshift.control.cuts.VisibleRegister;
 import feedshift.control.flow.FlowControl;
 import feedshift.control.flow.ListMemory;
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
 import feedshift.control.ledger.PeerApi;
 import feedshift.control.verify.BucketInspector;
 import feedshift.core.api.CommandOrder;
@@ -22,6 +22,7 @@ import feedshift.core.api.LogApi;
 import feedshift.core.api.PlanApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import feedshift.core.config.View;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Method;
@@ -57,7 +58,7 @@ final class Leader {
   private final Host host;
   private final Loop loop;
   private final ReplicatedLog log;
-  private final Ledger ledger;
+  private final ControlState ledger;
   private final VisibleRegister register;
   private final EraKeeper eraKeeper;
   private final Duration cutInterval;
@@ -82,7 +83,7 @@ final class Leader {
       Layout layout,
       Loop loop,
       ReplicatedLog log,
-      Ledger ledger,
+      ControlState ledger,
       VisibleRegister register,
       EraKeeper eraKeeper) {
     this.host = host;
@@ -163,12 +164,16 @@ final class Leader {
     return flow.paceBulk(report);
   }
 
+  void heardViewsAbroad(List<View> views) {
+    controller.heardViewsAbroad(views);
+  }
+
   void room(PeerApi.Room room) {
     flow.listMemory().heardRemote(room.noRoom(), now());
   }
 
   void trailing(PeerApi.Trailing trailing) {
-    flow.heardRemoteLag(trailing.millis(), trailing.isMoving());
+    flow.heardRemoteLag(trailing);
   }
 
   private void announceListMemory() {
@@ -266,7 +271,7 @@ final class Leader {
     // The other side must also hear that the lag has ended.
     if (flow.trailing() > 0 || wasTrailing) {
       wasTrailing = flow.trailing() > 0;
-      tellRemote(PeerApi.TRAILING, new PeerApi.Trailing(flow.trailing(), flow.isMoving()));
+      tellRemote(PeerApi.TRAILING, flow.report());
     }
     if (!decision.isEmpty() || !forNextRecord.isEmpty()) {
       forThisRecord.addAll(forNextRecord);
@@ -282,7 +287,8 @@ final class Leader {
       return;
     }
     // Whatever the stores do, the cuts from the visible one on must stay at hand.
-    long cut = Math.max(controller.cutToShow(now()), ledger.newest().number() - Ledger.WINDOW / 2);
+    long cut =
+        Math.max(controller.cutToShow(now()), ledger.newest().number() - ControlState.WINDOW / 2);
     if (cut >= ledger.oldest()) {
       register.raise(ledger.cut(cut));
     }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.control.ledger.Checkpoint;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.ControlState;
 import feedshift.core.api.ControlApi.Action;
 import feedshift.core.api.ControlApi.Command;
 import feedshift.core.api.ControlApi.ShardState;
@@ -186,7 +186,8 @@ class SecondMoveTest {
     bench.restart(ROW_A);
     bench.run(3000);
     byte[] saved = Checkpoint.CODEC.encode(bench.ledger.checkpoint(1));
-    Ledger restored = new Ledger(Layouts.SMALL, Dc.EAST, Checkpoint.CODEC.decode(saved));
+    ControlState restored =
+        new ControlState(Layouts.SMALL, Dc.EAST, Checkpoint.CODEC.decode(saved));
     assertThat(restored.newest()).usingRecursiveComparison().isEqualTo(bench.ledger.newest());
     assertThat(restored.planVersion())
         .isEqualTo(bench.ledger.planVersion())

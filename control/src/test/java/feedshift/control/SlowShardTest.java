@@ -26,7 +26,7 @@ class SlowShardTest {
   }
 
   private long importsNanosPerPost() {
-    var report = new FlowApi.BulkReport(0, true);
+    var report = new FlowApi.BulkReport(0, true, 0);
     return bench.controller.flow().paceBulk(report).nanosPerUnit()[0];
   }
 }

@@ -167,10 +167,26 @@ final class NodeCache {
 
   /** The highest level at which all shares fit the room. */
   private double level(long room) {
-    double fits = 0;
-    for (double step = Integer.highestOneBit(2 * LAST_RANK); step > LEVEL_PRECISION; step /= 2) {
+    long[] sizes = new long[LAST_RANK + 1];
+    for (CachePart part : parts) {
+      sizes[part.rank] += part.size;
+    }
+    long left = room;
+    for (int rank = 0; rank <= LAST_RANK; left -= sizes[rank++]) {
+      if (sizes[rank] > left) {
+        return levelWithin(rank, left);
+      }
+    }
+    return LAST_RANK + 1;
+  }
+
+  /** The search visits only the one rank that fits in part, since every new file repeats it. */
+  private double levelWithin(int rank, long room) {
+    List<CachePart> rivals = parts.stream().filter(part -> part.rank == rank).toList();
+    double fits = rank;
+    for (double step = 0.5; step > LEVEL_PRECISION; step /= 2) {
       double level = fits + step;
-      fits = sum(part -> part.shareAt(level)) <= room ? level : fits;
+      fits = rivals.stream().mapToLong(part -> part.shareAt(level)).sum() <= room ? level : fits;
     }
     return fits;
   }

@@ -33,6 +33,9 @@ record Extremes(int posts, int factor) {
   /** A user with many followers, and a restaurant with a review by each of them. */
   static final long POPULAR = 7;
 
+  /** Has muted and blocked every admirer. */
+  static final long RECLUSE = 8;
+
   static final long FIRST_ADMIRER = 100;
   static final int ADMIRERS_RATING = 4;
   static final int FEW_POSTS = 200;
@@ -52,7 +55,8 @@ record Extremes(int posts, int factor) {
   }
 
   /**
-   * Request bodies with each admirer's follow, review, and like of the tied author's first post.
+   * Request bodies with each admirer's follow and review, and their like of and comment on the tied
+   * author's first post.
    */
   Stream<String> admiration() {
     String review =
@@ -61,7 +65,23 @@ record Extremes(int posts, int factor) {
         .mapToObj(user ->
             event(user, 1, EPOCH, "follow", "\"user\":" + POPULAR)
                 + event(user, 2, EPOCH, "review", review)
-                + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}"))
+                + event(user, 3, EPOCH, "like", "\"post\":{\"author\":" + TIED + ",\"id\":1}")
+                + event(
+                    user,
+                    40,
+                    EPOCH,
+                    "comment",
+                    "\"post\":{\"author\":" + TIED + ",\"id\":1},\"text\":\"Agreed\""))
+        .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
+        .map(lines -> String.join("", lines));
+  }
+
+  /** Request bodies with the recluse's mutes and blocks. */
+  Stream<String> hides() {
+    return LongStream.range(FIRST_ADMIRER, FIRST_ADMIRER + admirers())
+        .mapToObj(user ->
+            event(RECLUSE, 2 * user, EPOCH, "mute", "\"user\":" + user)
+                + event(RECLUSE, 2 * user + 1, EPOCH, "block", "\"user\":" + user))
         .gather(Gatherers.windowFixed(POSTS_PER_REQUEST))
         .map(lines -> String.join("", lines));
   }
@@ -98,7 +118,7 @@ record Extremes(int posts, int factor) {
         + time
         + ",\"type\":\""
         + type
-        + "\","
+        + (fields.isEmpty() ? "\"" : "\",")
         + fields
         + "}\n";
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import tools.jackson.databind.JsonNode;
 
 /** Plays faults on the east of a local cluster, one at a time and each in the middle of a move. */
 final class FaultPlayer {
@@ -76,6 +77,9 @@ final class FaultPlayer {
       Threads.sleep(AFTERMATH);
       watch.expectToRun(node);
       played.add(new Played(fault, node, progress, began, ended, mended, clock.getAsLong()));
+      // A series takes long, so one that is interrupted should have told what it has measured.
+      JsonNode cost = new FaultCosts(rig.measurements(), 0).of(List.of(played.getLast())).get(0);
+      rig.progress().say("  " + FaultCosts.describeFault(cost));
     }
     mover.move(throttle);
   }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Compares a quiet cluster's feeds and counters with the model. */
@@ -150,22 +149,12 @@ final class FinalCheck {
   }
 
   private void checkCounters(Client client, List<Subject> subjects) {
-    String query =
-        subjects.stream()
-            .collect(
-                Collectors.groupingBy(
-                    s -> s.of().field(),
-                    Collectors.mapping(s -> s.key(workload), Collectors.joining(","))))
-            .entrySet()
-            .stream()
-            .map(group -> group.getKey() + "=" + group.getValue())
-            .collect(Collectors.joining("&"));
     rig.findings()
         .check(
             dc,
             "/v1/counters",
             () -> {
-              JsonNode all = get(client, "/v1/counters?" + query).ok().json();
+              JsonNode all = get(client, Subject.batchPath(workload, subjects)).ok().json();
               subjects.forEach(subject ->
                   rig.findings().check(dc, "/v1/counters", () -> checkSubject(subject, all)));
             });

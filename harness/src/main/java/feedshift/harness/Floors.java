@@ -2,7 +2,8 @@ package feedshift.harness;
 
 /**
  * Counter values that finished reads have seen in one data center, which no later read may go
- * under. It is a cache of fixed size: a subject is forgotten when another takes its slot.
+ * under. It is a cache of fixed size: a subject is forgotten when another takes its slot. Any
+ * thread may call it, so reads may come in another order than they finished in.
  */
 final class Floors {
   private static final int SLOTS = 1 << 15;
@@ -15,7 +16,7 @@ final class Floors {
    *
    * @param shared false if the viewer's own writes may have raised them before others see that
    */
-  void check(long subject, long[] values, boolean shared, long began, long finished) {
+  synchronized void check(long subject, long[] values, boolean shared, long began, long finished) {
     int slot = (int) (subject & (SLOTS - 1)) * WIDTH;
     boolean known = table[slot] == subject;
     if (known && table[slot + 1] < began) {
@@ -30,7 +31,7 @@ final class Floors {
     }
     if (shared) {
       table[slot] = subject;
-      table[slot + 1] = finished;
+      table[slot + 1] = Math.max(finished, known ? table[slot + 1] : 0);
       for (int i = 0; i < Counter.COUNT; i++) {
         table[slot + 2 + i] = Math.max(values[i], known ? table[slot + 2 + i] : 0);
       }
@@ -38,7 +39,7 @@ final class Floors {
   }
 
   /** A viewer's writes can raise any post's or restaurant's counters, but no other author's. */
-  void checkHomePage(Page page, long viewer, long began, long finished) {
+  synchronized void checkHomePage(Page page, long viewer, long began, long finished) {
     for (Page.Entry entry : page.entries()) {
       check(entry.id, entry.ofPost, false, began, finished);
       check(entry.restaurant, entry.ofRestaurant, false, began, finished);

@@ -7,8 +7,11 @@ import java.util.function.Consumer;
 
 /**
  * The Java client's choice of gateways, for one kind of live traffic. A machine's lanes share it.
+ *
+ * @param isAtHome whether the caller is in the gateways' data center. Calls from the other one are
+ *     left out of a gateway's figures, which would otherwise show the link.
  */
-record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
+record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic, boolean isAtHome) implements Choice {
   @Override
   @SuppressWarnings("EnumOrdinal") // the ranks are in order
   public int rank(int gateway) {
@@ -51,8 +54,10 @@ record LiveChoice(Rig rig, int dc, Balancer.Traffic traffic) implements Choice {
       if (isForReads()) {
         balancer().readEnded(gateway, beganAt, answer.status());
       }
-      Metric metric = isForReads() ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE;
-      rig.measurements().record(metric, dc, gateway, System.nanoTime() - beganAt);
+      if (isAtHome) {
+        Metric metric = isForReads() ? Metric.GATEWAY_READ : Metric.GATEWAY_WRITE;
+        rig.measurements().record(metric, dc, gateway, System.nanoTime() - beganAt);
+      }
     };
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
 
 /** A lane's readers: pages and counters, sent at random moments, each answer checked. */
 final class LiveReads {
@@ -44,7 +45,7 @@ final class LiveReads {
   /** Reads rise to their full rate during the warm-up, as a day's do. */
   private final double rampNanos;
 
-  private final Floors floors = new Floors();
+  private final Floors floors;
   private final Page page = new Page();
   private final ArrayDeque<Bookmark> bookmarks = new ArrayDeque<>();
   private final AtomicInteger unanswered = new AtomicInteger();
@@ -52,7 +53,8 @@ final class LiveReads {
   private final int refreshPercent;
   private long nextDue;
 
-  LiveReads(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
+  LiveReads(
+      Lane lane, SplittableRandom random, EpochWatch epochs, Floors floors, OwnWrites ownWrites) {
     Plan plan = lane.plan();
     this.ownWrites = ownWrites;
     client = lane.newWarmClient(Balancer.Traffic.READS);
@@ -63,6 +65,7 @@ final class LiveReads {
     this.workload = lane.workload();
     this.random = random;
     this.epochs = epochs;
+    this.floors = floors;
     unbatched = plan.unbatched();
     rampNanos = plan.warmUpS() * 1e9 * 2 / 3;
     drawNextDue();
@@ -88,6 +91,14 @@ final class LiveReads {
     lane.record(Measurements.Metric.SCHEDULE_LAG, due, lane.now() - due);
     if (isSocial && random.nextInt(10) == 0) {
       readView(due);
+    }
+    if (isSocial && random.nextInt(20) == 0) {
+      LiveComment comment = LiveComment.draw(lane, anyReader(), random);
+      writeAndReadList(comment.event(), comment.listPath(), comment::checkList);
+    }
+    if (isSocial && random.nextInt(20) == 0) {
+      LiveHide hide = LiveHide.draw(lane.workload(), anyReader(), random);
+      writeAndReadList(hide.event(), hide.listPath(), hide::checkList);
     }
     int percent = random.nextInt(100);
     if (random.nextDouble(readsPerSecond()) >= lane.rates().pagesPerSecond()) {
@@ -136,7 +147,7 @@ final class LiveReads {
       query.add("cursor=" + URLEncoder.encode(from.cursor(), StandardCharsets.UTF_8));
     }
     if (isSocial) {
-      query.add("include=likes");
+      query.add("include=likes,comments");
     }
     if (unbatched) {
       query.add("gather=unbatched");
@@ -218,6 +229,33 @@ final class LiveReads {
           if (isList) {
             ViewCheck.checkOrder(answer.json());
           }
+        });
+  }
+
+  private void writeAndReadList(byte[] event, String path, Consumer<JsonNode> check) {
+    String token = lane.rig().cluster().appToken();
+    Request write = Request.events(event, token, TIMEOUT);
+    Findings findings = lane.rig().findings();
+    unanswered.incrementAndGet();
+    client.send(
+        write,
+        saved -> {
+          if (saved.isUnknown()) {
+            findings.mishap(
+                saved.isRefusal()
+                    ? Findings.Count.REFUSED_WRITES
+                    : Findings.Count.UNANSWERED_WRITES,
+                lane.dc(),
+                write,
+                saved);
+          } else if (findings.check(lane.dc(), write, () -> saved.checkSaved(1))) {
+            read(
+                List.of(Measurements.Metric.COUNTER_READ),
+                Request.get(path, token, TIMEOUT),
+                lane.now(),
+                (list, _, _) -> check.accept(list.json()));
+          }
+          unanswered.decrementAndGet();
         });
   }
 

@@ -15,6 +15,9 @@ final class Mover {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration STALL = Duration.ofMinutes(5);
 
+  /** Shards are idle before the row nodes have freed their copies, and have told control so. */
+  private static final Duration FREEING = Duration.ofSeconds(5);
+
   /** A move is in its middle while the shards' mean progress is between these. */
   private static final double EARLIEST_MIDDLE = 0.2;
 
@@ -44,6 +47,7 @@ final class Mover {
     if (progress(shardsOf(dc)) > LATEST_MIDDLE) {
       move(throttle);
       command("rollback", "{}", shard -> isIn(shard, "idle"));
+      Threads.sleep(FREEING);
     }
     admin.migration("start", startBody(throttle));
     // A gateway's status may still show the rollback, whose progress is not the move's.

@@ -10,6 +10,11 @@ import static feedshift.harness.Extremes.TIED;
 import static feedshift.harness.Extremes.WORDY;
 import static feedshift.harness.Extremes.expect;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +31,7 @@ final class TimedCalls {
   private static final String HOME = "/v1/users/" + READER + "/feed";
 
   private final Client client;
+  private final URI gateway;
   private final String token;
   private final Extremes data;
   private final Timings timings;
@@ -40,6 +46,7 @@ final class TimedCalls {
 
   TimedCalls(Rig rig, Extremes data, Timings timings) {
     client = rig.newClient(0);
+    gateway = rig.cluster().gateways(0).getFirst();
     token = rig.cluster().adminToken();
     this.data = data;
     this.timings = timings;
@@ -52,6 +59,7 @@ final class TimedCalls {
   void load() {
     data.admiration().forEachOrdered(this::save);
     data.history().forEachOrdered(this::save);
+    data.hides().forEachOrdered(this::save);
     change("follow", QUIET);
   }
 
@@ -110,7 +118,66 @@ final class TimedCalls {
     timePage(store + "200 long texts", wordy + "?", WORDY, FEW_POSTS, LARGEST_PAGE);
     timeGet(store + "one long post", wordy + "/7", entry -> data.checkEntry(entry, WORDY, 7));
     timeCounters(store);
+    timeComments(store);
+    timeHides(store);
     timeRefreshRatingAndFollow(store);
+  }
+
+  /** All comments have one time and one id, so only their authors order them. */
+  private void timeComments(String store) {
+    long last = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    String post = "/v1/users/" + TIED + "/posts/1";
+    String second = get(post + "/comments").json().path("next").asString();
+    timeGet(
+        store + "second page of the popular post's comments",
+        post + "/comments?cursor=" + second,
+        page -> {
+          expect(page.path("items").size(), PAGE, "comments");
+          expect(page.at("/items/0/author").asLong(-1), last - PAGE, "the first author");
+        });
+    timeGet(
+        store + "the popular post with its number of comments",
+        post + "?include=comments",
+        entry -> expect(entry.path("comments").asLong(-1), data.admirers(), "comments"));
+    timePage(
+        store + "page with its numbers of comments",
+        HOME + "?include=comments",
+        QUIET,
+        FEW_POSTS,
+        PAGE);
+  }
+
+  private void timeHides(String store) {
+    changeAndRead("follow", PROLIFIC);
+    for (String type : List.of("mute", "unmute", "block", "unblock")) {
+      timings.once(
+          store + type + " the large author, until read", () -> changeAndRead(type, PROLIFIC));
+    }
+    changeAndRead("unfollow", PROLIFIC);
+    long last = Extremes.FIRST_ADMIRER + data.admirers() - 1;
+    for (String list : List.of("mutes", "blocks")) {
+      timeGet(
+          store + "the recluse's " + list,
+          "/v1/users/" + Extremes.RECLUSE + "/" + list,
+          page -> {
+            expect(page.path("items").size(), PAGE, list);
+            expect(page.at("/items/0/user").asLong(-1), last, "the first item");
+          });
+    }
+  }
+
+  /** It comes last, since it takes the large author's posts away. */
+  void timeClose() { // This follow must outrank those that were sent before the restart.
+    followEvents = Integer.MAX_VALUE;
+    changeAndRead("follow", PROLIFIC);
+    String feed = "/v1/restaurants/" + PROLIFIC + "/feed?viewer=" + PROLIFIC;
+    timings.once(
+        "close the large author's account, until read",
+        () -> {
+          save(Extremes.event(PROLIFIC, 0, EPOCH, "close", ""));
+          expect(get(feed).json().path("entries").size(), 0, "entries of a closed account");
+        });
+    timePage("a follower's page after the close", HOME + "?", QUIET, FEW_POSTS, PAGE);
   }
 
   private void timeRefreshRatingAndFollow(String store) {
@@ -173,6 +240,37 @@ final class TimedCalls {
                 all.at("/users/" + Extremes.POPULAR + "/followers").asLong(-1),
                 data.admirers(),
                 "followers"));
+  }
+
+  void timeStream() {
+    int events = 100 * data.factor();
+    timeGet(
+        "a page of the stream",
+        "/v1/stream?after=start&limit=" + events,
+        page -> expect(page.path("events").size(), events, "events"));
+    timeGet(
+        "the stream's present position",
+        "/v1/stream?after=now",
+        page -> expect(page.path("events").size(), 0, "events"));
+    int subjects = 50 * data.factor();
+    HttpRequest watch =
+        HttpRequest.newBuilder(gateway.resolve("/v1/counters?posts=" + firstPosts(subjects)))
+            .headers("Authorization", "Bearer " + token, "Accept", "text/event-stream")
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      timings.median(
+          "watch a batch of counters, until the first event",
+          () -> firstEvent(http, watch),
+          first -> expect(first.json().path("posts").size(), subjects, "subjects"));
+    }
+  }
+
+  private static Answer firstEvent(HttpClient http, HttpRequest watch) {
+    try (var lines = http.sendAsync(watch, HttpResponse.BodyHandlers.ofLines()).join().body()) {
+      String line = lines.filter(each -> each.startsWith("data: ")).findFirst().orElseThrow();
+      byte[] json = line.substring("data: ".length()).getBytes(StandardCharsets.UTF_8);
+      return new Answer(200, EmptyHttpHeaders.INSTANCE, json, json.length);
+    }
   }
 
   void timeWritesAndStatus() {
@@ -274,7 +372,7 @@ final class TimedCalls {
   /** A reader sees their own follow, so the very next page has to show it. */
   private void changeAndRead(String type, long author) {
     change(type, author);
-    long first = type.equals("follow") ? author : QUIET;
+    long first = List.of("follow", "unmute", "unblock").contains(type) ? author : QUIET;
     data.checkPage(get(HOME).json(), first, data.postsOf(first), PAGE);
   }
 

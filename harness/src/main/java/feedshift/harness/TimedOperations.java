@@ -43,6 +43,7 @@ final class TimedOperations {
     calls.walkLargeFeed();
     calls.timeWritesAndStatus();
     admin.awaitVisible(calls.savedEvents());
+    calls.timeStream();
     calls.timeReads("list store: ");
     time("move", () -> mover.move(true));
     calls.timeReads("row store: ");
@@ -67,6 +68,7 @@ final class TimedOperations {
     calls.timeViews("row store: ");
     mover.rollBack();
     calls.timeViews("list store: ");
+    calls.timeClose();
   }
 
   private void time(String name, Runnable operation) {

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's open-loop live traffic, from its start until {@link #stop}. */
 final class Traffic implements AutoCloseable {
-  private static final int REQUESTS_PER_LANE = 1500;
+  /**
+   * So many keep a loop about a tenth busy. A busier one falls behind whenever a host withholds
+   * most of its core, and that would count as the cluster's latency.
+   */
+  private static final int REQUESTS_PER_LANE = 350;
 
   private static final long LONGEST_PARK_NANOS = 100_000_000;
   private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(2);
@@ -39,13 +43,14 @@ final class Traffic implements AutoCloseable {
       long wanted = (long) Math.ceil(requestsPerSecond / share.count() / REQUESTS_PER_LANE);
       int lanes = Math.clamp(wanted, 1, Math.max(1, Rig.CORES / shares.size()));
       EpochWatch epochs = new EpochWatch();
+      Floors floors = new Floors();
       for (int i = 0; i < lanes; i++) {
         Swell swell = Swell.of(plan, share.dc());
         Lane lane =
             new Lane(
                 rig, workload, plan, swell, share.split(i, lanes), first, origin, rig.nextLoop());
         long seed = new Dice(plan.seed()).fork(first).roll(2L * lane.share().rank() + share.dc());
-        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, ownWrites));
+        drivers.add(new Driver(lane, new SplittableRandom(seed), epochs, floors, ownWrites));
       }
     }
     drivers.forEach(driver -> Thread.ofPlatform().daemon().name("pacer").start(driver::pace));
@@ -102,9 +107,10 @@ final class Traffic implements AutoCloseable {
     private final Probes probes;
     private volatile long nextDue;
 
-    Driver(Lane lane, SplittableRandom random, EpochWatch epochs, OwnWrites ownWrites) {
+    Driver(
+        Lane lane, SplittableRandom random, EpochWatch epochs, Floors floors, OwnWrites ownWrites) {
       this.lane = lane;
-      reads = new LiveReads(lane, random, epochs, ownWrites);
+      reads = new LiveReads(lane, random, epochs, floors, ownWrites);
       probes = new Probes(lane, lane.plan().partitions() ? unjudged::add : null);
       writes = new LiveWrites(lane, random, this::onSaved);
     }

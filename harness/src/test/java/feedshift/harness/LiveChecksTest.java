@@ -51,6 +51,16 @@ class LiveChecksTest {
   }
 
   @Test
+  void aReadThatIsCheckedLateDoesNotBackdateAnothersValue() {
+    Floors floors = new Floors();
+    floors.check(42, all(6), true, 10, 40);
+    floors.check(42, all(5), true, 10, 20);
+    floors.check(42, all(5), false, 30, 50); // overlapped the read that saw 6
+    assertThatThrownBy(() -> floors.check(42, all(5), false, 45, 50))
+        .hasMessageContaining("from 6 to 5");
+  }
+
+  @Test
   void anOwnPostMustShowUnlessNewerOnesFillThePage() {
     PageRules.checkOwnPost(page("null"), new Page.Place(20, 2, 1));
     PageRules.checkOwnPost(page("\"more\""), new Page.Place(5, 9, 1));

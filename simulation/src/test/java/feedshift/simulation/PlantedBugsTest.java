@@ -15,8 +15,10 @@ class PlantedBugsTest {
           Trial.random(seed);
         } catch (Trial.Failure failure) {
           // A list copy lets its pin go once it has garbage. Such a mismatch names no table, so
-          // another run must.
-          if (!String.valueOf(failure.getMessage()).contains("whose rows could not be read")) {
+          // another run must. A hot set's own check can also end a run before the others judge it.
+          String message = String.valueOf(failure.getMessage());
+          if (!message.contains("whose rows could not be read")
+              && !message.contains("but a store has")) {
             throw failure;
           }
         }

@@ -5,15 +5,16 @@ import feedshift.core.api.ControlApi.ShardPlan;
 import feedshift.core.api.Cut;
 import feedshift.core.config.Role;
 import feedshift.store.apply.Advancer;
+import feedshift.store.apply.ReplayMemory;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.pace.Throttle;
 import feedshift.store.ship.Shipping;
 import feedshift.store.verify.Digester;
 import feedshift.store.verify.HistoryCheck;
-import feedshift.store.verify.Vouching;
+import feedshift.store.verify.VerifiedReplicas;
 import feedshift.views.digest.Digest;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +30,7 @@ final class Layer {
   final Advancer advancer;
   final Digester digester;
   final HistoryCheck historyCheck;
-  final Vouching vouching;
+  final VerifiedReplicas vouching;
 
   /** How many numbers a copy's digest has. */
   final int buckets;
@@ -41,7 +42,12 @@ final class Layer {
   private final @Nullable Shipping shipping;
 
   /** What all of a node's layers share. */
-  record Shared(CutHistory cuts, Throttle throttle, Runnable onStepEnded, Runnable onDigest) {}
+  record Shared(
+      CutHistory cuts,
+      Throttle throttle,
+      ReplayMemory memory,
+      Runnable onStepEnded,
+      Runnable onDigest) {}
 
   Layer(StoreNode node, Copies copies, IntFunction<ShardPlan> plans, Shared shared) {
     this.copies = copies;
@@ -49,12 +55,12 @@ final class Layer {
     cuts = shared.cuts;
     Throttle throttle = shared.throttle;
     buckets = Digest.bucketsOf(node.tables());
-    advancer = new Advancer(node, copies, cuts, throttle, plans, shared.onStepEnded);
+    advancer = new Advancer(node, copies, cuts, throttle, shared.memory, plans, shared.onStepEnded);
     digester =
         new Digester(
             node, cuts, advancer.log(), throttle, copies::scratch, advancer, shared.onDigest);
     historyCheck = new HistoryCheck(node, copies, cuts, advancer.log());
-    vouching = new Vouching(node.host());
+    vouching = new VerifiedReplicas(node.host());
     shipping =
         node.role() == Role.ROW
             ? new Shipping(node, copies, cuts, plans, throttle::share, historyCheck::add)
@@ -81,7 +87,7 @@ final class Layer {
     return vouching.barredAmong(copies.all(), plans);
   }
 
-  private void passed(Copy copy) {
+  private void passed(ShardReplica copy) {
     copies.vouchFor(copy);
     if (plans.apply(copy.shard).isWitnessed()) {
       copies.forgetOrigins(copy);
@@ -89,7 +95,7 @@ final class Layer {
   }
 
   /** Whether every copy that is to answer at a cut is verified, cached, and near that cut. */
-  boolean isReady(List<Copy> active, Role role, Cut newest, long mostCutsBehind) {
+  boolean isReady(List<ShardReplica> active, Role role, Cut newest, long mostCutsBehind) {
     return !vouching.isAwaited(active, plans)
         && active.stream()
             .allMatch(copy ->
@@ -98,7 +104,7 @@ final class Layer {
                         && copy.appliedCut() >= Math.max(0, newest.number() - mostCutsBehind)));
   }
 
-  ControlApi.CopyReport reportOn(Copy copy, long expectedBytes) {
+  ControlApi.CopyReport reportOn(ShardReplica copy, long expectedBytes) {
     double progress =
         Math.max(advancer.progress(copy), shipping == null ? 0 : shipping.progress(copy));
     return digester.report(copy, progress, expectedBytes).copiedFrom(copy.origins);

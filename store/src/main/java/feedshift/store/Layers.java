@@ -9,7 +9,7 @@ import feedshift.core.config.View;
 import feedshift.runtime.Method;
 import feedshift.runtime.Refused;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -71,7 +71,7 @@ final class Layers {
     }
   }
 
-  CopyReport reportOn(Copy copy, long expectedBytes) {
+  CopyReport reportOn(ShardReplica copy, long expectedBytes) {
     CopyReport report = main.reportOn(copy, expectedBytes);
     for (ViewLayer view : views()) {
       report = view.addTo(report);
@@ -92,8 +92,8 @@ final class Layers {
    */
   boolean isHalfwayThroughACut() {
     for (ViewLayer view : views()) {
-      for (Copy own : view.layer.copies.all()) {
-        Copy copy = main.copies.get(own.shard);
+      for (ShardReplica own : view.layer.copies.all()) {
+        ShardReplica copy = main.copies.get(own.shard);
         if (copy != null
             && view.isPartOf(own.shard)
             && (isCloseBehind(own, copy) || isCloseBehind(copy, own))) {
@@ -104,8 +104,8 @@ final class Layers {
     return false;
   }
 
-  private static boolean isCloseBehind(Copy one, Copy other) {
-    return one.isLive && one.step != null && one.step.target.number() == other.appliedCut();
+  private static boolean isCloseBehind(ShardReplica one, ShardReplica other) {
+    return one.isLive && one.step != null && one.step.target().number() == other.appliedCut();
   }
 
   private CompletableFuture<StoreApi.BucketRows> nameRows(StoreApi.BucketQuery query) {

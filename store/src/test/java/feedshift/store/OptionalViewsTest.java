@@ -30,6 +30,7 @@ import feedshift.views.digest.Digest;
 import feedshift.views.digest.ScanMeter;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
+import feedshift.views.feeds.UserLists;
 import feedshift.views.optional.Derivation;
 import feedshift.views.optional.Graph;
 import feedshift.views.optional.Likes;
@@ -142,9 +143,47 @@ class OptionalViewsTest {
     }
   }
 
+  /** A long step writes its lists in batches of rows, and short steps never fill a batch. */
+  @Test
+  void aLongStepGivesTheSameListsInAnyMemory() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Logged> stream = new ArrayList<>();
+    for (int id = 0; id < 40_000; id++) {
+      EventType type = random.nextInt(5) == 0 ? EventType.UNLIKE : EventType.LIKE;
+      long author = random.nextInt(AUTHORS);
+      long post = postId(author, random.nextBoolean() ? 100 : random.nextInt(200));
+      long time = EPOCH + random.nextInt(1000);
+      Event event = new Event(random.nextInt(9000), id, time, type, author, post, 0, null, null);
+      stream.add(new Logged(event, true));
+    }
+    Host host = new SimWorld(1).host(0);
+    Scratch scratch = new Scratch(host.disk().folder("scratch"));
+    long[] expected = digestOfLikes(host, stream, 1000, Workspace.IN_MEMORY);
+
+    for (long memory : new long[] {1 << 14, 1 << 19, 1 << 26}) {
+      assertThat(digestOfLikes(host, stream, 20_000, new Workspace(memory, scratch, Pacer.NONE)))
+          .isEqualTo(expected);
+    }
+    assertThat(host.disk().folder("scratch").list()).isEmpty();
+  }
+
+  private static long[] digestOfLikes(Host host, List<Logged> stream, int step, Workspace space) {
+    List<Table> tables = Derivation.of(View.LIKES).tables();
+    Store store = ViewsRig.rowStore(host, "rows" + space.memoryBytes(), tables, 1 << 24);
+    var rig =
+        new ViewsRig(
+            host, SHARDING, List.of(stream, List.of()), _ -> store, new SplittableRandom(1));
+    for (int stop = step; stop <= stream.size(); stop += step) {
+      rig.advance(View.LIKES, 0, new Place(stop, 0), space);
+    }
+    try (Snapshot snapshot = rig.newest(0)) {
+      return Digest.of(tables, snapshot, Workspace.IN_MEMORY, new ScanMeter()).result().buckets();
+    }
+  }
+
   /** The ids are chosen so that the posts of all authors with one number share a row. */
   private static long postId(long author, long number) {
-    return (number - Switches.rowOf(author, 0)) & Long.MAX_VALUE;
+    return (number - UserLists.rowOf(author, 0)) & Long.MAX_VALUE;
   }
 
   /** Few ids and times, so that there are many ties and rivals. */
@@ -314,7 +353,7 @@ class OptionalViewsTest {
     assertThat(read).isEqualTo(expected);
     assertThat(count(snapshot, switches, owner, subject)).isEqualTo(expected.size());
     for (long user : LongStream.range(0, USERS).toArray()) {
-      ByteReader cell = snapshot.get(switches.states(), Switches.rowOf(owner, subject), user);
+      ByteReader cell = snapshot.get(switches.states(), UserLists.rowOf(owner, subject), user);
       assertThat(FollowState.follows(Switches.stateIn(cell, owner).stamp()))
           .isEqualTo(expected.stream().anyMatch(item -> item.user() == user));
     }
@@ -329,13 +368,13 @@ class OptionalViewsTest {
       int limit) {
     var stretch =
         new ViewApi.ListStretch(
-            0, switches.lists().id(), Switches.rowOf(owner, subject), owner, after, limit);
-    return Switches.read(
+            0, switches.lists().id(), UserLists.rowOf(owner, subject), owner, after, limit);
+    return UserLists.read(
         snapshot, switches.lists(), stretch, ReadBudget.usual(), new KnownStretches(0));
   }
 
   private static long count(Snapshot snapshot, Switches switches, long owner, long subject) {
-    return sums(snapshot.get(switches.counts(), Switches.rowOf(owner, subject), owner), 1)[0];
+    return sums(snapshot.get(switches.counts(), UserLists.rowOf(owner, subject), owner), 1)[0];
   }
 
   private static long[] sums(@Nullable ByteReader cell, int count) {

@@ -2,6 +2,7 @@ package feedshift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.client.Comments;
 import feedshift.client.Entry;
 import feedshift.client.Event;
 import feedshift.client.Feedshift;
@@ -70,6 +71,36 @@ class ViewsIT {
     assertThat(session.likers(POST).pageSize(1))
         .containsExactly(
             new Users.Item(2, TIME.plusSeconds(5)), new Users.Item(3, TIME.plusSeconds(1)));
+  }
+
+  @Test
+  void commentsAreListedAndCountedBesideTheLikes() {
+    Session writer =
+        Feedshift.builder(List.of(dev.east().url()), dev.adminToken())
+            .build()
+            .resume(session.token())
+            .viewer(5)
+            .includeLikes()
+            .includeComments();
+    writer.save(
+        List.of(
+            by(5, 1).comment(POST, "first"),
+            by(5, 2).comment(POST, "gone"),
+            by(5, 3).comment(POST, "third"),
+            by(5, 4).delete(2),
+            by(5, 5).edit(1, "edited")));
+
+    assertThat(writer.comments(POST).pageSize(1))
+        .containsExactly(
+            new Comments.Item(3, 5, TIME.plusSeconds(3), "third"),
+            new Comments.Item(1, 5, TIME.plusSeconds(1), "edited"));
+    assertThat(writer.post(POST).orElseThrow())
+        .extracting(Entry::comments, Entry::likers)
+        .containsExactly(2L, 2L);
+    Gateway documented = dev.admin("east").withSession(writer.token());
+    documented.read("/v1/users/1/posts/1/comments?limit=1").is(200);
+    documented.read("/v1/users/1/posts/2/comments").is(410);
+    documented.read("/v1/users/1/posts?include=likes,comments").is(200);
   }
 
   @Test

@@ -2,6 +2,7 @@ package feedshift.views;
 
 import feedshift.core.config.Sharding;
 import feedshift.views.changes.Slice;
+import feedshift.views.comments.CommentAdvance;
 import feedshift.views.counters.CounterAdvance;
 import feedshift.views.feeds.FeedChanges;
 import feedshift.views.posts.PostBodies;
@@ -18,6 +19,7 @@ public final class ShardChanges implements AutoCloseable {
   final FeedChanges feeds;
   final PostBodies bodies;
   final CounterAdvance counters;
+  final CommentAdvance comments;
   private final boolean hasFeeds;
 
   public ShardChanges(Sharding sharding, int shard, Workspace space) {
@@ -30,6 +32,7 @@ public final class ShardChanges implements AutoCloseable {
     hasFeeds = sharding.holdsFeeds(shard);
     feeds = new FeedChanges(sharding, space.part(2));
     bodies = new PostBodies(space.part(4));
+    comments = new CommentAdvance(space.part(8));
     counters = new CounterAdvance(sharding, space.part(hasFeeds ? 2 : 1), second);
   }
 
@@ -40,6 +43,7 @@ public final class ShardChanges implements AutoCloseable {
     }
     bodies.add(slice);
     counters.add(slice);
+    comments.add(slice);
   }
 
   @Override
@@ -47,5 +51,6 @@ public final class ShardChanges implements AutoCloseable {
     feeds.close();
     bodies.close();
     counters.close();
+    comments.close();
   }
 }

@@ -68,6 +68,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
   }
 
   static MigrationStatus of(JsonNode json, BitSet chosen) {
+    return of(json, json.path("shards"), chosen);
+  }
+
+  private static MigrationStatus of(JsonNode json, JsonNode shards, BitSet chosen) {
     // A second move's source has a part of every shard, so a rebalance waits for it too.
     boolean isSourceRelocating =
         json.at("/reshard/source_shards")
@@ -75,7 +79,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .anyMatch(shard -> shard.path("relocating").asBoolean(false));
     return new MigrationStatus(
         json,
-        json.path("shards")
+        shards
             .valueStream()
             .map(shard ->
                 new Shard(
@@ -96,6 +100,16 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
+  }
+
+  /** Whether a second move's source holds the only copies, as after a rollback. */
+  boolean hasLoneSource() {
+    return json.has("reshard") && shards.stream().allMatch(shard -> shard.isIn("idle"));
+  }
+
+  /** The same answer, narrowed to the shards of a second move's source. */
+  MigrationStatus ofSource() {
+    return of(json, json.at("/reshard/source_shards"), ShardList.all());
   }
 
   private static boolean isSourceServing(JsonNode json) {

@@ -25,6 +25,7 @@ final class Watch {
   private final Awaited awaited;
   private final Map<Integer, Shard> askedShards;
   private final Duration patience;
+  private final boolean watchesSource;
 
   /** Only a new best counts as progress, so that a shard which goes in circles ends the wait. */
   private final Map<Stage, Double> furthest = new HashMap<>();
@@ -40,8 +41,9 @@ final class Watch {
   Watch(Awaited awaited, MigrationStatus asked, Duration patience) {
     this.awaited = awaited;
     this.patience = patience;
-    askedShards = asked.shards().stream().collect(Collectors.toMap(Shard::number, shard -> shard));
-    latest = asked;
+    watchesSource = awaited == Awaited.VERIFY && asked.hasLoneSource();
+    latest = watchesSource ? asked.ofSource() : asked;
+    askedShards = latest.shards().stream().collect(Collectors.toMap(Shard::number, shard -> shard));
   }
 
   MigrationStatus latest() {
@@ -52,7 +54,7 @@ final class Watch {
     // A gateway that cannot reach control gives what it had, which may be from before the command.
     boolean isNews = status.version() >= latest.version();
     if (isNews) {
-      latest = status;
+      latest = watchesSource ? status.ofSource() : status;
     }
     boolean hasAdvanced = false;
     for (Shard shard : latest.shards()) {

@@ -1,19 +1,24 @@
 package feedshift.consensus.rejoin;
 
 import feedshift.consensus.group.Ballot;
+import feedshift.consensus.group.Group;
 import feedshift.consensus.replica.Fingerprint;
 import feedshift.consensus.segment.Position;
 import feedshift.consensus.segment.SegmentLog;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
+import feedshift.runtime.MachineMemory;
 import feedshift.runtime.SmallFile;
-import java.util.random.RandomGenerator;
 
 /**
  * The proof that a replica's disk holds all its promises. A replica that has left Raft for good
  * stores a receipt from exactly one peer. No later start can enter Raft without that peer's answer,
  * which spends the receipt. So while the peer still has it, the replica has promised nothing since.
+ *
+ * <p>That alone fails if the peer is replaced while its process runs on, since the new machine then
+ * answers in its place. So the receipt must also be in this machine's memory, from which the next
+ * start removes it. See journal/replica-states.md.
  */
 public final class CleanStop {
   /** What the disk held. A folder that is pieced together from several copies holds otherwise. */
@@ -22,18 +27,24 @@ public final class CleanStop {
   private final SmallFile<Saved> file;
   private final SegmentLog log;
   private final Ballot ballot;
+  private final MachineMemory memory;
+  private final String nameInMemory;
   private long receipt;
   private long start;
 
-  public CleanStop(Disk folder, SegmentLog log, Ballot ballot, RandomGenerator random) {
+  public CleanStop(Group group, Disk folder, SegmentLog log, Ballot ballot) {
     file = new SmallFile<>(folder, "clean-stop", 1, Codec.of(Saved.class));
     this.log = log;
     this.ballot = ballot;
+    memory = group.host().machineMemory();
+    nameInMemory = "clean-stop-" + group.id();
+
+    long remembered = memory.take(nameInMemory);
     try {
       Saved found = file.read();
-      if (found != null && found.equals(diskWith(found.receipt()))) {
+      if (found != null && found.equals(diskWith(remembered))) {
         receipt = found.receipt();
-        start = random.nextLong() | 1;
+        start = group.loop().random().nextLong() | 1;
       }
     } catch (DamagedData _) {
       // The replica then waits for both peers, as after a crash.
@@ -53,7 +64,7 @@ public final class CleanStop {
     return hasReceipt() && receipt == peersReceipt;
   }
 
-  /** The replica has lost entries since its start. */
+  /** The replica has lost entries since its start, so its disk no longer holds all its promises. */
   public void forget() {
     receipt = 0;
   }
@@ -62,6 +73,7 @@ public final class CleanStop {
   public void saveDurably(long newReceipt) {
     log.settle();
     file.replaceDurably(diskWith(newReceipt));
+    memory.leave(nameInMemory, newReceipt);
   }
 
   private Saved diskWith(long anyReceipt) {

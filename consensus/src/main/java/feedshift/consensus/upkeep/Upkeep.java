@@ -2,6 +2,7 @@ package feedshift.consensus.upkeep;
 
 import feedshift.consensus.group.Group;
 import feedshift.consensus.group.Retention;
+import feedshift.consensus.replica.LogEditor;
 import feedshift.consensus.segment.ArchiveCatalog;
 import feedshift.consensus.segment.OldSegments;
 import feedshift.consensus.segment.Segment;
@@ -74,7 +75,7 @@ public final class Upkeep {
   }
 
   public LogEditor editor() {
-    return new LogEditor(group.loop(), log, folder, archiver);
+    return new SegmentLogEditor(group.loop(), log, folder, archiver);
   }
 
   /** A read has met a bad record. */

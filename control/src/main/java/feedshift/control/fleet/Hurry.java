@@ -27,20 +27,20 @@ public final class Hurry {
 
   private record ListCopy(int shard, long bytes, long nodeRoom) {}
 
-  private final Fleet fleet;
+  private final StoreNodeTracker fleet;
 
   /** The shards that were chosen to make room, until they have moved. */
   private final BitSet largest = new BitSet();
 
   private boolean hasChosen;
 
-  public Hurry(Fleet fleet) {
+  public Hurry(StoreNodeTracker fleet) {
     this.fleet = fleet;
   }
 
   /**
-   * Tells the fleet which shards {@linkplain Fleet#givesWay give way}, and returns those whose plan
-   * must be sent again.
+   * Tells the fleet which shards {@linkplain StoreNodeTracker#givesWay give way}, and returns those
+   * whose plan must be sent again.
    */
   public BitSet update(Shard[] shards, IntPredicate isBlocked, boolean isListRunningOut) {
     BitSet moving = where(shards, number -> isMoving(shards[number]) && !isBlocked.test(number));

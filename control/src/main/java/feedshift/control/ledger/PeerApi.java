@@ -67,8 +67,10 @@ public final class PeerApi {
    * About how long a cut of the callee's takes to become readable at the caller's.
    *
    * @param isMoving whether the caller's stores work on, so that slower live batches would help it
+   * @param unappliedMillis the age of the oldest events that the caller's stores have yet to apply
+   * @param importSpeed the mean speed of the caller's gateways whose bulk writes wait, or 0
    */
-  public record Trailing(long millis, boolean isMoving) {}
+  public record Trailing(long millis, boolean isMoving, long unappliedMillis, long importSpeed) {}
 
   /** Tells the other data center's replicas whether this one has room. It has no answer. */
   public static final Method<Room, Method.None> ROOM =

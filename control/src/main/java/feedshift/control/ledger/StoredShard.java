@@ -1,11 +1,12 @@
 package feedshift.control.ledger;
 
 import feedshift.control.ledger.Shard.Check;
+import feedshift.control.ledger.Shard.DesiredState;
 import feedshift.control.ledger.Shard.Goal;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
-import feedshift.control.ledger.Shard.Wish;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +27,7 @@ public record StoredShard(
     String fault,
     int epoch,
     long epochCut,
-    Seats seats) {
+    ReplicaAssignment seats) {
 
   /** The goal, and as much of the guards as releases before 0.5.0 know. Ordinals are stored. */
   public enum StoredGoal {
@@ -48,7 +49,7 @@ public record StoredShard(
   }
 
   static StoredShard of(Shard shard) {
-    Wish wish = shard.wish();
+    DesiredState wish = shard.wish();
     Check check = shard.check();
     return new StoredShard(
         shard.version(),
@@ -67,7 +68,7 @@ public record StoredShard(
         shard.seats());
   }
 
-  private static StoredGoal goalOf(Wish wish) {
+  private static StoredGoal goalOf(DesiredState wish) {
     return switch (wish.goal()) {
       case LIST -> StoredGoal.LIST;
       case READY -> StoredGoal.READY;
@@ -81,14 +82,15 @@ public record StoredShard(
     };
   }
 
-  static List<Shard> restore(List<StoredShard> stored, List<Addendum> addenda) {
+  static List<Shard> restore(
+      List<StoredShard> stored, List<Addendum> addenda, IntPredicate isGrowing) {
     return IntStream.range(0, stored.size())
-        .mapToObj(place -> stored.get(place).with(addenda, place))
+        .mapToObj(place -> stored.get(place).with(addenda, place, isGrowing.test(place)))
         .toList();
   }
 
   /** The shard, given the addenda of its record and its own place in that record. */
-  Shard with(List<Addendum> addenda, int place) {
+  Shard with(List<Addendum> addenda, int place, boolean isGrowing) {
     Addendum more = addenda.isEmpty() ? impliedAddendum() : addenda.get(place);
     Goal aim =
         switch (goal) {
@@ -100,12 +102,13 @@ public record StoredShard(
     return new Shard(
         version,
         phase,
-        new Wish(aim, more.stop(), more.acceptsLatency(), paused, throttled),
+        new DesiredState(aim, more.stop(), more.acceptsLatency(), paused, throttled),
         held,
         new Check(wanted, cut, verified, entries, fault, more.disputed()),
         epoch,
         epochCut,
-        seats);
+        seats,
+        isGrowing);
   }
 
   /** An earlier release did not record which copies differed, so all of them must agree again. */

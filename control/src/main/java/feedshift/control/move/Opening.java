@@ -1,9 +1,9 @@
 package feedshift.control.move;
 
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Decision;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.ledger.ReplicaAssignment;
 import feedshift.control.ledger.RowStores;
-import feedshift.control.ledger.Seats;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 public final class Opening {
   private Opening() {}
 
-  public static boolean isDue(Layout layout, Dc dc, Ledger ledger) {
+  public static boolean isDue(Layout layout, Dc dc, ControlState ledger) {
     if (layout.newestRowStoreInUse(dc) <= ledger.target().rowStore()) {
       return false;
     }
@@ -28,7 +28,7 @@ public final class Opening {
         || (ledger.source() != null && shards.stream().allMatch(it -> it.phase() == Phase.IDLE));
   }
 
-  public static Decision record(Layout layout, Dc dc, Ledger ledger) {
+  public static Decision record(Layout layout, Dc dc, ControlState ledger) {
     Layout target = layout.ofRowStore(layout.newestRowStoreInUse(dc));
     StoreLedger source = ledger.serving();
     long version = ledger.version() + 1;
@@ -38,8 +38,8 @@ public final class Opening {
         version,
         List.of(),
         IntStream.range(0, target.shards())
-            .mapToObj(
-                number -> new Decision.Change(number, idle.with(Seats.first(target, dc, number))))
+            .mapToObj(number ->
+                new Decision.Change(number, idle.with(ReplicaAssignment.first(target, dc, number))))
             .toList(),
         List.of(),
         null,

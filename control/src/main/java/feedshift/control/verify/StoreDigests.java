@@ -1,6 +1,6 @@
 package feedshift.control.verify;
 
-import feedshift.control.fleet.Fleet;
+import feedshift.control.fleet.StoreNodeTracker;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.StoreLedger;
 import feedshift.core.api.ControlApi.CopyReport;
@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreDigests {
   private final StoreLedger source;
-  private final Fleet sourceFleet;
+  private final StoreNodeTracker sourceFleet;
   private final StoreLedger target;
-  private final Fleet targetFleet;
+  private final StoreNodeTracker targetFleet;
 
   /** By shard. They are kept, since a copy drops its digest once its own shard has a verdict. */
   private final Map<Integer, CopyReport> ofSource = new HashMap<>();
@@ -36,7 +36,10 @@ public final class StoreDigests {
   private long @Nullable [] excess;
 
   public StoreDigests(
-      StoreLedger source, Fleet sourceFleet, StoreLedger target, Fleet targetFleet) {
+      StoreLedger source,
+      StoreNodeTracker sourceFleet,
+      StoreLedger target,
+      StoreNodeTracker targetFleet) {
     this.source = source;
     this.sourceFleet = sourceFleet;
     this.target = target;
@@ -70,7 +73,8 @@ public final class StoreDigests {
   }
 
   /** Takes a shard's digest once two copies have it, or no further copy is going to answer. */
-  private void collect(Fleet fleet, int shard, long holders, Map<Integer, CopyReport> into) {
+  private void collect(
+      StoreNodeTracker fleet, int shard, long holders, Map<Integer, CopyReport> into) {
     if (into.containsKey(shard)) {
       return;
     }
@@ -86,7 +90,7 @@ public final class StoreDigests {
     isMissed |= reports.isEmpty() && awaited == 0;
   }
 
-  private List<CopyReport> reports(Fleet fleet, int shard, long copies) {
+  private List<CopyReport> reports(StoreNodeTracker fleet, int shard, long copies) {
     return Shard.each(copies & fleet.digested(shard, cut))
         .mapToObj(copy -> Objects.requireNonNull(fleet.report(shard, copy)))
         .toList();

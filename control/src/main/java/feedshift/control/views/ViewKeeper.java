@@ -1,7 +1,7 @@
 package feedshift.control.views;
 
-import feedshift.control.fleet.Fleet;
-import feedshift.control.ledger.Ledger;
+import feedshift.control.fleet.StoreNodeTracker;
+import feedshift.control.ledger.ControlState;
 import feedshift.control.ledger.Shard;
 import feedshift.control.verify.Verifier;
 import feedshift.core.api.ViewApi;
@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From VERIFYING on, a store node reports a view as a part of each copy. So the move and its
  * verification need no rule for views, and nothing is left to do here for one that serves.
+ *
+ * <p>A view that only the other data center has is recorded here as OFF. If that side loses its own
+ * records, its refill turns the view on again from these.
  */
 public final class ViewKeeper {
   /** What a view waits for, and whether that takes an operator. */
@@ -46,21 +49,31 @@ public final class ViewKeeper {
    * @param isAlone false while a second move has copies in another row store
    */
   public record Store(
-      Fleet fleet, Verifier verifier, Shard[] shards, IntConsumer verify, boolean isAlone) {}
+      StoreNodeTracker fleet,
+      Verifier verifier,
+      Shard[] shards,
+      IntConsumer verify,
+      boolean isAlone) {}
 
-  private final Ledger ledger;
+  private final ControlState ledger;
 
   /** By node, its last word on the views that do not serve yet. */
   private final Map<Integer, List<ViewApi.Build>> builds = new TreeMap<>();
 
   private final Map<View, Wait> waits = new EnumMap<>(View.class);
 
-  public ViewKeeper(Ledger ledger) {
+  private List<View> abroad = List.of();
+
+  public ViewKeeper(ControlState ledger) {
     this.ledger = ledger;
   }
 
   public void heard(int node, @Nullable List<ViewApi.Build> reported) {
     builds.compute(node, (_, _) -> reported);
+  }
+
+  public void heardAbroad(List<View> enabled) {
+    abroad = enabled;
   }
 
   /** Whether store nodes are replaying the log for a view, which must leave room for requests. */
@@ -74,14 +87,19 @@ public final class ViewKeeper {
 
   /** The states for the next record, or null if they stay as they are. */
   public @Nullable States step(Collection<View> wanted, Store store) {
+    States states = ledger.views();
+    List<State> before = states == null ? List.of() : states.enabled();
     List<State> next =
         Arrays.stream(View.values())
-            .filter(view -> wanted.contains(view) || recorded(view).phase() != Phase.OFF)
-            .map(view -> step(recorded(view), store))
+            .filter(view ->
+                wanted.contains(view) || abroad.contains(view) || before.contains(recorded(view)))
+            .map(this::recorded)
+            .map(state ->
+                state.phase() == Phase.OFF && !wanted.contains(state.view())
+                    ? state
+                    : step(state, store))
             .toList();
-    return next.stream().allMatch(state -> state.equals(recorded(state.view())))
-        ? null
-        : new States(next);
+    return before.containsAll(next) ? null : new States(next);
   }
 
   private State step(State state, Store store) {
@@ -120,7 +138,7 @@ public final class ViewKeeper {
   }
 
   private Wait awaitBuilds(View view, Store store, int number) {
-    Fleet fleet = store.fleet;
+    StoreNodeTracker fleet = store.fleet;
     Shard shard = store.shards[number];
     long behind =
         shard.holders()
@@ -152,7 +170,7 @@ public final class ViewKeeper {
    * must have been compared once more, with the view. Any other is verified before it serves.
    */
   private Wait awaitVerification(State state, Store store, int number) {
-    Fleet fleet = store.fleet;
+    StoreNodeTracker fleet = store.fleet;
     Shard shard = store.shards[number];
     Shard.Check check = shard.check();
     long rows = Shard.ROWS & shard.holders();

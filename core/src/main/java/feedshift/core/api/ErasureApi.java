@@ -86,5 +86,14 @@ public final class ErasureApi {
 
   public record WaitingQuery(int partition, long author, Place clean) {}
 
-  public record Waiting(long posts) {}
+  public record Waiting(long posts, boolean isClosed) {}
+
+  /** For each actor, the posts, comments and follows that a close would have to end one by one. */
+  public static final Method<CloseSizesQuery, CloseSizes> CLOSE_SIZES =
+      Method.of(920, "close_sizes", CloseSizesQuery.class, CloseSizes.class);
+
+  /** Follows count only while the view {@code graph} is on. */
+  public record CloseSizesQuery(int partition, long[] actors, boolean hasGraph) {}
+
+  public record CloseSizes(long[] sizes) {}
 }

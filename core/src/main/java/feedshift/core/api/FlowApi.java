@@ -43,9 +43,9 @@ public final class FlowApi {
 
     public static Load of(EventType type) {
       return switch (type) {
-        case LIKE, UNLIKE, EDIT -> LIGHT;
-        case FOLLOW, UNFOLLOW -> FOLLOW;
-        case REVIEW, PHOTO, CHECKIN, DELETE -> POST;
+        case LIKE, UNLIKE, EDIT, COMMENT -> LIGHT;
+        case FOLLOW, UNFOLLOW, MUTE, UNMUTE, BLOCK, UNBLOCK -> FOLLOW;
+        case REVIEW, PHOTO, CHECKIN, DELETE, CLOSE -> POST;
       };
     }
 
@@ -106,10 +106,12 @@ public final class FlowApi {
    * weights}.
    *
    * @param wasHeld whether they wait for their turn
+   * @param speed how much of their weight the stores apply in a millisecond. It is 0 from a release
+   *     before 0.10.0
    */
-  public record BulkReport(int gateway, long[] units, boolean wasHeld, long[] weights) {
-    public BulkReport(int gateway, boolean wasHeld) {
-      this(gateway, new long[Load.COUNT], wasHeld, new long[0]);
+  public record BulkReport(int gateway, long[] units, boolean wasHeld, long[] weights, long speed) {
+    public BulkReport(int gateway, boolean wasHeld, long speed) {
+      this(gateway, new long[Load.COUNT], wasHeld, new long[0], speed);
     }
   }
 
@@ -121,17 +123,20 @@ public final class FlowApi {
    * @param windowMillis how much of the stores' time its unapplied bulk writes may take. It is 0
    *     from a release before 0.9.0
    * @param share the part of the stores' time that they may take, which is below 1 in a partition
+   * @param boost the part by which its window is to be larger, or smaller if it is negative, so
+   *     that all imports come to share the stores evenly
    */
-  public record BulkPace(long[] nanosPerUnit, long lagMillis, long windowMillis, double share) {
+  public record BulkPace(
+      long[] nanosPerUnit, long lagMillis, long windowMillis, double share, double boost) {
     private static final double SHARE_OF_A_FULL_WINDOW = 0.02;
 
-    public static BulkPace of(long lagMillis, long windowMillis, double share) {
+    public static BulkPace of(long lagMillis, long windowMillis, double share, double boost) {
       double speed = lagMillis > windowMillis ? SHARE_OF_A_FULL_WINDOW : share;
       long[] nanosPerUnit =
           Arrays.stream(Load.values())
               .mapToLong(load -> (long) (load.assumedNanos / speed))
               .toArray();
-      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share);
+      return new BulkPace(nanosPerUnit, lagMillis, windowMillis, share, boost);
     }
   }
 

@@ -19,7 +19,9 @@ public final class PromptReads {
           StoreApi.REFERENCES,
           StoreApi.RATING,
           StoreApi.FOLLOWS,
-          ViewApi.READ);
+          StoreApi.HIDDEN,
+          ViewApi.READ,
+          CommentsApi.READ);
 
   private PromptReads() {}
 

@@ -2,6 +2,7 @@ package feedshift.core.api;
 
 import feedshift.core.event.Counters;
 import feedshift.core.event.FollowState;
+import feedshift.core.event.Hides;
 import feedshift.core.feed.FeedKey;
 import feedshift.core.feed.FeedKind;
 import feedshift.runtime.Method;
@@ -29,10 +30,28 @@ public final class StoreApi {
    * Asks for a stretch of a feed.
    *
    * @param follows for a home feed, its owner's follows and unfollows that the cut lacks: for each
-   *     followee the deciding one, in the order of their ids
+   *     followee the deciding one, in the order of their ids. Mutes and blocks come after their
+   *     user's follow
+   * @param countsHides whether the answer is to have {@link FeedRow#hides}
    */
   public record FeedQuery(
-      long cut, int epoch, FeedKind kind, long subject, Stretch stretch, List<OwnFollow> follows) {}
+      long cut,
+      int epoch,
+      FeedKind kind,
+      long subject,
+      Stretch stretch,
+      List<OwnFollow> follows,
+      boolean countsHides) {
+    public FeedQuery(
+        long cut,
+        int epoch,
+        FeedKind kind,
+        long subject,
+        Stretch stretch,
+        List<OwnFollow> follows) {
+      this(cut, epoch, kind, subject, stretch, follows, false);
+    }
+  }
 
   /**
    * Up to {@code limit} entries that lie between two places. A null place is the feed's start or
@@ -67,8 +86,24 @@ public final class StoreApi {
    * @param entries {@code FeedEntries}
    * @param references pairs of an author and a time. That author's posts of that time and older are
    *     in the feed too, and the caller merges them in with {@link #REFERENCES}
+   * @param hides how many mutes and blocks have concerned the home feed, if the query asks for that
    */
-  public record FeedRow(long validThrough, long[] entries, long[] references) {}
+  public record FeedRow(long validThrough, long[] entries, long[] references, long hides) {
+    public FeedRow(long validThrough, long[] entries, long[] references) {
+      this(validThrough, entries, references, 0);
+    }
+  }
+
+  /**
+   * A stretch of the users whom one has muted or blocked. It asks the shard of that user's feed.
+   */
+  public static final Method<HiddenQuery, Hidden> HIDDEN =
+      Method.of(921, "hidden", HiddenQuery.class, Hidden.class).asStoreRead();
+
+  public record HiddenQuery(
+      long cut, int epoch, long user, Hides.Kind kind, ViewApi.@Nullable Item after, int limit) {}
+
+  public record Hidden(List<ViewApi.Item> items) {}
 
   /** The entries that some references stand for, merged. Their authors' feeds are on one node. */
   public static final Method<ReferencesQuery, Referred> REFERENCES =

@@ -57,9 +57,12 @@ public final class ViewApi {
     }
   }
 
-  /** The views that a data center has enabled, as control has recorded them. */
+  /**
+   * The views that a data center has enabled, as control has recorded them. Those that only the
+   * other data center has are listed as {@code OFF}.
+   */
   public record States(List<State> enabled) {
-    /** The same views for a data center that has yet to build its first copy. */
+    /** All of these views turned on, for a data center that has yet to build its first copy. */
     public States fromTheStart() {
       return new States(enabled.stream().map(state -> State.fromTheStart(state.view)).toList());
     }

@@ -39,11 +39,13 @@ public final class Counters {
   private Counters() {}
 
   public static void count(EventView event, Sink sink) {
-    sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
-    countForOthers(event, sink);
+    if (event.type().isCounted()) {
+      sink.raise(Subject.USER, event.actor(), 0, actorSlot(event.type()));
+      countForOthers(event, sink);
+    }
   }
 
-  /** The counter that every event raises for its actor. */
+  /** The counter that an event of a counted type raises for its actor. */
   public static int actorSlot(EventType type) {
     return type.ordinal();
   }
@@ -58,7 +60,7 @@ public final class Counters {
       case FOLLOW, UNFOLLOW ->
           sink.raise(
               Subject.USER, event.subject(), 0, FOLLOWED + type - EventType.FOLLOW.ordinal());
-      case EDIT, DELETE -> {}
+      case EDIT, DELETE, CLOSE, MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT -> {}
     }
   }
 }

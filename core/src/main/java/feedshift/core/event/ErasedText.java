@@ -17,14 +17,30 @@ public final class ErasedText {
 
   private static final int KEPT_BYTES = Long.BYTES + Integer.BYTES;
 
+  /** What an event needs from its rating on, to be erased in place. */
+  static final int ROOM_BYTES = 1 + KEPT_BYTES;
+
   /** That of CRC-32C, with its bits reversed. */
   private static final int POLYNOMIAL = 0x82f63b78;
 
   private ErasedText() {}
 
-  /** Whether the event has a text to erase, and room for what is kept. A text of 9 bytes has. */
+  /**
+   * Writes an event for the log. A text under 9 bytes is followed by zeros, so that what an erasure
+   * keeps will fit. They are no part of the content, but releases before 0.10.0 would hash them.
+   */
+  public static void writeWithRoom(Event event, ByteWriter out) {
+    event.writeHead(out);
+    int end = out.size() + ROOM_BYTES;
+    event.writeTail(out);
+    while (out.size() < end && (event.text() != null || event.url() != null)) {
+      out.putByte(0);
+    }
+  }
+
+  /** Whether the event has a text to erase, and room for what is kept. */
   public static boolean fitsIn(EventView event) {
-    return event.hasText() && event.offset() + event.length() - event.ratingAt() > KEPT_BYTES;
+    return event.hasText() && event.offset() + event.length() - event.ratingAt() >= ROOM_BYTES;
   }
 
   /** Changes the bytes under the view, which must be of an event that it {@link #fitsIn}. */

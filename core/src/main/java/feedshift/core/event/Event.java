@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event as parsed. Equal content has equal bytes, so the bytes' hash compares content.
  *
- * @param subject the restaurant of a post, the author of a named post, or the followed user
+ * @param subject the restaurant of a post, the author of a named post, the named user, or 0 for a
+ *     close
  * @param post the id of the named post, or 0
  * @param rating 1 to 5 for a review, or 0
  * @param text UTF-8
@@ -49,7 +50,12 @@ public record Event(
 
   public void write(ByteWriter out) {
     writeHead(out);
-    if (type.isPost() || type == EventType.EDIT) {
+    writeTail(out);
+  }
+
+  /** Writes the rating and the fields after it, if the type has them. */
+  void writeTail(ByteWriter out) {
+    if (type.hasText()) {
       out.putByte(rating);
       writeOptional(text, out);
       writeOptional(url, out);

@@ -54,6 +54,7 @@ public final class Window {
   private double recentMillis;
   private double recentLag;
   private double speed;
+  private double boost;
 
   /**
    * @param leastWeight what fits whatever the speed
@@ -94,6 +95,16 @@ public final class Window {
   /** The weight applied in a millisecond, or infinity unless this source keeps the stores busy. */
   public double fullSpeed() {
     return recentLag > BUSY * limit ? speed : Double.POSITIVE_INFINITY;
+  }
+
+  /** The weight of this source that the stores apply in a millisecond. */
+  public long speed() {
+    return (long) speed;
+  }
+
+  /** See {@link FlowApi.BulkPace#boost}. */
+  public void setBoost(double boost) {
+    this.boost = boost;
   }
 
   /** Counts work that is on its way to the log. */
@@ -146,7 +157,7 @@ public final class Window {
   }
 
   private long weightOf(double part) {
-    return Math.max(leastWeight, lag > limit ? 0 : (long) (part * speed * limit));
+    return Math.max(leastWeight, lag > limit ? 0 : (long) (part * (1 + boost) * speed * limit));
   }
 
   private boolean isNextApplied(long now) {

@@ -88,6 +88,31 @@ class ErasedTextTest {
   }
 
   @Test
+  void aShortTextThatIsWrittenWithRoomIsTheSameEventAndCanBeErased() {
+    for (EventType type :
+        List.of(EventType.REVIEW, EventType.CHECKIN, EventType.EDIT, EventType.COMMENT)) {
+      for (int textBytes = 0; textBytes < 12; textBytes++) {
+        byte[] plain = sized(type, textBytes);
+        ByteWriter out = new ByteWriter();
+        ErasedText.writeWithRoom(view(plain).toEvent(), out);
+        EventView event = new EventView().wrap(out.array(), 0, out.size());
+        ByteWriter state = new ByteWriter();
+        PostState.of(event, state);
+        assertThat(state.toArray()).isEqualTo(plain);
+        assertThat(event.contentHash()).isEqualTo(view(plain).contentHash());
+        int checksum = Bytes.checksum(out.array(), 0, out.size());
+
+        ErasedText.erase(event);
+
+        assertThat(event.toEvent().text()).isNull();
+        assertThat(new String(out.toArray(), ISO_8859_1)).doesNotContain("xx");
+        assertThat(Bytes.checksum(out.array(), 0, out.size())).isEqualTo(checksum);
+        assertThat(event.contentHash()).isEqualTo(view(plain).contentHash());
+      }
+    }
+  }
+
+  @Test
   void noStateWithAnErasedEventIsShownInEitherOrder() {
     byte[] post = sized(EventType.REVIEW, 5000);
     byte[] edit = sized(EventType.EDIT, 20);

@@ -9,6 +9,7 @@ import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.gateway.routing.LogPoll;
 import feedshift.runtime.Loop;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -91,16 +92,15 @@ public final class PurgeEndpoint {
   public void ofUser(Exchange exchange, long user) {
     int partition = layout.partitionOf(user);
     purger.survey(survey -> {
-      long[] waiting = {0};
+      List<ErasureApi.Waiting> answers = new ArrayList<>();
       LogPoll poll = new LogPoll(layout, loop);
       poll.add(
           node.dc(),
           partition,
           ErasureApi.WAITING,
           new ErasureApi.WaitingQuery(partition, user, survey.cleanThrough(partition)),
-          answer -> waiting[0] = Math.max(waiting[0], answer.posts()));
+          answers::add);
       poll.run(
-          // No event closes an account in this release.
           () ->
               exchange.send(
                   Response.json(
@@ -108,9 +108,10 @@ public final class PurgeEndpoint {
                       new JsonOut()
                           .beginObject()
                           .name("closed")
-                          .bool(false)
+                          .bool(answers.stream().anyMatch(ErasureApi.Waiting::isClosed))
                           .name("waiting")
-                          .number(waiting[0])
+                          .number(
+                              answers.stream().mapToLong(ErasureApi.Waiting::posts).max().orElse(0))
                           .endObject())),
           silent -> exchange.fail(new Problem(503, silent + " did not answer")));
     });

@@ -42,6 +42,12 @@ public final class Problem extends RuntimeException {
     return new Problem(400, field + " " + complaint, -1, field);
   }
 
+  public static Problem notUpgraded() {
+    return new Problem(
+        501,
+        "closed accounts, mutes, blocks, comments and streams need release 0.10.0 or later on every node of both data centers. An operator can see the releases with: feedshift nodes list");
+  }
+
   public static Problem bodyTooLarge() {
     return new Problem(413, "the body exceeds 8 MiB: send it in several requests");
   }

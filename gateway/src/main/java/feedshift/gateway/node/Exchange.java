@@ -7,6 +7,7 @@ import feedshift.gateway.http.Request;
 import feedshift.gateway.http.Response;
 import feedshift.runtime.Loop;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Exchange {
   private Session session;
   private @Nullable Runnable onOver;
   private @Nullable Consumer<Response> diversion;
+  private UnaryOperator<Response> lastStep = UnaryOperator.identity();
   private @Nullable Problem sessionProblem;
   private boolean isSessionUnread;
   private boolean metOutage;
@@ -103,6 +105,11 @@ public final class Exchange {
     onOver = task;
   }
 
+  /** Has the answer pass through a function on the exchange's own loop, just before it leaves. */
+  public void answerThrough(UnaryOperator<Response> step) {
+    lastStep = step;
+  }
+
   public void send(Response response) {
     Consumer<Response> wayBack = diversion;
     if (wayBack != null) {
@@ -110,7 +117,7 @@ public final class Exchange {
       wayBack.accept(response);
       return;
     }
-    response = response.written(scratch);
+    response = lastStep.apply(response.written(scratch));
     if (!isSessionUnread) {
       response.with(Session.HEADER, session.encode());
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A token may join several with dots. They become one once all are checked against one history.
  */
 public final class Session {
-  public static final String HEADER = "Feedshift-Session";
+  public static final String HEADER = TokenFormat.SESSION_HEADER;
   public static final long NOBODY = -1;
 
   private static final Dc[] HOMES = Dc.values();
@@ -91,8 +91,21 @@ public final class Session {
     return session;
   }
 
+  /** A stream's position has a session's content, but neither is taken for the other. */
+  public static Session decodeStreamPosition(Layout layout, String token) {
+    return decode(layout, TokenFormat.STREAM_POSITION, "after", token);
+  }
+
+  public String encodeStreamPosition() {
+    return encodeAlone(TokenFormat.STREAM_POSITION);
+  }
+
   private static Session decode(Layout layout, String field, String token) {
-    return TokenFormat.SESSION.open(
+    return decode(layout, TokenFormat.SESSION, field, token);
+  }
+
+  private static Session decode(Layout layout, TokenFormat format, String field, String token) {
+    return format.open(
         field,
         token,
         (version, in) -> {
@@ -137,16 +150,16 @@ public final class Session {
       return unmixed;
     }
     takeJoinedThatKeepStamps();
-    String token = encodeAlone();
+    String token = encodeAlone(TokenFormat.SESSION);
     for (Session other : joined) {
-      token += "." + other.encodeAlone();
+      token += "." + other.encodeAlone(TokenFormat.SESSION);
     }
     return token;
   }
 
-  private String encodeAlone() {
+  private String encodeAlone(TokenFormat format) {
     dropWhatWasLost();
-    return TokenFormat.SESSION.seal(
+    return format.seal(
         stamps.isEmpty() ? 2 : 3,
         out -> {
           out.putSignedVarLong((issuer << Integer.SIZE) | refills);
@@ -379,14 +392,23 @@ public final class Session {
     stamps.set(away, stampOfNow());
   }
 
+  /** How far it has seen each stream. */
+  public long[] seen() {
+    return required.clone();
+  }
+
   public void saw(Cut cut) {
+    saw(cut.positions());
+    if (writer != NOBODY && holdsWritten(cut, Dc.EAST) && holdsWritten(cut, Dc.WEST)) {
+      foldWriter();
+    }
+  }
+
+  public void saw(long[] positions) {
     unmixed = null;
     dropWhatWasLost();
     for (int stream = 0; stream < required.length; stream++) {
-      required[stream] = Math.max(required[stream], cut.positions()[stream]);
-    }
-    if (writer != NOBODY && holdsWritten(cut, Dc.EAST) && holdsWritten(cut, Dc.WEST)) {
-      foldWriter();
+      required[stream] = Math.max(required[stream], positions[stream]);
     }
     for (Dc home : HOMES) {
       stamps.set(home, stampOfNow());

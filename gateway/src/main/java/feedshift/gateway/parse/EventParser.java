@@ -197,6 +197,7 @@ public final class EventParser {
   }
 
   private void readObject() {
+    subject = 0;
     post = 0;
     rating = 0;
     text = null;
@@ -252,8 +253,7 @@ public final class EventParser {
     if ((present & EventField.TYPE.bit) == 0) {
       throw invalid("type", "is missing");
     }
-    boolean isErased =
-        (present & EventField.ERASED.bit) != 0 && (type.isPost() || type == EventType.EDIT);
+    boolean isErased = (present & EventField.ERASED.bit) != 0 && type.hasText();
     int extra = present & ~(isErased ? EventField.ofErased(type) : EventField.allowed(type));
     if (extra != 0) {
       throw invalid(

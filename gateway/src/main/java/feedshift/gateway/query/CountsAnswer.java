@@ -39,6 +39,19 @@ public final class CountsAnswer implements Answer {
     return Response.json(200, json);
   }
 
+  /** The sum of all its counters. */
+  public long sum() {
+    long sum = 0;
+    for (Values.Column column : List.of(values.users, values.restaurants, values.posts)) {
+      for (int i = 0; i < column.keys.size(); i++) {
+        for (int slot = 0; slot < column.subject.slots(); slot++) {
+          sum += column.counter(i, slot);
+        }
+      }
+    }
+    return sum;
+  }
+
   private void writeAll(JsonOut json, Values.Column column) {
     json.beginObject();
     for (int i = 0; i < column.keys.size(); i++) {

@@ -50,6 +50,10 @@ public final class EventJson {
     if (likes != null) {
       likes.write(json, postIndex);
     }
+    CommentCounts comments = values.comments();
+    if (comments != null) {
+      comments.write(json, postIndex);
+    }
     json.endObject();
   }
 
@@ -81,7 +85,7 @@ public final class EventJson {
           .name(ID)
           .id(event.post())
           .endObject();
-    } else {
+    } else if (event.type() != EventType.CLOSE) {
       json.name(event.type().isPost() ? RESTAURANT : USER).id(event.subject());
     }
     if (event.type() == EventType.REVIEW) {

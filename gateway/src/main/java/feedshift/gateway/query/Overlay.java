@@ -10,6 +10,7 @@ import feedshift.core.event.Counters;
 import feedshift.core.event.EventType;
 import feedshift.core.event.EventView;
 import feedshift.core.event.FollowState;
+import feedshift.core.event.Hides;
 import feedshift.core.event.PostState;
 import feedshift.core.feed.FeedEntries;
 import feedshift.core.feed.FeedKey;
@@ -20,6 +21,8 @@ import feedshift.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,6 +56,10 @@ public final class Overlay {
         }
       }
     }
+    // A close changes more than the gateway knows of, so its actor's reads wait for its cut.
+    for (EventView event : byOffset.values()) {
+      incomplete |= event.type() == EventType.CLOSE;
+    }
     return new Overlay(
         List.copyOf(byOffset.values()),
         byOffset.isEmpty() ? 0 : byOffset.lastKey() + 1,
@@ -65,17 +72,38 @@ public final class Overlay {
   }
 
   /**
-   * Whether the log could not give all of the writes, so that the read must wait for a later cut.
+   * Whether the writes cannot all be laid over the cut, so that the read must wait for a later cut.
    */
   public boolean isIncomplete() {
     return incomplete;
   }
 
-  /** For a home feed, its owner's deciding follow or unfollow of each user, by their ids. */
+  /**
+   * For a home feed, its owner's deciding follow or unfollow of each user, by their ids. Any mutes
+   * and blocks of a user, and their ends, come after it.
+   */
   public List<StoreApi.OwnFollow> followsIn(Query.Page page) {
-    return page.kind() == FeedKind.HOME
-        ? List.copyOf(followsBy(page.subject()).values())
-        : List.of();
+    if (page.kind() != FeedKind.HOME || events.isEmpty()) {
+      return List.of();
+    }
+    List<StoreApi.OwnFollow> all = new ArrayList<>(followsBy(page.subject()).values());
+    all.addAll(hides());
+    all.sort(Comparator.comparingLong(StoreApi.OwnFollow::followee));
+    return all;
+  }
+
+  /** The mutes and blocks and their ends, with the stamps that {@link Hides} gives them. */
+  public List<StoreApi.OwnFollow> hides() {
+    return events.stream()
+        .filter(event -> event.type().namesUser())
+        .map(event -> new StoreApi.OwnFollow(event.subject(), Hides.stampOf(event), event.id()))
+        .filter(own -> Hides.owns(own.stamp()))
+        .toList();
+  }
+
+  /** How many of the writes are mutes and blocks. */
+  public long countHiding() {
+    return events.isEmpty() ? 0 : events.stream().filter(event -> event.type().hides()).count();
   }
 
   /** A user's deciding follow or unfollow among the writes, for each followee. */
@@ -185,6 +213,7 @@ public final class Overlay {
    * restaurant goes by id, since the cut may have nothing under its tag yet.
    */
   public void addKeysTo(Values values) {
+    addAccountTo(values, false);
     for (EventView event : events) {
       if (event.type().isPost()) {
         values.restaurants.add(event.subject());
@@ -195,10 +224,19 @@ public final class Overlay {
     }
   }
 
-  /** Adds each post that the writes make or delete to the keys. */
-  void addPostedAndDeletedTo(Values values) {
+  /** The places of the comments that the writes make on a post. */
+  List<FeedKey> commentsOn(Query.PostId post) {
+    return events.stream()
+        .filter(event -> event.type() == EventType.COMMENT)
+        .filter(event -> event.subject() == post.author() && event.post() == post.id())
+        .map(event -> new FeedKey(event.time(), event.id(), event.actor()))
+        .toList();
+  }
+
+  /** Adds each post or comment that the writes make or delete to the keys. */
+  public void addPostedAndDeletedTo(Values values) {
     for (EventView event : events) {
-      if ((event.type().isPost() || event.type() == EventType.DELETE)
+      if ((event.type().isPostOrComment() || event.type() == EventType.DELETE)
           && values.indexOfPost(event.actor(), PostState.postId(event)) < 0) {
         values.addPost(event.actor(), PostState.postId(event));
       }
@@ -207,20 +245,24 @@ public final class Overlay {
 
   /**
    * Applies the writes to gathered posts. It returns false, and the values are useless, if the cut
-   * has another post with a new post's identity or a delete of it: only a later cut has that page.
+   * has another post or comment with a new one's identity, or a delete of it: only a later cut has
+   * that page.
    */
   boolean layOverPosts(Values values) {
     for (EventView event : events) {
       EventType type = event.type();
       boolean changesState =
           values.withStates
-              && (type.isPost() || type == EventType.EDIT || type == EventType.DELETE);
+              && (type.isPostOrComment() || type == EventType.EDIT || type == EventType.DELETE);
       int index = changesState ? values.indexOfPost(event.actor(), PostState.postId(event)) : -1;
       if (index < 0) {
         continue;
       }
       byte[] state = values.state(index);
-      if (type.isPost() && (PostState.hasArrived(state) || PostState.isDeleted(state))) {
+      if (type.isPostOrComment()
+          && (PostState.hasArrived(state)
+              || PostState.comment(state) != null
+              || PostState.isDeleted(state))) {
         return false;
       }
       ByteWriter own = new ByteWriter();
@@ -228,6 +270,10 @@ public final class Overlay {
       ByteWriter merged = new ByteWriter();
       PostState.merge(new ByteReader(state), new ByteReader(own.array(), 0, own.size()), merged);
       values.setState(index, merged.toArray());
+      CommentCounts comments = values.comments();
+      if (comments != null) {
+        comments.changed(state, values.state(index));
+      }
     }
     return true;
   }
@@ -239,6 +285,27 @@ public final class Overlay {
     if (likes != null) {
       likes.take(this);
     }
+  }
+
+  /**
+   * Adds the key that tells whether the viewer's account is closed, if that would void any of the
+   * writes.
+   */
+  public void addAccountTo(Values values, boolean showsFollows) {
+    for (EventView event : events) {
+      boolean adds =
+          event.type().isPostOrComment() || (showsFollows && event.type() == EventType.FOLLOW);
+      if (adds && values.withStates && values.indexOfPost(event.actor(), PostState.CLOSE_ID) < 0) {
+        values.addPost(event.actor(), PostState.CLOSE_ID);
+      }
+    }
+  }
+
+  /** Whether the gathered values show that the writes are those of a closed account. */
+  public boolean isOfClosedAccount(Values values) {
+    int index =
+        events.isEmpty() ? -1 : values.indexOfPost(events.getFirst().actor(), PostState.CLOSE_ID);
+    return index >= 0 && PostState.isClosed(values.state(index));
   }
 
   public boolean isEmpty() {

@@ -197,7 +197,7 @@ public final class Paging {
     // Below the floor of a full top's plan there are marked entries that the cursor does not list.
     if (planned.floor().time() > owedDownTo
         || unshown(planned, shown).anyMatch(mark -> mark.time() >= owedDownTo)) {
-      throw reload("an unfollow came between two pages of this refresh");
+      throw reload("an unfollow, a mute or a block came between two pages of this refresh");
     }
   }
 

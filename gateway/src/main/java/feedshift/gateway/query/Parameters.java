@@ -1,6 +1,8 @@
 package feedshift.gateway.query;
 
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.View;
+import feedshift.core.event.Hides;
 import feedshift.core.feed.FeedKind;
 import feedshift.gateway.http.Decimals;
 import feedshift.gateway.http.Problem;
@@ -28,6 +30,7 @@ public final class Parameters {
   public static final List<String> ADMIN = List.of("dc");
 
   static final int DEFAULT_LIMIT = 50;
+  private static final List<String> INCLUDABLE = List.of("likes", "comments");
   private static final int MAX_NAME_SHOWN = 64;
   private static final int MAX_LIMIT = 200;
   private static final int MAX_SUBJECTS = 500;
@@ -100,17 +103,38 @@ public final class Parameters {
 
   /** The view whose fields the entries are to include, if any. */
   public @Nullable View included() {
+    return includes("likes") ? View.LIKES : null;
+  }
+
+  /** Whether the entries are to count their comments. */
+  public boolean includesComments() {
+    return includes("comments");
+  }
+
+  private boolean includes(String name) {
     List<String> names = list("include");
-    if (!names.stream().allMatch("likes"::equals)) {
-      throw Problem.invalid("include", "must be likes, or left out");
+    if (!INCLUDABLE.containsAll(names)) {
+      throw Problem.invalid("include", "must be likes, comments or both, or left out");
     }
-    return names.isEmpty() ? null : View.LIKES;
+    return names.contains(name);
+  }
+
+  public Query.Comments comments(Query.PostId post) {
+    Cursor cursor = cursor("cursor");
+    return new Query.Comments(post, cursor == null ? null : cursor.place(), limit());
   }
 
   public Query.Users users(UserList list, long user, long post) {
+    return new Query.Users(list, user, post, listCursor(), limit());
+  }
+
+  public Query.Hidden hidden(long user, Hides.Kind kind) {
+    return new Query.Hidden(user, kind, listCursor(), limit());
+  }
+
+  private ViewApi.@Nullable Item listCursor() {
     String token = single("cursor");
-    var after = token == null || token.isEmpty() ? null : ListCursor.decode(token);
-    return new Query.Users(list, user, post, after, limit());
+    return token == null || token.isEmpty() ? null : ListCursor.decode(token);
   }
 
   public Query.Totals totals() {
@@ -168,7 +192,7 @@ public final class Parameters {
     return texts.stream().mapToLong(text -> Decimals.id(name, text)).distinct().toArray();
   }
 
-  private List<String> list(String name) {
+  public List<String> list(String name) {
     String value = single(name);
     return value == null || value.isEmpty() ? List.of() : List.of(value.split(",", -1));
   }

@@ -27,12 +27,17 @@ public final class PostAnswer implements Answer {
   public Response toResponse(JsonOut json) {
     Event post = PostState.shown(values.state(0));
     if (post == null) {
-      return (PostState.hasArrived(values.state(0))
-              ? new Problem(410, "the post was deleted")
-              : new Problem(404, "there is no such post"))
-          .toResponse();
+      return absent(values.state(0));
     }
     EventJson.writeEntry(json, post, values, 0, 0);
     return Response.json(200, json);
+  }
+
+  /** The answer about a post whose state shows none. */
+  static Response absent(byte[] state) {
+    return (PostState.hasArrived(state)
+            ? new Problem(410, "the post was deleted")
+            : new Problem(404, "there is no such post"))
+        .toResponse();
   }
 }

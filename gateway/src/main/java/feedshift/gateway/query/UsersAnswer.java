@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * A page of a {@link UserList}. Each of the viewer's own writes may add, move or remove an item.
  */
 public final class UsersAnswer implements Answer {
-  private final Values values = new Values(0, false);
+  private final Values values = new Values(0, true);
   private final Query.Users page;
   private final long owner;
 
@@ -74,8 +74,12 @@ public final class UsersAnswer implements Answer {
 
   @Override
   public Response toResponse(JsonOut json) {
-    List<Item> items = items();
-    List<Item> shown = items.subList(0, Math.min(items.size(), page.limit()));
+    return respond(json, items(), page.limit());
+  }
+
+  /** Any items beyond the limit only say that the list goes on. */
+  static Response respond(JsonOut json, List<Item> items, int limit) {
+    List<Item> shown = items.subList(0, Math.min(items.size(), limit));
     json.beginObject().name("items").beginArray();
     for (Item item : shown) {
       json.beginObject().name("user").id(item.user()).name("time").number(item.time()).endObject();

@@ -22,9 +22,6 @@ import java.util.function.Consumer;
  * holds an admission slot only while it works, and reserves memory for anything unusually large.
  */
 public final class Read {
-  /** Answers up to this size have a reserve that larger ones cannot use. */
-  public static final int MEDIUM_BYTES = 1 << 20;
-
   static final String SESSIONS_EVENTS = "what this session has written or seen";
 
   private static final Duration DEADLINE = Duration.ofSeconds(2);
@@ -43,6 +40,7 @@ public final class Read {
   final ReadContext reads;
   final Query query;
   final boolean readsLikes;
+  final boolean countsComments;
   final long viewer;
   final Session session;
   final ReadTimes times;
@@ -65,12 +63,14 @@ public final class Read {
       Exchange exchange,
       Query query,
       boolean readsLikes,
+      boolean countsComments,
       long viewer,
       boolean isEager) {
     this.reads = reads;
     this.exchange = exchange;
     this.query = query;
     this.readsLikes = readsLikes;
+    this.countsComments = countsComments;
     this.viewer = viewer;
     this.isEager = isEager;
     session = exchange.session();

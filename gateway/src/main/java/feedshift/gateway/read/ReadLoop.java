@@ -1,12 +1,14 @@
 package feedshift.gateway.read;
 
 import feedshift.core.config.Role;
+import feedshift.gateway.hot.HotSet;
 import feedshift.gateway.http.Problem;
 import feedshift.gateway.http.Response;
 import feedshift.gateway.node.Exchange;
 import feedshift.gateway.node.GatewayNode;
 import feedshift.runtime.Loop;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loop that makes the reads' calls for several {@code Gateway}s. Calls from one loop share
@@ -18,9 +20,9 @@ public final class ReadLoop {
   private final ReadContext reads;
 
   /** May be called on any thread. The loop may be a gateway's own. */
-  public ReadLoop(GatewayNode node, Loop loop) {
+  public ReadLoop(GatewayNode node, @Nullable HotSet hotSet, Loop loop) {
     this.loop = loop;
-    reads = new ReadContext(node, loop);
+    reads = new ReadContext(node, hotSet, loop);
     loop.execute(() -> node.keepWarm(loop, Role.CONTROL, Role.LOG, Role.LIST, Role.ROW));
   }
 

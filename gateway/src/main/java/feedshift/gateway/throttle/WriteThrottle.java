@@ -192,7 +192,7 @@ public final class WriteThrottle {
     loop.call(
         leader,
         FlowApi.BULK,
-        new FlowApi.BulkReport(host.node(), bulk.isHeld()),
+        new FlowApi.BulkReport(host.node(), bulk.isHeld(), bulk.window.speed()),
         POLL_TIMEOUT.plusMillis(slack),
         pace -> {
           nextPollAt = now() + slack;
@@ -213,11 +213,12 @@ public final class WriteThrottle {
   private BulkPace cautiousPace() {
     StatusBoard.Seen word = recentStatus();
     return BulkPace.of(
-        word == null ? 0 : word.status().lagMillis(), liveLimit / 2, FlowApi.PARTED_SHARE);
+        word == null ? 0 : word.status().lagMillis(), liveLimit / 2, FlowApi.PARTED_SHARE, 0);
   }
 
   private void paceBulk(BulkPace pace) {
     bulk.window.heard(pace.lagMillis(), pace.windowMillis(), now());
+    bulk.window.setBoost(pace.boost());
     double rate = Double.POSITIVE_INFINITY;
     if (pace.share() < 1) {
       double stores = Math.min(storesSpeed, FlowApi.PEAKS_IN_A_CATCH_UP * peakRate);

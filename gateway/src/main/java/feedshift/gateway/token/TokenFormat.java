@@ -1,7 +1,6 @@
 package feedshift.gateway.token;
 
 import feedshift.gateway.http.Problem;
-import feedshift.gateway.node.Session;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Bytes;
@@ -14,9 +13,12 @@ import java.util.function.Function;
 /** The envelope of an opaque token: a kind, a version, the content and a checksum, in base64url. */
 public enum TokenFormat {
   CURSOR("cursor", 3),
-  SESSION(Session.HEADER, 3),
+  SESSION(TokenFormat.SESSION_HEADER, 3),
   POSITION("since", 1),
-  LIST_CURSOR("cursor", 1);
+  LIST_CURSOR("cursor", 1),
+  STREAM_POSITION("after", 3);
+
+  public static final String SESSION_HEADER = "Feedshift-Session";
 
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 

@@ -34,6 +34,7 @@ public record Call(
   public static final List<String> DATA_CENTERS = List.of("east", "west");
   public static final String STATUS_PATH = "/v1/admin/migration";
   public static final String EXPORT_PATH = "/v1/admin/export";
+  static final String STREAM_PATH = "/v1/stream";
   static final String SESSION_HEADER = "feedshift-session";
 
   public Call(
@@ -63,8 +64,12 @@ public record Call(
     return path.startsWith(EXPORT_PATH);
   }
 
+  boolean isForStream() {
+    return path.startsWith(STREAM_PATH);
+  }
+
   public boolean needsAdminToken() {
-    return path.startsWith("/v1/admin");
+    return path.startsWith("/v1/admin") || isForStream();
   }
 
   Call inSession(long user, String token) {

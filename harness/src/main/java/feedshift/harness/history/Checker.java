@@ -26,6 +26,7 @@ public final class Checker {
   private final RefreshCheck refreshes;
   private final StateCheck states;
   private final ExportCheck exports;
+  private final StreamCheck streams;
   private final Map<String, Place> cursors = new HashMap<>();
 
   /** Final answers that the other data center has yet to match. */
@@ -43,6 +44,7 @@ public final class Checker {
     refreshes = new RefreshCheck(ledger, catchUps, score);
     states = new StateCheck(ledger, catchUps, score);
     exports = new ExportCheck(ledger, score);
+    streams = new StreamCheck(ledger, states, score);
   }
 
   /**
@@ -74,7 +76,11 @@ public final class Checker {
 
   private void noteWinners(Exchange exchange) {
     try {
-      new Read(exchange).entries.forEach(ledger::noteFinalEntry);
+      Read read = new Read(exchange);
+      read.entries.forEach(ledger::noteFinalEntry);
+      if (read.fact instanceof Read.Comments list) {
+        list.places().forEach(place -> ledger.noteFinalComment(list.post(), place));
+      }
     } catch (JacksonException | IllegalArgumentException _) {
       // It is reported as malformed in its turn.
     }
@@ -109,6 +115,8 @@ public final class Checker {
         states.sessionOf(exchange).addAll(writes.savedBy(exchange));
       } else if (call.isExport()) {
         exports.check(exchange);
+      } else if (call.isForStream()) {
+        streams.check(exchange);
       } else if (call.needsAdminToken()) {
         epochs.checkStatus(exchange);
       } else if (!views.isRefused(exchange)
@@ -134,6 +142,8 @@ public final class Checker {
       checkPage(read, top);
     } else if (read.fact instanceof Read.Listing list) {
       checkOrderAndLength(read, list.items(), top);
+    } else if (read.fact instanceof Read.Comments list) {
+      checkOrderAndLength(read, list.places(), top);
     }
     refreshes.check(read, top, span -> states.check(read, span));
     if (read.exchange.call().isFinal()) {

@@ -29,7 +29,7 @@ final class Claims {
     read.entries.forEach(all::shown);
     if (read.isPage) {
       all.leftOut(span);
-    } else if (read.post != null && read.entries.isEmpty()) {
+    } else if (read.post != null && read.exchange.reply().status() != 200) {
       all.gone(read.post, read.exchange.reply().status());
     } else if (read.fact instanceof Read.Rating rating) {
       all.rated(read.owner, rating);
@@ -37,8 +37,14 @@ final class Claims {
       all.following(pair);
     } else if (read.fact instanceof Read.Listing list) {
       all.listed(list, span.cursor());
+    } else if (read.fact instanceof Read.Comments(Identity post, List<JsonNode> items)) {
+      all.claims.addAll(
+          new CommentClaims(ledger, post).list(items, span.cursor(), !read.next.isEmpty()));
     } else if (read.fact instanceof Read.Totals totals) {
       totals.values().keySet().forEach(key -> all.totalled(key, totals.values()));
+    }
+    if (read.hasCommentCounts) {
+      read.entries.forEach(all::commented);
     }
     if (read.hasLikes) {
       read.entries.forEach(all::liked);
@@ -146,11 +152,19 @@ final class Claims {
     }
   }
 
+  private void commented(JsonNode entry) {
+    claims.add(
+        new CommentClaims(ledger, Place.of(entry).identity())
+            .count(entry.required("comments").longValue()));
+  }
+
   private void listed(Read.Listing list, Place top) {
     SwitchClaims users =
         switch (list.name()) {
           case "likers" -> ledger.likers(new Identity(read.owner, list.post()));
           case "followers" -> ledger.followers(read.owner);
+          case "mutes" -> ledger.mutes(read.owner);
+          case "blocks" -> ledger.blocks(read.owner);
           default -> ledger.following(read.owner);
         };
     claims.addAll(users.list(list.items(), top, !read.next.isEmpty()));
@@ -274,6 +288,8 @@ final class Claims {
     return state.maybeIn(version)
         && (winner == null || winner == version || state.maybeOut(winner))
         && state.maybeAllOut(ledger.deletes(post))
+        && hides(post).stream()
+            .allMatch(events -> state.maybeFirstIs(events, event -> !event.type().hides(), true))
         && (!needsFollow(post)
             || state.maybeFirstIs(
                 follows(post), event -> event.type() == Event.Type.FOLLOW, false));
@@ -282,12 +298,14 @@ final class Claims {
   private boolean maybeAbsent(Fate version, Presence.Known state) {
     Identity post = version.event.identity();
     return state.maybeOut(version)
+        || hides(post).stream()
+            .anyMatch(events -> state.maybeFirstIs(events, event -> event.type().hides(), false))
         || state.maybeAnyIn(ledger.deletes(post))
         || (needsFollow(post)
-            && state.maybeFirstIs(
-                follows(post), event -> event.type() == Event.Type.UNFOLLOW, true))
+            && state.maybeFirstIs(follows(post), event -> event.type() != Event.Type.FOLLOW, true))
         || (ledger.winner(post) != version
             && ledger.versions(post).stream()
+                .filter(rival -> rival.event.type() != Event.Type.COMMENT)
                 .anyMatch(rival -> rival != version && state.maybeIn(rival)));
   }
 
@@ -299,9 +317,15 @@ final class Claims {
     return needsFollow(post) ? ledger.follows(read.owner, post.actor()) : List.of();
   }
 
+  private List<List<Fate>> hides(Identity post) {
+    return needsFollow(post) ? ledger.hides(read.owner, post.actor()) : List.of();
+  }
+
   /** The events that decide whether the answer holds a post. */
   private List<Fate> deciding(Identity post) {
-    return join(join(ledger.versions(post), ledger.deletes(post)), follows(post));
+    return hides(post).stream()
+        .reduce(
+            join(join(ledger.versions(post), ledger.deletes(post)), follows(post)), Claims::join);
   }
 
   private static List<Fate> join(List<Fate> first, List<Fate> second) {

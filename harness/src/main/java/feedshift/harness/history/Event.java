@@ -34,7 +34,13 @@ record Event(
     EDIT,
     DELETE,
     FOLLOW,
-    UNFOLLOW;
+    UNFOLLOW,
+    CLOSE,
+    MUTE,
+    UNMUTE,
+    BLOCK,
+    UNBLOCK,
+    COMMENT;
 
     private final String word = name().toLowerCase(Locale.ROOT);
 
@@ -46,8 +52,25 @@ record Event(
       return this == REVIEW || this == PHOTO || this == CHECKIN;
     }
 
+    /** Whether edits and deletes can name it, and it can have a rival. */
+    boolean isPostOrComment() {
+      return isPost() || this == COMMENT;
+    }
+
     boolean namesUser() {
-      return this == FOLLOW || this == UNFOLLOW;
+      return this == FOLLOW || this == UNFOLLOW || isMuting() || isBlocking();
+    }
+
+    boolean isMuting() {
+      return this == MUTE || this == UNMUTE;
+    }
+
+    boolean isBlocking() {
+      return this == BLOCK || this == UNBLOCK;
+    }
+
+    boolean hides() {
+      return this == MUTE || this == BLOCK;
     }
 
     boolean changesPost() {
@@ -74,7 +97,7 @@ record Event(
             ? time.longValue()
             : OffsetDateTime.parse(time.asString()).toInstant().toEpochMilli(),
         type,
-        target.asLong(),
+        type == Type.CLOSE ? 0 : target.asLong(),
         post.path("id").asLong(0),
         json.path("rating").asInt(0),
         json.path("text").asString(""),
@@ -95,7 +118,7 @@ record Event(
     }
     if (type.isPost() || type.namesUser()) {
       json.putPOJO(type.isPost() ? "restaurant" : "user", spell(target, asStrings));
-    } else {
+    } else if (type != Type.CLOSE) {
       json.putObject("post")
           .putPOJO("author", spell(target, asStrings))
           .putPOJO("id", spell(postId, asStrings));
@@ -125,6 +148,11 @@ record Event(
     return type.isPost() ? identity() : new Identity(target, postId);
   }
 
+  /** The post or comment whose delete erases this event's text. */
+  Identity textOwner() {
+    return type.isPostOrComment() ? identity() : post();
+  }
+
   Place place() {
     return new Place(time, id, actor);
   }
@@ -143,6 +171,7 @@ record Event(
       case FOLLOW, UNFOLLOW ->
           List.of(own, new CounterKey("users", Long.toString(target), type.word() + "ed"));
       case EDIT, DELETE -> List.of(own);
+      case CLOSE, MUTE, UNMUTE, BLOCK, UNBLOCK, COMMENT -> List.of();
     };
   }
 

@@ -95,8 +95,14 @@ final class ExportCheck {
             .filter(event -> event.type() == Event.Type.DELETE)
             .map(Event::post)
             .collect(Collectors.toSet());
+    var closed =
+        held.stream()
+            .mapToObj(number -> fates.get(number).event)
+            .filter(event -> event.type() == Event.Type.CLOSE)
+            .map(Event::actor)
+            .collect(Collectors.toSet());
     for (Event rest : erased) {
-      if (!deleted.contains(rest.post())) {
+      if (!deleted.contains(rest.textOwner()) && !closed.contains(rest.actor())) {
         score.broken(
             Promise.WHOLE_EXPORTS, export, "has an erased event, but not its delete: " + rest);
       }
@@ -115,7 +121,7 @@ final class ExportCheck {
     return Objects.requireNonNull(numbers.get(event));
   }
 
-  private static Event withoutText(Event it) {
+  static Event withoutText(Event it) {
     return new Event(
         it.actor(), it.id(), it.time(), it.type(), it.target(), it.postId(), it.rating(), "", "");
   }

@@ -21,7 +21,7 @@ public final class FinalReads {
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
   private int out;
 
-  FinalReads(List<Identity> posts, boolean readsViews) {
+  FinalReads(List<Identity> posts, boolean readsViews, boolean hasNewEvents) {
     add(ALL_USERS_AND_RESTAURANTS);
     for (long user : World.USERS) {
       add("/v1/users/" + user + "/feed?limit=200");
@@ -43,6 +43,13 @@ public final class FinalReads {
     posts.forEach(post -> add(post.path()));
     if (readsViews) {
       ViewReads.ofEverything(posts).forEach(this::add);
+    }
+    if (hasNewEvents) {
+      CommentReads.ofEverything(posts).forEach(this::add);
+      for (long user : World.USERS) {
+        add("/v1/users/" + user + "/mutes?limit=2");
+        add("/v1/users/" + user + "/blocks");
+      }
     }
     add(Call.EXPORT_PATH);
   }

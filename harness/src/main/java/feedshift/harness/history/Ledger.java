@@ -1,12 +1,14 @@
 package feedshift.harness.history;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,10 +22,14 @@ final class Ledger {
   private final Map<Identity, List<Fate>> versions = new HashMap<>();
   private final Map<Identity, List<Fate>> edits = new HashMap<>();
   private final Map<Identity, List<Fate>> deletes = new HashMap<>();
+  private final Map<Identity, List<Fate>> comments = new HashMap<>();
   private final Map<Pair, List<Fate>> follows = new HashMap<>();
   private final Map<Identity, Map<Long, List<Fate>>> likes = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> followers = new HashMap<>();
   private final Map<Long, Map<Long, List<Fate>>> following = new HashMap<>();
+  private final Map<Long, List<Fate>> closes = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> mutes = new HashMap<>();
+  private final Map<Long, Map<Long, List<Fate>>> blocks = new HashMap<>();
   private final Map<CounterKey, List<Fate>> counted = new HashMap<>();
   private final Map<Identity, Fate> winners = new HashMap<>();
   private final List<Fate> posts = new ArrayList<>();
@@ -46,9 +52,15 @@ final class Ledger {
       event.counters().forEach(key -> add(counted, key, fate));
       switch (event.type()) {
         case REVIEW, PHOTO, CHECKIN -> posts.add(fate);
+        case COMMENT -> add(comments, event.post(), fate);
         case EDIT -> add(edits, event.post(), fate);
         case DELETE -> add(deletes, event.post(), fate);
         case FOLLOW, UNFOLLOW -> add(follows, new Pair(event.actor(), event.target()), fate);
+        case CLOSE -> add(closes, event.actor(), fate);
+        case MUTE, UNMUTE ->
+            add(mutes.computeIfAbsent(event.actor(), _ -> new TreeMap<>()), event.target(), fate);
+        case BLOCK, UNBLOCK ->
+            add(blocks.computeIfAbsent(event.actor(), _ -> new TreeMap<>()), event.target(), fate);
         case LIKE, UNLIKE ->
             add(likes.computeIfAbsent(event.post(), _ -> new TreeMap<>()), event.actor(), fate);
       }
@@ -65,8 +77,11 @@ final class Ledger {
     posts.sort(newestFirst);
     edits.values().forEach(list -> list.sort(newestFirst));
     follows.values().forEach(list -> list.sort(newestFirst));
-    likes.values().forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
+    Stream.of(likes.values(), mutes.values(), blocks.values())
+        .flatMap(Collection::stream)
+        .forEach(byUser -> byUser.values().forEach(list -> list.sort(newestFirst)));
     follows.forEach((pair, events) -> {
+      events.addAll(0, closes(pair.follower));
       followers.computeIfAbsent(pair.followed, _ -> new TreeMap<>()).put(pair.follower, events);
       following.computeIfAbsent(pair.follower, _ -> new TreeMap<>()).put(pair.followed, events);
     });
@@ -94,11 +109,48 @@ final class Ledger {
     return edits.getOrDefault(post, List.of());
   }
 
-  List<Fate> deletes(Identity post) {
-    return deletes.getOrDefault(post, List.of());
+  List<Fate> commentsOn(Identity post) {
+    return comments.getOrDefault(post, List.of());
   }
 
-  /** A pair's follows and unfollows, highest first. */
+  /** The post's deletes, and the closes of its author's account. */
+  List<Fate> deletes(Identity post) {
+    List<Fate> own = deletes.getOrDefault(post, List.of());
+    return closes.containsKey(post.actor())
+        ? Stream.concat(own.stream(), closes(post.actor()).stream()).toList()
+        : own;
+  }
+
+  private List<Fate> closes(long actor) {
+    return closes.getOrDefault(actor, List.of());
+  }
+
+  /**
+   * The switches that can keep an author out of a reader's home feed, each with its highest event
+   * first.
+   */
+  List<List<Fate>> hides(long reader, long author) {
+    return mutes.isEmpty() && blocks.isEmpty()
+        ? List.of()
+        : List.of(
+            between(mutes, reader, author),
+            between(blocks, reader, author),
+            between(blocks, author, reader));
+  }
+
+  private static List<Fate> between(Map<Long, Map<Long, List<Fate>>> index, long actor, long user) {
+    return index.getOrDefault(actor, Map.of()).getOrDefault(user, List.of());
+  }
+
+  SwitchClaims mutes(long user) {
+    return new SwitchClaims("users muted by " + user, mutes.getOrDefault(user, Map.of()));
+  }
+
+  SwitchClaims blocks(long user) {
+    return new SwitchClaims("users blocked by " + user, blocks.getOrDefault(user, Map.of()));
+  }
+
+  /** A pair's follows and unfollows, highest first. The follower's closes rank above them all. */
   List<Fate> follows(long follower, long followed) {
     return follows.getOrDefault(new Pair(follower, followed), List.of());
   }
@@ -138,6 +190,14 @@ final class Ledger {
   /** The version of a post that is shown in the end. Which one wins is the system's choice. */
   @Nullable Fate winner(Identity post) {
     return winners.get(post);
+  }
+
+  void noteFinalComment(Identity post, Place place) {
+    List<Fate> matching =
+        commentsOn(post).stream().filter(fate -> fate.event.place().equals(place)).toList();
+    if (matching.size() == 1) {
+      winners.putIfAbsent(place.identity(), matching.getFirst());
+    }
   }
 
   void noteFinalEntry(JsonNode entry) {

@@ -84,6 +84,12 @@ public final class Losses {
           && call.path().contains(ExportCheck.SINCE)
           && losses.stream().anyMatch(loss -> loss.hits(exchange) && loss.end() < exchange.end());
     }
+    if (call.isForStream()) {
+      return exchange.reply().status() == 409
+          && doubtful.stream()
+              .anyMatch(
+                  earlier -> earlier.call().isForStream() && earlier.end() <= exchange.start());
+    }
     return exchange.reply().status() == 409
         && !call.isWrite()
         && doubtful.stream()

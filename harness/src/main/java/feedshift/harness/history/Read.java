@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,9 +32,17 @@ final class Read {
   /** A page of likers, followers or followed users. An item's id is its user. */
   record Listing(String name, long post, List<Place> items) implements Fact {}
 
+  /** A page of the comments on a post. */
+  record Comments(Identity post, List<JsonNode> items) implements Fact {
+    List<Place> places() {
+      return items.stream().map(Place::of).toList();
+    }
+  }
+
   record Totals(Map<CounterKey, Long> values) implements Fact {}
 
-  private static final List<String> LISTS = List.of("likers", "followers", "following");
+  private static final List<String> LISTS =
+      List.of("likers", "followers", "following", "mutes", "blocks");
   private static final Map<String, List<String>> TOTALS =
       new TreeMap<>(
           Map.of(
@@ -56,6 +65,7 @@ final class Read {
   final String newerThan;
   final boolean isPage;
   final boolean hasLikes;
+  final boolean hasCommentCounts;
   final boolean isHome;
   final boolean isRestaurant;
 
@@ -96,18 +106,22 @@ final class Read {
     boolean isFollows = parts.contains("follows");
     boolean isList = LISTS.contains(parts.getLast());
     isPage = parts.size() == 3 && !isCounters && !isRating && !isList;
-    hasLikes = query.containsKey("include");
+    boolean isComments = parts.getLast().equals("comments");
+    hasLikes = query.getOrDefault("include", "").contains("likes");
+    hasCommentCounts = query.getOrDefault("include", "").contains("comments");
     isRestaurant = parts.getFirst().equals("restaurants");
     isHome = isPage && !isRestaurant && parts.getLast().equals("feed");
     viewer =
-        isHome || isFollows || parts.contains("following")
+        isHome || isFollows || List.of("following", "mutes", "blocks").contains(parts.getLast())
             ? owner
             : Long.parseLong(query.getOrDefault("viewer", "-1"));
     limit = query.containsKey("limit") ? Integer.parseInt(query.get("limit")) : DEFAULT_LIMIT;
     cursor = query.getOrDefault("cursor", "");
     newerThan = query.getOrDefault("newer_than", "");
     post =
-        parts.size() == 4 && !isFollows ? new Identity(owner, Long.parseLong(parts.get(3))) : null;
+        isComments || (parts.size() == 4 && !isFollows)
+            ? new Identity(owner, Long.parseLong(parts.get(3)))
+            : null;
 
     int status = exchange.reply().status();
     if (isRefused || (post != null && (status == 404 || status == 410))) {
@@ -121,7 +135,7 @@ final class Read {
     }
     JsonNode body = exchange.reply().json();
     next =
-        (isPage || isList) && !body.required("next").isNull()
+        (isPage || isList || isComments) && !body.required("next").isNull()
             ? body.required("next").stringValue()
             : "";
     top = isPage && !body.required("entries").isEmpty() ? body.required("top").stringValue() : "";
@@ -131,6 +145,11 @@ final class Read {
     }
     if (isFollows) {
       fact = new Follows(Long.parseLong(parts.get(3)), body.required("follows").booleanValue());
+      return;
+    }
+    if (isComments) {
+      fact =
+          new Comments(Objects.requireNonNull(post), body.required("items").valueStream().toList());
       return;
     }
     if (isList) {
@@ -201,6 +220,10 @@ final class Read {
     entries.add(entry);
     if (entry.has("likers") != hasLikes || entry.has("liked") != (hasLikes && viewer >= 0)) {
       throw new IllegalArgumentException("an entry's fields about likes are not those asked for");
+    }
+    if (entry.has("comments") != hasCommentCounts) {
+      throw new IllegalArgumentException(
+          "an entry's number of comments is missing, or was not asked for");
     }
     Identity identity = Place.of(entry).identity();
     JsonNode sets = entry.required("counters");

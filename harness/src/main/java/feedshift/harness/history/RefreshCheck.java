@@ -73,9 +73,9 @@ final class RefreshCheck {
     boolean isFirstKnown = !chain.cursor.isEmpty() && call.path().contains(chain.cursor);
     return chain.origin.isHome
         && World.USERS.stream()
-            .flatMap(user -> ledger.follows(chain.origin.owner, user).stream())
+            .flatMap(user -> ofPair(chain.origin.owner, user))
             .anyMatch(fate ->
-                fate.event.type() == Event.Type.UNFOLLOW
+                (fate.event.type() == Event.Type.UNFOLLOW || fate.event.type().hides())
                     && fate.firstOffered() <= refusal.end()
                     && (isFirstKnown
                             ? fate.visible(first.dc())
@@ -120,7 +120,14 @@ final class RefreshCheck {
   }
 
   private List<Fate> follows(Read page, Fate post) {
-    return needsFollow(page, post) ? ledger.follows(page.owner, post.event.actor()) : List.of();
+    return needsFollow(page, post) ? ofPair(page.owner, post.event.actor()).toList() : List.of();
+  }
+
+  /** A refresh takes a mute or a block for an unfollow, and its end for a follow. */
+  private Stream<Fate> ofPair(long reader, long author) {
+    return Stream.concat(
+        ledger.follows(reader, author).stream(),
+        ledger.hides(reader, author).stream().flatMap(List::stream));
   }
 
   private final class Chain {

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
  */
 record SwitchClaims(String subject, Map<Long, List<Fate>> byUser) {
   private static boolean isOn(Event event) {
-    return event.type() == Event.Type.LIKE || event.type() == Event.Type.FOLLOW;
+    return event.type() == Event.Type.LIKE
+        || event.type() == Event.Type.FOLLOW
+        || event.type().hides();
   }
 
   Claim has(long user, boolean isOn) {

@@ -60,6 +60,11 @@ public final class Traffic {
     readsViews = true;
   }
 
+  /** Adds the types of events that release 0.10.0 brought, and the reads that show them. */
+  public void sendNewEvents() {
+    world.addNewEvents();
+  }
+
   /** About three calls in ten are writes. */
   public Call next() {
     return sent(choose());
@@ -81,7 +86,7 @@ public final class Traffic {
 
   /** To run once every write is answered, no fault is left and ten more seconds have passed. */
   public FinalReads finalReads() {
-    return new FinalReads(world.posts(), readsViews);
+    return new FinalReads(world.posts(), readsViews, world.hasNewEvents());
   }
 
   public void answered(Exchange exchange) {
@@ -133,7 +138,8 @@ public final class Traffic {
       return newWrite();
     } else if (dice < 30 && mayWrite) {
       Event past = world.pastEvent();
-      return write(dc, List.of(past.type().isPost() && oneIn(2) ? world.rivalOf(past) : past));
+      return write(
+          dc, List.of(past.type().isPostOrComment() && oneIn(2) ? world.rivalOf(past) : past));
     } else if (dice < 42) {
       return sessionCall(dc, mayWrite);
     } else if (dice < 45) {
@@ -160,7 +166,7 @@ public final class Traffic {
       events.add(world.invalidEvent(World.USERS.get(user)));
     } else if (oneIn(20)) {
       urgent.add(write(oneIn(4) ? dc : 1 - dc, events));
-    } else if (events.getFirst().type().isPost() && oneIn(10)) {
+    } else if (events.getFirst().type().isPostOrComment() && oneIn(10)) {
       urgent.add(write(oneIn(4) ? dc : 1 - dc, List.of(world.rivalOf(events.getFirst()))));
     }
     return write(dc, events);
@@ -192,12 +198,39 @@ public final class Traffic {
 
   /** A read that is likely to show an event. {@code viewer} is -1 for none. */
   private String readOf(Event event, long viewer) {
+    if (event.type() == Event.Type.CLOSE) {
+      Event ended = world.pastEventOf(event.actor());
+      return ended == null ? "/v1/users/" + event.actor() + "/feed" : readOf(ended, viewer);
+    }
+    if ((event.type().isMuting() || event.type().isBlocking()) && !oneIn(4)) {
+      return readOfHide(event, viewer);
+    }
+    if (!world.hasNewEvents()) {
+      return readWithoutComments(event, viewer);
+    }
+    Event comment = world.commentOf(event);
+    if (comment == null ? event.type().changesPost() && oneIn(8) : oneIn(2)) {
+      String path = CommentReads.listOf((comment == null ? event : comment).post(), random);
+      return viewer < 0 ? path : with(path, "viewer=" + viewer);
+    }
+    String path = readWithoutComments(comment == null ? event : comment, viewer);
+    return comment != null || oneIn(3) ? CommentReads.withCounts(path) : path;
+  }
+
+  private String readWithoutComments(Event event, long viewer) {
     if (readsViews && oneIn(3)) {
       String path = ViewReads.readOf(event, random);
       return viewer < 0 ? path : with(path, "viewer=" + viewer);
     }
     String path = plainReadOf(event, viewer);
     return readsViews && oneIn(2) ? ViewReads.withLikes(path) : path;
+  }
+
+  private String readOfHide(Event event, long viewer) {
+    long user = viewer >= 0 ? viewer : oneIn(3) ? event.target() : event.actor();
+    String list =
+        (event.type().isMuting() ? "/mutes" : "/blocks") + "?limit=" + (1 + random.nextInt(4));
+    return "/v1/users/" + user + (oneIn(3) ? list : "/feed");
   }
 
   private String plainReadOf(Event event, long viewer) {

@@ -13,7 +13,7 @@ final class ViewReads {
 
   private static final String ALL_TOTALS =
       FinalReads.ALL_USERS_AND_RESTAURANTS.replace("counters", "totals");
-  private static final Pattern HAS_ENTRIES = Pattern.compile(".*/(feed|posts(/\\d+)?)(\\?.*)?");
+  static final Pattern HAS_ENTRIES = Pattern.compile(".*/(feed|posts(/\\d+)?)(\\?.*)?");
   private static final Pattern NEEDS_LIKES = Pattern.compile(".*(/likers|" + INCLUDE_LIKES + ").*");
   private static final Pattern NEEDS_GRAPH = Pattern.compile(".*/(followers|following|totals).*");
 

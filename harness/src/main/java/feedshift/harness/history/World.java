@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes up events among so few users and restaurants that they keep colliding. */
 final class World {
@@ -44,6 +46,24 @@ final class World {
           Event.Type.FOLLOW,
           Event.Type.UNFOLLOW);
 
+  /** The same with the types of release 0.10.0. */
+  private static final List<Event.Type> NEW_MIX =
+      Stream.concat(
+              MIX.stream(),
+              Stream.of(
+                  Event.Type.FOLLOW,
+                  Event.Type.MUTE,
+                  Event.Type.UNMUTE,
+                  Event.Type.UNMUTE,
+                  Event.Type.BLOCK,
+                  Event.Type.UNBLOCK,
+                  Event.Type.UNBLOCK,
+                  Event.Type.COMMENT,
+                  Event.Type.COMMENT,
+                  Event.Type.COMMENT,
+                  Event.Type.COMMENT))
+          .toList();
+
   private final SplittableRandom random;
   private final LongSupplier unixMillis;
   private final Map<Long, Integer> eventCounts = new HashMap<>();
@@ -56,6 +76,8 @@ final class World {
 
   private final Map<Identity, Long> restaurants = new HashMap<>();
 
+  private final Map<Long, List<Event>> commentsByAuthor = new HashMap<>();
+  private boolean hasNewEvents;
   private int texts;
   private boolean hasSpell;
 
@@ -73,15 +95,40 @@ final class World {
     return IntStream.range(0, count).mapToObj(World::id).toList();
   }
 
+  void addNewEvents() {
+    hasNewEvents = true;
+  }
+
+  boolean hasNewEvents() {
+    return hasNewEvents;
+  }
+
   Event newEvent(long actor) {
-    Event.Type type = any(MIX);
+    // Two thirds of the accounts never close, so that a long run still has feeds to check.
+    boolean closes = hasNewEvents && USERS.indexOf(actor) % 3 == 1 && random.nextInt(25) == 0;
+    Event.Type type = closes ? Event.Type.CLOSE : any(hasNewEvents ? NEW_MIX : MIX);
     Event event =
         switch (type) {
           case REVIEW, PHOTO, CHECKIN -> newPost(actor, type);
           case LIKE, UNLIKE -> about(actor, type, postOf(any(USERS)));
-          case EDIT, DELETE -> about(actor, type, postOf(actor));
+          case EDIT, DELETE -> about(actor, type, postOrCommentOf(actor));
+          case COMMENT -> newComment(actor);
+          case CLOSE -> new Event(actor, nextId(actor), time(), type, 0, 0, 0, "", "");
+          case MUTE, UNMUTE, BLOCK, UNBLOCK ->
+              new Event(actor, nextId(actor), time(), type, neighbourOf(actor), 0, 0, "", "");
           case FOLLOW, UNFOLLOW ->
-              new Event(actor, nextId(actor), time(), type, otherThan(actor, USERS), 0, 0, "", "");
+              new Event(
+                  actor,
+                  nextId(actor),
+                  time(),
+                  type,
+                  hasNewEvents() && random.nextBoolean()
+                      ? neighbourOf(actor)
+                      : otherThan(actor, USERS),
+                  0,
+                  0,
+                  "",
+                  "");
         };
     events.add(event);
     if (type.isPost()) {
@@ -95,8 +142,11 @@ final class World {
     return about(actor, Event.Type.DELETE, postOf(otherThan(actor, USERS)));
   }
 
-  /** The same post's identity with other content. */
+  /** The identity of a post or a comment with other content. */
   Event rivalOf(Event post) {
+    if (post.type() == Event.Type.COMMENT) {
+      return rivalOfComment(post);
+    }
     return new Event(
         post.actor(),
         post.id(),
@@ -107,6 +157,48 @@ final class World {
         post.rating(),
         text(),
         post.url());
+  }
+
+  /** A post, or a comment on the same post or on another. */
+  private Event rivalOfComment(Event comment) {
+    long time = random.nextBoolean() ? comment.time() : time();
+    if (random.nextInt(3) == 0) {
+      if (!posts.contains(comment.identity())) {
+        posts.add(comment.identity());
+      }
+      return new Event(
+          comment.actor(),
+          comment.id(),
+          time,
+          Event.Type.CHECKIN,
+          any(RESTAURANTS),
+          0,
+          0,
+          text(),
+          "");
+    }
+    Identity post = random.nextBoolean() ? comment.post() : mostlyRecent(posts);
+    return new Event(
+        comment.actor(),
+        comment.id(),
+        time,
+        Event.Type.COMMENT,
+        post.actor(),
+        post.id(),
+        0,
+        text(),
+        "");
+  }
+
+  /** The comment that an event is, edits or deletes, if any. */
+  @Nullable Event commentOf(Event event) {
+    if (!event.type().changesPost()) {
+      return event.type() == Event.Type.COMMENT ? event : null;
+    }
+    return commentsByAuthor.getOrDefault(event.actor(), List.of()).stream()
+        .filter(comment -> comment.id() == event.postId())
+        .findFirst()
+        .orElse(null);
   }
 
   /** The restaurant of a post, or any if the post is not sent yet. */
@@ -120,6 +212,22 @@ final class World {
 
   Event pastEvent() {
     return mostlyRecent(events);
+  }
+
+  /** One of an actor's events that is no close, or null. */
+  @Nullable Event pastEventOf(long actor) {
+    List<Event> own =
+        events.stream().filter(it -> it.actor() == actor && it.type() != Event.Type.CLOSE).toList();
+    return own.isEmpty() ? null : mostlyRecent(own);
+  }
+
+  /**
+   * Mutes and blocks keep to a few pairs, so that they meet each other and follows in both
+   * directions.
+   */
+  private long neighbourOf(long user) {
+    return USERS.get(
+        Math.floorMod(USERS.indexOf(user) + (random.nextBoolean() ? 1 : -1), USERS.size()));
   }
 
   /** Every post that was sent or named. */
@@ -163,8 +271,24 @@ final class World {
         post.actor(),
         post.id(),
         0,
-        type == Event.Type.EDIT ? text() : "",
+        type == Event.Type.EDIT || type == Event.Type.COMMENT ? text() : "",
         "");
+  }
+
+  /** Most go to the posts of two authors, so that some lists take several pages. */
+  private Event newComment(long actor) {
+    long author = any(random.nextInt(3) == 0 ? USERS : USERS.subList(0, 2));
+    Event comment = about(actor, Event.Type.COMMENT, postOf(author));
+    commentsByAuthor.computeIfAbsent(actor, _ -> new ArrayList<>()).add(comment);
+    return comment;
+  }
+
+  private Identity postOrCommentOf(long author) {
+    List<Event> own = commentsByAuthor.getOrDefault(author, List.of());
+    if (own.isEmpty() || random.nextBoolean()) {
+      return postOf(author);
+    }
+    return (random.nextBoolean() ? own.getLast() : any(own)).identity();
   }
 
   private Identity postOf(long author) {

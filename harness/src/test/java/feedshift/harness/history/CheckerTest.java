@@ -402,6 +402,40 @@ class CheckerTest {
   }
 
   @Test
+  void aStreamWithEachEventOnce() {
+    save(EAST, P);
+    save(EAST, Q);
+    pass(4);
+    stream("start", true, P);
+    stream("start+", false, Q);
+    expect();
+  }
+
+  @Test
+  void aStreamThatSkipsAnEvent() {
+    save(EAST, P, Q);
+    pass(4);
+    stream("start", false, Q);
+    expect(WHOLE_EXPORTS);
+  }
+
+  @Test
+  void aStreamThatRepeatsAnEvent() {
+    save(EAST, P);
+    stream("start", false, P);
+    stream("start+", false, P);
+    expect(WHOLE_EXPORTS);
+  }
+
+  @Test
+  void aStreamThatReordersAnActorsEvents() {
+    save(EAST, P);
+    save(EAST, Q);
+    stream("start", false, Q, P);
+    expect(WHOLE_EXPORTS);
+  }
+
+  @Test
   void aRatingThatFallsWithADelete() {
     Event delete = new Event(3, 11, 2000, Event.Type.DELETE, 3, 10, 0, "", "");
     save(EAST, OTHERS, P);
@@ -668,6 +702,17 @@ class CheckerTest {
 
   private void export(String query, String position, Event... events) {
     add(Call.get(EAST, Call.EXPORT_PATH + query), ModelCluster.export(position, List.of(events)));
+  }
+
+  /** The answer's position is the call's, with a plus sign added. */
+  private void stream(String after, boolean hasMore, Event... events) {
+    add(
+        Call.get(EAST, Call.STREAM_PATH + "?types=&limit=9&after=" + after)
+            .inChain(new Call.Chain(0, 0, false)),
+        reply(
+            200,
+            "{\"events\":%s,\"position\":\"%s+\",\"more\":%b}"
+                .formatted(Stream.of(events).map(it -> it.toJson(true)).toList(), after, hasMore)));
   }
 
   private void expect(Promise... broken) {

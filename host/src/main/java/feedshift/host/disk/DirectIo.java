@@ -3,7 +3,6 @@ package feedshift.host.disk;
 import feedshift.host.os.Descriptor;
 import feedshift.host.os.Linux;
 import feedshift.runtime.DiskFile;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
@@ -14,11 +13,8 @@ import java.nio.file.Path;
  * and names any real fault.
  */
 final class DirectIo {
-  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = TransferBuffers.BYTES;
   private static final int PAGE = DiskFile.PAGE_BYTES;
-
-  private static final ThreadLocal<MemorySegment> BUFFER =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(BUFFER_BYTES, PAGE));
 
   private final Descriptor descriptor;
 
@@ -27,7 +23,10 @@ final class DirectIo {
   }
 
   boolean read(long position, byte[] into, int offset, int length) {
-    MemorySegment buffer = BUFFER.get();
+    return TransferBuffers.lendTo(buffer -> read(position, into, offset, length, buffer));
+  }
+
+  private boolean read(long position, byte[] into, int offset, int length, MemorySegment buffer) {
     for (int done = 0; done < length; ) {
       int skipped = (int) ((position + done) % PAGE);
       int slice = Math.min(BUFFER_BYTES - skipped, length - done);
@@ -41,7 +40,10 @@ final class DirectIo {
   }
 
   boolean write(long position, byte[] from, int offset, int length) {
-    MemorySegment buffer = BUFFER.get();
+    return TransferBuffers.lendTo(buffer -> write(position, from, offset, length, buffer));
+  }
+
+  private boolean write(long position, byte[] from, int offset, int length, MemorySegment buffer) {
     for (int done = 0; done < length; done += BUFFER_BYTES) {
       int slice = Math.min(BUFFER_BYTES, length - done);
       MemorySegment.copy(from, offset + done, buffer, ValueLayout.JAVA_BYTE, 0, slice);

@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -16,7 +15,7 @@ import javax.crypto.spec.SecretKeySpec;
  * The three frames that open a connection, in which both ends prove that they know the cluster's
  * secret. The caller proves it first, so a stranger gets nothing to test guesses against.
  *
- * <p>The server offers its newest version of the protocol at the end of its nonce, where the proofs
+ * <p>Each end offers its newest version of the protocol at the end of its nonce, where the proofs
  * cover it. The caller's frame has the version of the connection.
  */
 public final class Handshake {
@@ -39,7 +38,12 @@ public final class Handshake {
    * Who calls whom. {@code loop} is the same for all connections that one loop ever makes. {@code
    * machine} is the caller's {@link Transport#ownMachine}.
    */
-  public record Caller(int from, long machine, int to, long loop, String shape, byte[] nonce) {}
+  public record Caller(int from, long machine, int to, long loop, String shape, byte[] nonce) {
+    /** Releases before 0.10.0 send a nonce without the version. */
+    public boolean knowsNewEvents() {
+      return nonce.length > NONCE_BYTES;
+    }
+  }
 
   private record Hello(Caller caller, byte[] proof) {}
 
@@ -62,15 +66,14 @@ public final class Handshake {
   }
 
   public byte[] newNonce() {
-    byte[] nonce = new byte[NONCE_BYTES];
+    byte[] nonce = new byte[NONCE_BYTES + 1];
     random.nextBytes(nonce);
+    nonce[NONCE_BYTES] = VERSION;
     return nonce;
   }
 
   public Challenge newChallenge() {
-    byte[] nonce = Arrays.copyOf(newNonce(), NONCE_BYTES + 1);
-    nonce[NONCE_BYTES] = VERSION;
-    return new Challenge(nonce);
+    return new Challenge(newNonce());
   }
 
   public static ByteWriter challenge(Challenge challenge) {

@@ -5,7 +5,6 @@ import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
 import feedshift.core.event.ErasedText;
 import feedshift.core.event.EventView;
-import feedshift.core.event.PostState;
 import feedshift.log.partition.LogEntry;
 import feedshift.log.partition.Places;
 import feedshift.log.serve.DirectoryKeeper;
@@ -39,8 +38,11 @@ final class DeadTexts {
 
   /** Whether a place holds a delete of the post that a post or an edit is about. */
   boolean isDead(EventView event, Place place) {
-    return directory.read(
-        place, posts -> posts.isDeleted(event.actor(), PostState.postId(event), place));
+    return directory.read(place, posts -> posts.isDead(event, place));
+  }
+
+  boolean isClosed(long actor, Place place) {
+    return directory.read(place, posts -> posts.isClosed(actor, place));
   }
 
   /** Erases the event in place if its post is deleted within the horizon, and says if it has. */
@@ -110,7 +112,10 @@ final class DeadTexts {
       }
       hasErased = false;
       entry.forEach((event, _, _, _) -> {
-        if (!isOwnLog || !event.type().isPost() || deletedInWindow.contains(event.id())) {
+        if (!isOwnLog
+            || !event.type().isPostOrComment()
+            || deletedInWindow.contains(event.id())
+            || isClosed(event.actor(), horizon)) {
           hasErased |= eraseIfDead(event, horizon);
         }
       });

@@ -1,8 +1,8 @@
 package feedshift.log.erase;
 
+import feedshift.consensus.replica.LogEditor;
 import feedshift.consensus.replica.ReplicatedLog;
 import feedshift.consensus.segment.EditNote;
-import feedshift.consensus.upkeep.LogEditor;
 import feedshift.core.api.ErasureApi;
 import feedshift.core.api.LogApi.Place;
 import feedshift.core.config.Dc;
@@ -14,7 +14,7 @@ import feedshift.log.partition.LogPoint;
 import feedshift.log.partition.Partition;
 import feedshift.log.partition.Places;
 import feedshift.log.partition.RecentEntries;
-import feedshift.log.recovery.Provenance;
+import feedshift.log.recovery.ReplicaValidator;
 import feedshift.log.serve.DirectoryKeeper;
 import feedshift.runtime.Codec;
 import feedshift.runtime.DamagedData;
@@ -64,7 +64,7 @@ public final class Eraser {
   private final Loop loop;
   private final Supplier<ReplicatedLog> log;
   private final RecentEntries recent;
-  private final Provenance provenance;
+  private final ReplicaValidator provenance;
   private final DeadTexts texts;
   private final SetAsideFiles setAside;
   private final SmallFile<Saved> ordersFile;
@@ -79,7 +79,7 @@ public final class Eraser {
       Supplier<ReplicatedLog> log,
       RecentEntries recent,
       DirectoryKeeper directory,
-      Provenance provenance) {
+      ReplicaValidator provenance) {
     this.partition = partition;
     this.loop = loop;
     this.log = log;

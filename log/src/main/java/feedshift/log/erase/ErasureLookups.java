@@ -32,20 +32,26 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
       List<ErasureApi.Delete> deletes = new ArrayList<>();
       EventView event = new EventView();
       for (ByteReader in = new ByteReader(query.events()); in.hasRemaining(); ) {
-        if (texts.isDead(event.wrapNext(in), query.visible())) {
+        if (isGone(event.wrapNext(in), query.visible())) {
           deletes.add(ErasureApi.Delete.VISIBLE);
         } else {
-          deletes.add(
-              texts.isDead(event, end) ? ErasureApi.Delete.SAVED : ErasureApi.Delete.MISSING);
+          deletes.add(isGone(event, end) ? ErasureApi.Delete.SAVED : ErasureApi.Delete.MISSING);
         }
       }
       return new ErasureApi.Deletes(deletes);
     });
   }
 
+  /** An import may bring a closed account's erased edit before the post. */
+  private boolean isGone(EventView event, Place place) {
+    return texts.isDead(event, place) || texts.isClosed(event.actor(), place);
+  }
+
   CompletableFuture<ErasureApi.Waiting> waiting(ErasureApi.WaitingQuery query) {
-    return read(
-        () -> new ErasureApi.Waiting(texts.deletedBeyond(query.author(), query.clean(), end)));
+    return read(() ->
+        new ErasureApi.Waiting(
+            texts.deletedBeyond(query.author(), query.clean(), end),
+            texts.isClosed(query.author(), end)));
   }
 
   /** Takes the texts out of an export's range that its files may yet hold. */
@@ -67,7 +73,11 @@ record ErasureLookups(Partition partition, DeadTexts texts, Place end, Place hor
               Refused.Reason.CUT_TOO_OLD, "a post was deleted and erased since the export began");
         }
         boolean mayBeDead =
-            erases && event.hasText() && (!event.type().isPost() || deleted.contains(event.id()));
+            erases
+                && event.hasText()
+                && (!event.type().isPostOrComment()
+                    || deleted.contains(event.id())
+                    || texts.isClosed(event.actor(), limit));
         if (mayBeDead && texts.isDead(event, limit)) {
           ErasedText.write(event.toEvent(), event.contentHash(), erased.clear());
           out.putSized(erased.array(), 0, erased.size());

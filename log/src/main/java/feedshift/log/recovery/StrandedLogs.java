@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * The logs that a refill has set aside on a node with no seat, where no {@link CarryOver} reads
- * them. They may have taken writes on old disks, so the refill names them. Safe on any thread.
+ * The logs that a refill has set aside on a node with no seat, where no {@link
+ * DivergedEventReplayer} reads them. They may have taken writes on old disks, so the refill names
+ * them. Safe on any thread.
  */
 public final class StrandedLogs {
   private static final String OBSTACLE =

@@ -10,7 +10,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.SmallFile;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -82,7 +82,7 @@ public final class StoreEraser {
       return CompletableFuture.completedFuture(
           new ErasureApi.StoreReport(cut, nothing, "it has yet to hear from control"));
     }
-    List<Copy> rowCopies = rowCopies();
+    List<ShardReplica> rowCopies = rowCopies();
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
     if (isOrdered) {
       mergeThrough(orders.wanted());
@@ -104,7 +104,7 @@ public final class StoreEraser {
   }
 
   /** Steps do this as they go, but a copy that gets no events would keep such files for ever. */
-  private void releaseReplacedFiles(Copy copy, long oldestCut) {
+  private void releaseReplacedFiles(ShardReplica copy, long oldestCut) {
     if (copy.step == null) {
       copy.letGo(oldestCut);
       long oldestVersion = copy.oldestStoreVersion();
@@ -138,7 +138,7 @@ public final class StoreEraser {
   }
 
   private void mergeNext() {
-    List<Copy> left =
+    List<ShardReplica> left =
         rowCopies().stream()
             .filter(copy -> !Positions.hold(CleanFiles.mergedThrough(copy, node.layout()), goal))
             .toList();
@@ -147,7 +147,7 @@ public final class StoreEraser {
       node.loop().schedule(CHECK, this::mergeNext);
     }
     String why = "";
-    for (Copy copy : left) {
+    for (ShardReplica copy : left) {
       why = obstacleTo(copy);
       if (why.isEmpty()) {
         // The loop must not wait for the store's lock.
@@ -158,7 +158,7 @@ public final class StoreEraser {
     obstacle = why;
   }
 
-  private String obstacleTo(Copy copy) {
+  private String obstacleTo(ShardReplica copy) {
     if (!Positions.hold(copy.positions, goal)) {
       return "its copy of shard "
           + copy.shard
@@ -169,7 +169,7 @@ public final class StoreEraser {
         : "it lacks the disk space to merge shard " + copy.shard;
   }
 
-  private List<Copy> rowCopies() {
+  private List<ShardReplica> rowCopies() {
     return node.role() == Role.ROW ? List.copyOf(copies.all()) : List.of();
   }
 }

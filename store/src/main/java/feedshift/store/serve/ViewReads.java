@@ -12,8 +12,8 @@ import feedshift.store.serve.OpenShards.Fence;
 import feedshift.store.serve.OpenShards.Opened;
 import feedshift.views.feeds.KnownStretches;
 import feedshift.views.feeds.ReadBudget;
+import feedshift.views.feeds.UserLists;
 import feedshift.views.optional.Derivation;
-import feedshift.views.optional.Switches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,7 +58,8 @@ final class ViewReads {
         shards.read(
             shard,
             () ->
-                items.addAll(Switches.read(shard.snapshot(), table, list, budget, knownStretches)));
+                items.addAll(
+                    UserLists.read(shard.snapshot(), table, list, budget, knownStretches)));
       }
       return new ViewApi.Found(cells(query, view.tables, shards), items);
     }

@@ -8,9 +8,9 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Host;
 import feedshift.runtime.Method;
 import feedshift.store.copies.Copies;
-import feedshift.store.copies.Copy;
 import feedshift.store.copies.CutHistory;
 import feedshift.store.copies.Mark;
+import feedshift.store.copies.ShardReplica;
 import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.LogClient;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ public final class HistoryCheck {
   private final LogClient log;
 
   /** The copies that wait for their check, and since when. */
-  private final Map<Copy, Long> waiting = new LinkedHashMap<>();
+  private final Map<ShardReplica, Long> waiting = new LinkedHashMap<>();
 
   /** False until every copy has been put up for a check: at the start, and after a bad sample. */
   private boolean areAllListed;
@@ -71,7 +71,7 @@ public final class HistoryCheck {
     if (newest == null) {
       return;
     }
-    for (Copy copy : copies.all()) {
+    for (ShardReplica copy : copies.all()) {
       if (!CutHistory.holds(newest, copy.positions) || (!areAllListed && hasEvents(copy))) {
         waiting.putIfAbsent(copy, nowNanos);
         cuts.holdBack(copy);
@@ -83,7 +83,7 @@ public final class HistoryCheck {
     }
     areAllListed = true;
 
-    List<Copy> due = new ArrayList<>();
+    List<ShardReplica> due = new ArrayList<>();
     waiting.forEach((copy, since) -> {
       if (copy.isClosed() || CutHistory.holds(newest, copy.positions)) {
         due.add(copy);
@@ -98,14 +98,14 @@ public final class HistoryCheck {
   }
 
   /** Puts up a copy that has been opened on another node's files. */
-  public void add(Copy copy) {
+  public void add(ShardReplica copy) {
     waiting.put(copy, host.nanoTime());
     cuts.holdBack(copy);
   }
 
   /** Live copies have the same events, so one of them speaks for all. */
   private void sample(int partition) {
-    Copy copy =
+    ShardReplica copy =
         copies.all().stream()
             .filter(each -> each.isLive && each.step == null)
             .findAny()
@@ -130,7 +130,7 @@ public final class HistoryCheck {
 
   /** A log replica has started. Copies go on meanwhile, since that is mostly a plain restart. */
   public void compareLive(int partition, CompletableFuture<Method.None> done) {
-    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
+    Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries = new LinkedHashMap<>();
     copies.all().stream()
         .filter(copy -> copy.isLive || copy.appliedCut() >= 0)
         .forEach(copy -> addQuery(queries, copy, Mark.of(copy.store, layout), partition));
@@ -140,7 +140,10 @@ public final class HistoryCheck {
   }
 
   private void addQuery(
-      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries, Copy copy, Mark mark, int partition) {
+      Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries,
+      ShardReplica copy,
+      Mark mark,
+      int partition) {
     if (isKnown(mark, partition)) {
       queries.computeIfAbsent(queryOf(mark, partition), _ -> new LinkedHashMap<>()).put(copy, mark);
     }
@@ -155,14 +158,14 @@ public final class HistoryCheck {
     return new LogApi.ChecksumsQuery(partition, LogApi.Place.of(mark.positions(), partition));
   }
 
-  private static boolean hasEvents(Copy copy) {
+  private static boolean hasEvents(ShardReplica copy) {
     return Arrays.stream(copy.positions).sum() > 0;
   }
 
   /** They are released together, so that they can share their replay. */
-  private void check(List<Copy> due) {
-    Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
-    for (Copy copy : due) {
+  private void check(List<ShardReplica> due) {
+    Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries = new LinkedHashMap<>();
+    for (ShardReplica copy : due) {
       if (copy.isClosed()) {
         continue;
       }
@@ -184,7 +187,7 @@ public final class HistoryCheck {
 
   /** Discards the copies whose marks differ from the log. */
   private void compare(
-      Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries,
+      Map<LogApi.ChecksumsQuery, Map<ShardReplica, Mark>> queries,
       BooleanSupplier isWanted,
       Runnable then) {
     int[] open = {queries.size() + 1};
@@ -197,7 +200,9 @@ public final class HistoryCheck {
     queries.forEach((query, marks) ->
         log.checksums(
             query,
-            () -> isWanted.getAsBoolean() && !marks.keySet().stream().allMatch(Copy::isClosed),
+            () ->
+                isWanted.getAsBoolean()
+                    && !marks.keySet().stream().allMatch(ShardReplica::isClosed),
             found -> {
               marks.forEach((copy, mark) -> {
                 if (!matches(mark, query.partition(), found)) {

@@ -12,11 +12,13 @@ public record Slice(byte[] bytes, int offset, int length) {
     FOLLOWS,
     /** {@link RestaurantChange}s. */
     RESTAURANT_POSTS,
-    /** The sized post, edit and delete events of the shard's users. */
+    /** The sized post, comment, edit and delete events of the shard's users. */
     POST_STATES,
     USER_COUNTERS,
     RESTAURANT_COUNTERS,
-    POST_COUNTERS;
+    POST_COUNTERS,
+    /** {@link CommentChange}s. A slice without any ends before it, as those of 0.9.0 do. */
+    COMMENTS;
 
     /** The section with the subject's {@link CounterChanges}. */
     public static Section counting(Counters.Subject subject) {
@@ -38,11 +40,11 @@ public record Slice(byte[] bytes, int offset, int length) {
 
   public ByteReader read(Section section) {
     ByteReader in = new ByteReader(bytes, offset, length);
-    if (length == 0) {
-      return in;
-    }
-    for (int earlier = 0; earlier < section.ordinal(); earlier++) {
+    for (int earlier = 0; earlier < section.ordinal() && in.hasRemaining(); earlier++) {
       in.skip(in.getInt());
+    }
+    if (!in.hasRemaining()) {
+      return in;
     }
     int size = in.getInt();
     return in.wrap(bytes, in.skip(size), size);

@@ -30,6 +30,7 @@ final class Deliveries implements AutoCloseable {
 
   private final StepPosts posts;
   private final Workspace space;
+  private final long closedBoundary;
 
   /** A row, and twice the slot of a head, plus 1 if it is among the posts for new followers. */
   private final RecordSorter deliveries;
@@ -46,6 +47,12 @@ final class Deliveries implements AutoCloseable {
   private int batched;
 
   Deliveries(StepPosts posts, Workspace space) {
+    this(posts, space, 0);
+  }
+
+  /** Takes the boundary that a row is left with when a close resets an author. */
+  Deliveries(StepPosts posts, Workspace space, long closedBoundary) {
+    this.closedBoundary = closedBoundary;
     this.posts = posts;
     this.space = space;
     deliveries = new RecordSorter(2, 1, space.part(2));
@@ -122,6 +129,8 @@ final class Deliveries implements AutoCloseable {
     for (long slot = head + 1, last = head + Math.min(count, most); slot <= last; slot++) {
       if (table.read(slot, header).kind == Header.Kind.BOUNDARY) {
         boundary = header.time;
+      } else if (header.kind == Header.Kind.CLOSED) {
+        draft.mark(author, closedBoundary, true);
       } else if (header.time > boundary) {
         draft.add(header.time, header.id, author, header.tag, header.kind == Header.Kind.HIDDEN);
       }

@@ -11,17 +11,20 @@ import feedshift.views.sort.Workspace;
 public final class FeedChanges implements AutoCloseable {
   final RecordSorter follows;
   final RestaurantFeeds restaurants;
+  final HiddenUsers hidden;
   long followEvents;
 
   public FeedChanges(Sharding sharding, Workspace space) {
     follows = FollowBatch.newSorter(space.part(2));
     restaurants = new RestaurantFeeds(sharding, space.part(8));
+    hidden = new HiddenUsers(space.part(16));
   }
 
   public void add(Slice slice) {
     ByteReader section = slice.read(Slice.Section.FOLLOWS);
     for (FollowChange change = new FollowChange(); change.next(section); followEvents++) {
       FollowBatch.sortInto(follows, change);
+      hidden.count(change);
     }
     restaurants.add(slice.read(Slice.Section.RESTAURANT_POSTS));
   }
@@ -30,5 +33,6 @@ public final class FeedChanges implements AutoCloseable {
   public void close() {
     follows.close();
     restaurants.close();
+    hidden.close();
   }
 }

@@ -26,7 +26,13 @@ public final class Graph implements Derivation {
   @Override
   public void derive(EventView event, ViewChanges out) {
     boolean isFollow = event.type() == EventType.FOLLOW;
-    if (isFollow || event.type() == EventType.UNFOLLOW) {
+    long actor = event.actor();
+    if (event.type() == EventType.CLOSE) {
+      out.close(
+          actor, post -> TOTALS.hide(actor, post, out), followee -> end(actor, followee, out));
+    } else if (isFollow && out.isClosed(actor)) {
+      end(actor, event.subject(), out);
+    } else if (isFollow || event.type() == EventType.UNFOLLOW) {
       long follower = event.actor();
       long followee = event.subject();
       Switches.flip(NO_OWNER, followee, follower, isFollow, event, out.to(FOLLOWERS, followee));
@@ -34,6 +40,11 @@ public final class Graph implements Derivation {
     } else if (PostRecord.isKeptFor(event.type())) {
       TOTALS.derive(event, out);
     }
+  }
+
+  private static void end(long follower, long followee, ViewChanges out) {
+    Switches.end(NO_OWNER, followee, follower, out.to(FOLLOWERS, followee));
+    Switches.end(NO_OWNER, follower, followee, out.to(FOLLOWING, follower));
   }
 
   /** No page reads this view, so it leaves the cache to the tables that pages do read. */

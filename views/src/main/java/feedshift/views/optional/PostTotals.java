@@ -69,13 +69,17 @@ public final class PostTotals implements Part {
     long identity = Bytes.mix(author, PostState.postId(event));
     if (event.type().isPost()) {
       int bits = event.rating() << RATING_SHIFT | (event.type().ordinal() + 1);
+      bits |= out.isClosed(author) ? HIDDEN : 0;
       write(Subject.USER, author, identity, event.contentHash(), bits, out);
       write(Subject.RESTAURANT, event.subject(), identity, event.contentHash(), bits, out);
     }
-    for (PostRecord post : out.hiddenPosts(event)) {
-      write(Subject.USER, author, identity, post.contentHash(), HIDDEN, out);
-      write(Subject.RESTAURANT, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
-    }
+    out.hiddenPosts(event).forEach(post -> hide(author, post, out));
+  }
+
+  void hide(long author, PostRecord post, ViewChanges out) {
+    long identity = Bytes.mix(author, post.id());
+    write(Subject.USER, author, identity, post.contentHash(), HIDDEN, out);
+    write(Subject.RESTAURANT, post.restaurant(), identity, post.contentHash(), HIDDEN, out);
   }
 
   private void write(

@@ -2,15 +2,14 @@ package feedshift.views.optional;
 
 import feedshift.core.api.StoreApi;
 import feedshift.core.event.FollowState;
-import feedshift.core.feed.FeedKey;
 import feedshift.engine.CellSink;
 import feedshift.engine.RunBuilder;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
 import feedshift.runtime.Pacer;
-import feedshift.views.feeds.Markers;
-import feedshift.views.feeds.RowWriter;
+import feedshift.views.feeds.ListEntries;
+import feedshift.views.sort.CellBuffer;
 import feedshift.views.sort.RecordCursor;
 import feedshift.views.sort.RecordSorter;
 import feedshift.views.sort.Records;
@@ -23,16 +22,23 @@ final class SwitchAdvance implements Part.Advance {
   private static final int STAMP = 3;
   private static final int ID = 4;
   private static final int WIDTH = 5;
-  private static final int IS_REMOVAL = 4;
+
+  /** So many entries are sorted within the processor's cache. */
+  private static final int ENTRIES_PER_SORT = 4096;
 
   private final Switches switches;
+  private final Workspace space;
   private final Pacer pacer;
 
   /** A row, a user, an owner, and an event's stamp and id. */
   private final RecordSorter changes;
 
-  /** A row; a time, a user and an owner, counted down so that they sort rising; and a flag. */
-  private final RecordSorter entries;
+  private ListEntries entries;
+
+  private long entryCount;
+
+  /** The lists of the rows before those of {@link #entries}, which take half as many bytes so. */
+  private final CellBuffer lists;
 
   /** A row, an owner, and a change of their count. */
   private final RecordSorter counts;
@@ -45,9 +51,16 @@ final class SwitchAdvance implements Part.Advance {
   SwitchAdvance(Switches switches, Workspace space) {
     this.switches = switches;
     pacer = space.pacer();
-    changes = new RecordSorter(WIDTH, OWNER + 1, space.part(2));
-    entries = new RecordSorter(WIDTH, IS_REMOVAL, space.part(3));
-    counts = new RecordSorter(3, 2, space.part(6));
+    this.space = space;
+    Workspace most = new Workspace(space.memoryBytes() / 3 * 2, space.scratch(), pacer);
+    changes = new RecordSorter(WIDTH, OWNER + 1, most);
+    entries = newEntries(space);
+    lists = new CellBuffer(space.part(6));
+    counts = new RecordSorter(3, 2, space.part(12));
+  }
+
+  private static ListEntries newEntries(Workspace space) {
+    return new ListEntries(space.part(12));
   }
 
   @Override
@@ -66,7 +79,9 @@ final class SwitchAdvance implements Part.Advance {
     new StoredCells(before, switches.states(), WIDTH, SwitchAdvance::keepDeciding)
         .join(sorted, pacer, (batch, from, to, stored) -> apply(batch, from, to, stored, states));
     changes.close();
-    writeLists(run.table(switches.lists()));
+    CellSink listed = run.table(switches.lists());
+    lists.drainTo(listed);
+    entries.write(listed);
     SumCell.writeAll(
         counts.sorted(), 1, (change, sum) -> sum[0] += change.get(2), run.table(switches.counts()));
     close();
@@ -88,6 +103,13 @@ final class SwitchAdvance implements Part.Advance {
   private void apply(Records batch, int from, int to, @Nullable ByteReader stored, CellSink out) {
     long row = batch.get(from, 0);
     long user = batch.get(from, 1);
+    // The rows come in order, so the earlier ones have all their entries.
+    if (row != countedRow && entryCount >= ENTRIES_PER_SORT) {
+      entries.write(lists);
+      entries.close();
+      entries = newEntries(space);
+      entryCount = 0;
+    }
     cell.clear();
     for (int change = from; change < to; change++) {
       long owner = batch.get(change, OWNER);
@@ -113,11 +135,8 @@ final class SwitchAdvance implements Part.Advance {
     if (!FollowState.follows(stamp)) {
       return 0;
     }
-    entries
-        .add(row, FeedKey.END_OF_TIME - FollowState.time(stamp))
-        .set(2, Long.MAX_VALUE - user)
-        .set(3, Long.MAX_VALUE - owner)
-        .set(IS_REMOVAL, isRemoval ? 1 : 0);
+    entryCount++;
+    entries.add(row, FollowState.time(stamp), user, owner, isRemoval);
     return 1;
   }
 
@@ -132,26 +151,11 @@ final class SwitchAdvance implements Part.Advance {
     counts.set(2, counted);
   }
 
-  private void writeLists(CellSink out) {
-    RowWriter writer = new RowWriter();
-    Markers none = new Markers();
-    for (RecordCursor sorted = entries.sorted(); sorted.hasRecord(); writer.finish()) {
-      long row = sorted.get(0);
-      for (writer.start(row, none, out); sorted.isAt(row); sorted.advance()) {
-        writer.add(
-            FeedKey.END_OF_TIME - sorted.get(1),
-            Long.MAX_VALUE - sorted.get(2),
-            Long.MAX_VALUE - sorted.get(3),
-            0,
-            sorted.get(IS_REMOVAL) != 0);
-      }
-    }
-  }
-
   @Override
   public void close() {
     changes.close();
     entries.close();
+    lists.close();
     counts.close();
   }
 }

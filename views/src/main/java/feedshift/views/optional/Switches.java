@@ -4,19 +4,12 @@ import feedshift.core.api.StoreApi;
 import feedshift.core.api.ViewApi;
 import feedshift.core.event.EventView;
 import feedshift.core.event.FollowState;
-import feedshift.core.feed.FeedEntries;
-import feedshift.core.feed.FeedKey;
-import feedshift.engine.Snapshot;
 import feedshift.engine.Table;
 import feedshift.runtime.ByteReader;
 import feedshift.runtime.ByteWriter;
-import feedshift.runtime.Bytes;
-import feedshift.views.feeds.FeedReader;
 import feedshift.views.feeds.FeedTables;
-import feedshift.views.feeds.KnownStretches;
-import feedshift.views.feeds.ReadBudget;
+import feedshift.views.feeds.UserLists;
 import feedshift.views.sort.Workspace;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +32,6 @@ public final class Switches implements Part {
             new Table(firstId + 2, name + "_counts", false, (Table.CellMerger) SumCell::merge));
   }
 
-  /** Subjects of one owner never share a row. */
-  public static long rowOf(long owner, long subject) {
-    return (Bytes.mix(owner) + subject) & Long.MAX_VALUE;
-  }
-
   /** At (row, user), each owner in rising order with the {@link FollowState} of its subject. */
   public Table states() {
     return tables.get(0);
@@ -63,16 +51,17 @@ public final class Switches implements Part {
 
   /** The cell with a user's switch, which {@link #stateIn} reads. */
   public CellKey stateOf(long owner, long subject, long user) {
-    return new CellKey(states().id(), rowOf(owner, subject), user);
+    return new CellKey(states().id(), UserLists.rowOf(owner, subject), user);
   }
 
   public CellKey countOf(long owner, long subject) {
-    return new CellKey(counts().id(), rowOf(owner, subject), owner);
+    return new CellKey(counts().id(), UserLists.rowOf(owner, subject), owner);
   }
 
   public ViewApi.ListStretch stretchOf(
       int shard, long owner, long subject, ViewApi.@Nullable Item after, int limit) {
-    return new ViewApi.ListStretch(shard, lists().id(), rowOf(owner, subject), owner, after, limit);
+    return new ViewApi.ListStretch(
+        shard, lists().id(), UserLists.rowOf(owner, subject), owner, after, limit);
   }
 
   @Override
@@ -88,8 +77,14 @@ public final class Switches implements Part {
   /** Writes the change by which an event sets a user's switch. */
   static void flip(
       long owner, long subject, long user, boolean isOn, EventView event, ByteWriter out) {
-    out.putLong(rowOf(owner, subject)).putLong(user).putVarLong(owner);
+    out.putLong(UserLists.rowOf(owner, subject)).putLong(user).putVarLong(owner);
     FollowState.write(FollowState.stamp(event.time(), isOn), event.id(), out);
+  }
+
+  /** Writes the change that turns a user's switch off for good. */
+  static void end(long owner, long subject, long user, ByteWriter out) {
+    out.putLong(UserLists.rowOf(owner, subject)).putLong(user).putVarLong(owner);
+    FollowState.write(FollowState.CLOSED, 0, out);
   }
 
   /** One owner's deciding event in a cell of {@link #states}. The reader is not moved. */
@@ -105,30 +100,6 @@ public final class Switches implements Part {
       }
     }
     return new StoreApi.Follows(FollowState.NEVER, 0);
-  }
-
-  /** Reads a stretch of a list, past the entries of any other owner in its row. */
-  public static List<ViewApi.Item> read(
-      Snapshot snapshot,
-      Table table,
-      ViewApi.ListStretch list,
-      ReadBudget budget,
-      KnownStretches known) {
-    ViewApi.Item start = list.after();
-    FeedKey after = start == null ? null : new FeedKey(start.time(), start.user(), list.owner());
-    List<ViewApi.Item> items = new ArrayList<>();
-    for (int read = list.limit(); read == list.limit() && items.size() < list.limit(); ) {
-      FeedReader reader = new FeedReader(new StoreApi.Stretch(after, list.limit()), budget, known);
-      reader.addList(snapshot, table, list.row());
-      read = FeedEntries.count(reader.entries());
-      for (int i = 0; i < read && items.size() < list.limit(); i++) {
-        after = FeedEntries.key(reader.entries(), i);
-        if (after.author() == list.owner()) {
-          items.add(new ViewApi.Item(after.time(), after.id()));
-        }
-      }
-    }
-    return items;
   }
 
   private static void mergeStates(ByteReader older, ByteReader newer, ByteWriter out) {

@@ -8,11 +8,14 @@ import feedshift.core.event.EventView;
 import feedshift.core.event.PostState;
 import feedshift.runtime.ByteWriter;
 import feedshift.views.changes.ChangeSet;
-import feedshift.views.directory.PostDirectory;
+import feedshift.views.directory.DirectoryCloses;
+import feedshift.views.directory.DirectoryReader;
 import feedshift.views.directory.PostRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Sorts what a range's events tell one view by shard, on a log node. A view's slice is a plain
@@ -23,6 +26,8 @@ public final class ViewChanges {
   private final Derivation derivation;
   private final Sharding sharding;
   private final Place end;
+  private final DirectoryCloses closes;
+  private final DirectoryReader follows;
   private final List<Long2ObjectMap<List<PostRecord>>> siblingsByStream;
   private final ByteWriter[] slices;
 
@@ -31,14 +36,30 @@ public final class ViewChanges {
 
   private long offset;
 
-  /** Takes a directory that covers the range's end. It is not used afterwards. */
-  public ViewChanges(View view, Sharding sharding, PostDirectory directory, Place from, Place to) {
+  /** For a directory that holds the follows too. */
+  public ViewChanges(
+      View view, Sharding sharding, DirectoryReader directory, Place from, Place to) {
+    this(view, sharding, directory, directory, from, to);
+  }
+
+  /** Takes directories that cover the range's end. It reads the one of follows only for a close. */
+  public ViewChanges(
+      View view,
+      Sharding sharding,
+      DirectoryReader directory,
+      DirectoryReader follows,
+      Place from,
+      Place to) {
+    this.follows = follows;
+    closes = new DirectoryCloses(directory, from, to);
     this.view = view;
     this.sharding = sharding;
     derivation = Derivation.of(view);
     end = to;
     siblingsByStream =
-        Arrays.stream(Dc.values()).map(dc -> directory.siblings(dc, from, to)).toList();
+        Arrays.stream(Dc.values())
+            .map(dc -> directory.read(posts -> posts.siblings(dc, from, to)))
+            .toList();
     slices = new ByteWriter[sharding.count()];
     Arrays.setAll(slices, _ -> new ByteWriter(0));
   }
@@ -66,9 +87,23 @@ public final class ViewChanges {
     }
     PostRecord shown = PostRecord.shown(siblings, PostState.postId(event), end);
     return siblings.stream()
-        .filter(post -> !post.isDelete() && post.isInside(end))
+        .filter(post -> !post.isDelete() && !post.isComment() && post.isInside(end))
         .filter(post -> shown == null || shown.contentHash() != post.contentHash())
         .toList();
+  }
+
+  /** Whether the range's end holds a close of the actor's account. */
+  boolean isClosed(long actor) {
+    return closes.isClosed(actor);
+  }
+
+  /** For the close that is being derived, gives the posts and the follows that it ends. */
+  void close(long actor, Consumer<PostRecord> onPost, LongConsumer onFollowed) {
+    List<PostRecord> shown = closes.take(actor, stream, offset);
+    if (shown != null) {
+      shown.stream().filter(record -> !record.isComment()).forEach(onPost);
+      closes.followedBy(actor, follows).forEach(onFollowed);
+    }
   }
 
   public ChangeSet finish() {

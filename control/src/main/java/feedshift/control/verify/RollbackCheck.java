@@ -1,0 +1,65 @@
+package feedshift.control.verify;
+
+import feedshift.control.fleet.StoreNodeTracker;
+import feedshift.control.ledger.Shard;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Says whether a rollback must compare a list copy before it hands over the reads. It must if the
+ * copy is unproven and a row copy can witness, or if it has differed. A rollback is also the way
+ * out of a sick row store, so it does not wait long for a witness.
+ */
+public final class RollbackCheck {
+  private static final long WITNESS_PATIENCE_MILLIS = 10_000;
+
+  private final StoreNodeTracker fleet;
+
+  /** By shard, since when no verified row copy has been live. */
+  private final Map<Integer, Long> trailingSince = new HashMap<>();
+
+  /** The shards for which the operator has chosen the list copy, although it differs. */
+  private final BitSet chosen = new BitSet();
+
+  public RollbackCheck(StoreNodeTracker fleet) {
+    this.fleet = fleet;
+  }
+
+  /** Call in every round, for every shard, before the other methods. */
+  public void watch(int number, Shard shard) {
+    if (shard.isOnRowStore() && (verifiedRows(shard) & fleet.live(number)) == 0) {
+      trailingSince.putIfAbsent(number, fleet.now());
+    } else {
+      trailingSince.remove(number);
+    }
+    // The choice is of the copy that the operator saw, and not of one that is built later.
+    if (chosen.get(number)
+        && (!shard.isOnRowStore()
+            || shard.wish().mayTakeOver()
+            || !shard.isListDisputed()
+            || fleet.hasLostListCopies(number))) {
+      chosen.clear(number);
+    }
+  }
+
+  /** Notes a rollback that was asked for while the shard waited for an operator. */
+  public void chooseListCopy(int number) {
+    chosen.set(number);
+  }
+
+  public boolean isChosen(int number) {
+    return chosen.get(number);
+  }
+
+  public boolean hasWitness(int number, Shard shard) {
+    long now = fleet.now();
+    long unfit = fleet.stuck(number) | fleet.hungDigests(number);
+    return (verifiedRows(shard) & fleet.built(number) & ~unfit) != 0
+        && now - trailingSince.getOrDefault(number, now) < WITNESS_PATIENCE_MILLIS;
+  }
+
+  private static long verifiedRows(Shard shard) {
+    return Shard.ROWS & shard.holders() & shard.check().verified();
+  }
+}

@@ -1,0 +1,84 @@
+package feedshift.log.identity;
+
+import feedshift.core.event.EventView;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+
+/** The saved events that share one event's identity. Reused from event to event. */
+public final class IdentityMatches {
+  /** Stands in for the mirrored offset of an event that the home stream holds. */
+  public static final long AT_HOME = -1;
+
+  /** The post directory's work grows with the square of a post's contents. */
+  private static final int MOST_CONTENTS = 16;
+
+  private final LongArraySet otherContents = new LongArraySet(MOST_CONTENTS);
+  private long contentHash;
+  private boolean known;
+  private boolean atHome;
+  private long mirroredOffset;
+
+  /** An event's time, and in the lowest bit whether it is a post or a comment. */
+  public static long stampOf(EventView event) {
+    return event.time() << 1 | (event.type().isPostOrComment() ? 1 : 0);
+  }
+
+  static long timeOf(long stamp) {
+    return stamp >>> 1;
+  }
+
+  static boolean isPost(long stamp) {
+    return (stamp & 1) != 0;
+  }
+
+  public void reset(EventView event) {
+    contentHash = event.contentHash();
+    known = false;
+    atHome = false;
+    mirroredOffset = -1;
+    otherContents.clear();
+  }
+
+  /** Notes a saved event with this identity, at a mirrored offset or {@link #AT_HOME}. */
+  void add(long hash, long where) {
+    known = true;
+    if (hash == contentHash && where == AT_HOME) {
+      atHome = true;
+    } else if (hash == contentHash) {
+      mirroredOffset = where;
+    } else if (otherContents.size() < MOST_CONTENTS) {
+      otherContents.add(hash);
+    }
+  }
+
+  public long contentHash() {
+    return contentHash;
+  }
+
+  /** Whether the identity is saved, with any content. */
+  public boolean isKnown() {
+    return known;
+  }
+
+  /**
+   * Whether this content is new, and has room. An identity can have more than two: each side may
+   * accept one while the other restores more, and a refill carries over what a lost side had
+   * accepted.
+   */
+  public boolean canBeRestored() {
+    return !atHome && !isMirrored() && otherContents.size() < MOST_CONTENTS;
+  }
+
+  /** Whether the home stream holds this content. */
+  public boolean isAtHome() {
+    return atHome;
+  }
+
+  /** Whether the mirrored stream holds this content, at {@link #mirroredOffset}. */
+  public boolean isMirrored() {
+    return mirroredOffset >= 0;
+  }
+
+  public long mirroredOffset() {
+    return mirroredOffset;
+  }
+}

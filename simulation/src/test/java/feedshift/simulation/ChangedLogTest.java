@@ -13,6 +13,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log replica that answers is not yet a log that is as its caller thinks. */
 class ChangedLogTest {
@@ -43,6 +44,36 @@ class ChangedLogTest {
 
     assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(404);
     assertThat(app.get(WEST, OF_AUTHOR + "/posts/0").status()).isEqualTo(200);
+  }
+
+  /** Both histories are as long, and the stores can compare nothing with the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatCannotProveItsHistoryAnswersNothing(boolean isMoved) {
+    if (isMoved) {
+      new Operator(cluster).reach("start", "moved");
+    }
+    Disks old = Disks.of(cluster);
+    cluster.cutLink();
+    app.save(WEST, app.photo(AUTHOR, 0));
+    Disks newest = Disks.of(cluster);
+    old.putBack(cluster.nodes(WEST));
+    cluster.vouch(WEST);
+    app.save(WEST, app.photo(AUTHOR, 100));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(200);
+
+    world.setLoss((from, _, method) ->
+        method.equals("checksums")
+            && (cluster.has(from, Role.LIST) || cluster.has(from, Role.ROW)));
+    newest.putBack(cluster.nodes(WEST, Role.LOG));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(app.once(WEST, App.read(OF_AUTHOR + "/posts")).status()).isEqualTo(503);
+
+    world.setLoss((_, _, _) -> false);
+    assertThat(app.get(WEST, OF_AUTHOR + "/posts").json().at("/entries/0/id").asString())
+        .isEqualTo("0");
+    assertThat(app.get(WEST, OF_AUTHOR + "/posts/100").status()).isEqualTo(404);
   }
 
   /** The only replica that the mirror reaches lags, and keeps saying that there is no news. */

@@ -64,11 +64,14 @@ final class Layer {
   /**
    * Sees to the copies that are empty, or may be of another history. Call it before they advance.
    */
-  void mend(long controlAnsweredAt) {
+  void mend(long controlAnsweredAt, long era) {
     if (shipping != null) {
       shipping.run(controlAnsweredAt);
     }
     historyCheck.run(cuts.newest(), controlAnsweredAt);
+    historyCheck.proveIn(era);
+    // A gateway may hear of an era before this node does.
+    historyCheck.proveIn(copies.eraOfReads);
   }
 
   /** Starts and ends digests as the plan says. Returns the shards that may not be read. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls that list and row nodes answer. A read names a cut and an epoch. A store answers as of
- * exactly that cut, waiting briefly if it has yet to apply it, or refuses.
+ * exactly that cut, waiting briefly if it has yet to apply it, or refuses. A read whose answer may
+ * be shown also has the cut's {@link CutIdentity}, except from a gateway of 0.9.0 or before.
  */
 public final class StoreApi {
   /**
@@ -32,7 +33,23 @@ public final class StoreApi {
    *     followee the deciding one, in the order of their ids
    */
   public record FeedQuery(
-      long cut, int epoch, FeedKind kind, long subject, Stretch stretch, List<OwnFollow> follows) {}
+      long cut,
+      int epoch,
+      FeedKind kind,
+      long subject,
+      Stretch stretch,
+      List<OwnFollow> follows,
+      @Nullable CutIdentity identity) {
+    public FeedQuery(
+        long cut,
+        int epoch,
+        FeedKind kind,
+        long subject,
+        Stretch stretch,
+        List<OwnFollow> follows) {
+      this(cut, epoch, kind, subject, stretch, follows, null);
+    }
+  }
 
   /**
    * Up to {@code limit} entries that lie between two places. A null place is the feed's start or
@@ -67,15 +84,34 @@ public final class StoreApi {
    * @param entries {@code FeedEntries}
    * @param references pairs of an author and a time. That author's posts of that time and older are
    *     in the feed too, and the caller merges them in with {@link #REFERENCES}
+   * @param laterCuts the fingerprints of the cuts after the query's, up to {@code validThrough}.
+   *     Releases up to 0.9.0 send none
    */
-  public record FeedRow(long validThrough, long[] entries, long[] references) {}
+  public record FeedRow(long validThrough, long[] entries, long[] references, long[] laterCuts) {
+    public FeedRow(long validThrough, long[] entries, long[] references) {
+      this(validThrough, entries, references, new long[0]);
+    }
+
+    /** Whether it is also the answer at a cut after the query's. */
+    public boolean holdsAt(Cut later) {
+      long fromEnd = validThrough - later.number();
+      return fromEnd >= 0
+          && (laterCuts.length == 0
+              || laterCuts[laterCuts.length - 1 - (int) fromEnd] == later.fingerprint());
+    }
+  }
 
   /** The entries that some references stand for, merged. Their authors' feeds are on one node. */
   public static final Method<ReferencesQuery, Referred> REFERENCES =
       Method.of(64, "references", ReferencesQuery.class, Referred.class).asStoreRead();
 
   /** Takes the epoch of every shard, and references as a {@link FeedRow} has them. */
-  public record ReferencesQuery(long cut, int[] epochs, long[] references, Stretch stretch) {}
+  public record ReferencesQuery(
+      long cut, int[] epochs, long[] references, Stretch stretch, @Nullable CutIdentity identity) {
+    public ReferencesQuery(long cut, int[] epochs, long[] references, Stretch stretch) {
+      this(cut, epochs, references, stretch, null);
+    }
+  }
 
   /** {@code FeedEntries}. */
   public record Referred(long[] entries) {}
@@ -84,7 +120,7 @@ public final class StoreApi {
   public static final Method<RatingQuery, Rating> RATING =
       Method.of(68, "rating", RatingQuery.class, Rating.class).asStoreRead();
 
-  public record RatingQuery(long cut, int epoch, long restaurant) {}
+  public record RatingQuery(long cut, int epoch, long restaurant, @Nullable CutIdentity identity) {}
 
   /** The number of undeleted reviews, and the sum of their ratings. */
   public record Rating(long reviews, long stars) {}
@@ -93,7 +129,8 @@ public final class StoreApi {
   public static final Method<FollowsQuery, Follows> FOLLOWS =
       Method.of(69, "follows", FollowsQuery.class, Follows.class).asStoreRead();
 
-  public record FollowsQuery(long cut, int epoch, long follower, long followee) {}
+  public record FollowsQuery(
+      long cut, int epoch, long follower, long followee, @Nullable CutIdentity identity) {}
 
   /** A pair's deciding event, as {@link FollowState} has it. */
   public record Follows(long stamp, long id) {
@@ -131,13 +168,14 @@ public final class StoreApi {
       long[] users,
       long[] restaurants,
       int[] tags,
-      int maxBodyBytes) {
+      int maxBodyBytes,
+      @Nullable CutIdentity identity) {
     /** Enough for a few of the largest posts, and little enough not to hold other answers up. */
     public static final int MAX_BODY_BYTES = 384 * 1024;
 
     public GatherQuery(
         long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {
-      this(cut, epochs, posts, bodies, users, restaurants, new int[0], MAX_BODY_BYTES);
+      this(cut, epochs, posts, bodies, users, restaurants, new int[0], MAX_BODY_BYTES, null);
     }
   }
 

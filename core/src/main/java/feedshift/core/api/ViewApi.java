@@ -114,7 +114,12 @@ public final class ViewApi {
    * @param cells the shard, table, row and column of each
    */
   public record ReadQuery(
-      long cut, int[] epochs, View view, long[] cells, @Nullable ListStretch list) {
+      long cut,
+      int[] epochs,
+      View view,
+      long[] cells,
+      @Nullable ListStretch list,
+      @Nullable CutIdentity identity) {
     public static final int CELL_WIDTH = 4;
   }
 

@@ -160,7 +160,10 @@ final class CutFollower {
     forget();
   }
 
-  /** Empties the set if a partition of the log holds other events, and then runs {@code onDone}. */
+  /**
+   * Empties the set unless a partition of the log confirms its events, and then runs {@code
+   * onDone}.
+   */
   void compareWithLog(int partition, Runnable onDone) {
     LogCheck compared = check;
     if (compared == null) {
@@ -169,9 +172,10 @@ final class CutFollower {
     }
     compared.compare(
         partition,
-        differs -> {
-          if (differs && compared.equals(check)) {
-            restart("history", OTHER_EVENTS);
+        mayDiffer -> {
+          if (mayDiffer && compared.equals(check)) {
+            restart(
+                "history", "the log, which may have been put back, does not confirm its events");
           }
           onDone.run();
         });

@@ -88,7 +88,7 @@ public final class HotSet {
   /**
    * Takes a store's answer, to check what the set has and to add what it lacks.
    *
-   * @param era the gateway's era before the store was asked
+   * @param era the one for which the store has proved its copies
    */
   public void offer(Cut cut, long era, GatherQuery query, Gathered answer) {
     Keeper kept = keeper;

@@ -20,7 +20,7 @@ final class LogCheck {
   private static final Duration TIMEOUT = Duration.ofMillis(200);
   private static final Duration RETRY = Duration.ofMillis(20);
 
-  /** A log that still has no answer is down or short, and then no read is confirmed. */
+  /** A log that still has no answer is down or short. */
   private static final int MOST_ATTEMPTS = 30;
 
   private final Loop loop;
@@ -63,7 +63,9 @@ final class LogCheck {
     return true;
   }
 
-  /** Says whether the log has turned out to hold other events in a partition. */
+  /**
+   * Says whether the log holds other events in a partition, or has failed to show that it does not.
+   */
   void compare(int partition, Consumer<Boolean> onVerdict) {
     long east = checksums[layout.stream(Dc.EAST, partition)];
     long west = checksums[layout.stream(Dc.WEST, partition)];
@@ -72,7 +74,7 @@ final class LogCheck {
         0,
         found ->
             onVerdict.accept(
-                found != null && (differ(east, found.east()) || differ(west, found.west()))));
+                found == null || differ(east, found.east()) || differ(west, found.west())));
   }
 
   /** A stream that gets no further event would otherwise never have a checksum. */

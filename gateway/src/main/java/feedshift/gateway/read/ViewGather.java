@@ -52,7 +52,12 @@ final class ViewGather {
           cut,
           turn,
           new ViewApi.ReadQuery(
-              cut.number(), cut.epochs(), values.view, batch.keys.toLongArray(), batch.list),
+              cut.number(),
+              cut.epochs(),
+              values.view,
+              batch.keys.toLongArray(),
+              batch.list,
+              reads.identityOf(cut)),
           found -> {
             for (int i = 0; i < batch.numbers.size(); i++) {
               values.setCell(batch.numbers.getInt(i), found.cells().get(i));

@@ -211,7 +211,12 @@ class StoreCopiesTest {
 
   private void read(int turn) {
     HedgedCall.any(
-        untied, ROUTE, turn, new StoreApi.RatingQuery(1, 1, 7), timed(), StoreCopiesTest::fail);
+        untied,
+        ROUTE,
+        turn,
+        new StoreApi.RatingQuery(1, 1, 7, null),
+        timed(),
+        StoreCopiesTest::fail);
   }
 
   private void askForTheCut(int turn) {

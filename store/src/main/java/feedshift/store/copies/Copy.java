@@ -7,6 +7,8 @@ import feedshift.liststore.ListStore;
 import feedshift.store.apply.Step;
 import feedshift.views.feeds.ChangedFeeds;
 import feedshift.views.feeds.WithheldEntries;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,6 +98,7 @@ public final class Copy {
   private final byte[] sources;
 
   private volatile List<Version> window = List.of();
+  private volatile LongSet provenEras = LongSet.of();
   private volatile boolean isClosed;
   private volatile long bytes;
   private volatile long measuredAt;
@@ -116,6 +119,17 @@ public final class Copy {
   /** What {@link ControlApi.CopyReport#sources} is to say. It matters only until a verification. */
   public byte[] sources() {
     return isVouched ? new byte[0] : sources.clone();
+  }
+
+  /** Whether the log has confirmed its events since an era began. Safe on any thread. */
+  public boolean isProvenIn(long era) {
+    return era == 0 || provenEras.contains(era);
+  }
+
+  public void noteProvenIn(long era) {
+    LongSet more = new LongOpenHashSet(provenEras);
+    more.add(era);
+    provenEras = more;
   }
 
   /** The readable versions, oldest first. */

@@ -1,5 +1,7 @@
 package feedshift.store.serve;
 
+import feedshift.core.api.Cut;
+import feedshift.core.api.CutIdentity;
 import feedshift.core.config.Role;
 import feedshift.engine.Snapshot;
 import feedshift.runtime.DamagedData;
@@ -8,20 +10,24 @@ import feedshift.store.copies.Copies;
 import feedshift.store.copies.Copy;
 import feedshift.store.copies.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots that one read takes, all at one cut. This is the fence: a copy is opened only at a
- * cut in which its store owns the shard, under the epoch that the caller names.
+ * cut in which its store owns the shard, under the epoch that the caller names, and only if it
+ * holds the events that the caller means.
  */
 final class OpenShards implements AutoCloseable {
-  /** The copy is live and has yet to apply the cut. */
+  /** The copy is live, and has yet to apply the cut or to be compared with the log. */
   @SuppressWarnings("StaticAssignmentOfThrowable") // a refusal has no stack trace
   static final Refused NOT_YET =
-      new Refused(Refused.Reason.NOT_READY, "the cut is not applied yet");
+      new Refused(
+          Refused.Reason.NOT_READY, "the cut is not applied yet, or not compared with the log");
 
   /**
    * A copy at the cut.
@@ -44,12 +50,14 @@ final class OpenShards implements AutoCloseable {
   private final Copies copies;
   private final Fence fence;
   private final long cut;
+  private final @Nullable CutIdentity identity;
   private final List<Opened> opened = new ArrayList<>(4);
 
-  OpenShards(Copies copies, Fence fence, long cut) {
+  OpenShards(Copies copies, Fence fence, long cut, @Nullable CutIdentity identity) {
     this.copies = copies;
     this.fence = fence;
     this.cut = cut;
+    this.identity = identity;
   }
 
   /** Opens a shard, unless it is open already, or throws {@link Refused}. */
@@ -79,6 +87,9 @@ final class OpenShards implements AutoCloseable {
           Refused.Reason.STALE_EPOCH,
           "epoch " + epoch + " of shard " + shard + " is not in force at cut " + cut);
     }
+    if (index >= 0 && identity != null) {
+      requireEvents(identity, copy, window.get(index).cut());
+    }
     Snapshot snapshot = index < 0 ? null : window.get(index).snapshots().borrow();
     if (snapshot == null) {
       throw new Refused(
@@ -87,6 +98,20 @@ final class OpenShards implements AutoCloseable {
     opened.add(
         new Opened(copy, window.get(index), snapshot, window.subList(index + 1, window.size())));
     return opened.getLast();
+  }
+
+  private void requireEvents(CutIdentity meant, Copy copy, Cut held) {
+    boolean hasPositions =
+        opened.isEmpty()
+            ? held.fingerprint() == meant.fingerprint()
+            : Arrays.equals(held.positions(), opened.getFirst().version.cut().positions());
+    if (!hasPositions) {
+      throw new Refused(Refused.Reason.NOT_READY, "cut " + cut + " is of another history here");
+    }
+    if (!copy.isProvenIn(meant.era())) {
+      copies.eraOfReads = meant.era();
+      throw NOT_YET;
+    }
   }
 
   /** Runs a read of one shard. If that meets damage, the copy is replaced and the read refused. */

@@ -49,7 +49,8 @@ final class ViewReads {
     if (view == null) {
       throw new Refused(Refused.Reason.NOT_READY, "no copy of the view " + query.view());
     }
-    try (OpenShards shards = new OpenShards(view.copies, view.fence, query.cut())) {
+    try (OpenShards shards =
+        new OpenShards(view.copies, view.fence, query.cut(), query.identity())) {
       List<ViewApi.Item> items = new ArrayList<>();
       ViewApi.ListStretch list = query.list();
       if (list != null) {

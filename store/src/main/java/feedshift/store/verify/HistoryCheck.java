@@ -15,18 +15,24 @@ import feedshift.store.copies.StoreNode;
 import feedshift.store.fetch.LogClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares with the log each copy that may have outlived its history: one that an earlier run has
  * saved, or that is ahead of control. Until it passes, it goes to no cut. Each step checks only the
  * streams that it moves, so it would miss a copy that has other events at the very same positions.
+ *
+ * <p>Every readable copy is also compared once in each era, and until then answers no read that
+ * names the era.
  */
 public final class HistoryCheck {
   /** Control may only be behind the log, and then catches up well within this time. */
@@ -38,6 +44,8 @@ public final class HistoryCheck {
   /** A log that takes longer is short, which control finds out. */
   private static final long COMPARE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private record Proof(Copy copy, long era) {}
+
   private final Host host;
   private final Layout layout;
   private final Copies copies;
@@ -46,6 +54,9 @@ public final class HistoryCheck {
 
   /** The copies that wait for their check, and since when. */
   private final Map<Copy, Long> waiting = new LinkedHashMap<>();
+
+  /** The comparisons for an era that are under way. */
+  private final Set<Proof> proofs = new HashSet<>();
 
   /** False until every copy has been put up for a check: at the start, and after a bad sample. */
   private boolean areAllListed;
@@ -95,6 +106,33 @@ public final class HistoryCheck {
       due.forEach(waiting::remove);
       check(due);
     }
+  }
+
+  /**
+   * Compares the readable copies that are not proven in an era. They go on applying cuts meanwhile.
+   */
+  public void proveIn(long era) {
+    List<Copy> due = new ArrayList<>();
+    for (Copy copy : copies.all()) {
+      if (copy.appliedCut() >= 0 && !copy.isProvenIn(era) && proofs.add(new Proof(copy, era))) {
+        due.add(copy);
+      }
+    }
+    // A copy that stands elsewhere in the log may get no answer, which must not hold up the rest.
+    due.stream()
+        .collect(Collectors.groupingBy(Copy::appliedCut))
+        .values()
+        .forEach(alike ->
+            compareWhole(
+                alike,
+                () -> {
+                  for (Copy copy : alike) {
+                    proofs.remove(new Proof(copy, era));
+                    if (!copy.isClosed()) {
+                      copy.noteProvenIn(era);
+                    }
+                  }
+                }));
   }
 
   /** Puts up a copy that has been opened on another node's files. */
@@ -161,6 +199,17 @@ public final class HistoryCheck {
 
   /** They are released together, so that they can share their replay. */
   private void check(List<Copy> due) {
+    isChecking = true;
+    compareWhole(
+        due,
+        () -> {
+          isChecking = false;
+          due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
+        });
+  }
+
+  /** It never gives up, so {@code then} runs only once each copy has passed or is closed. */
+  private void compareWhole(List<Copy> due, Runnable then) {
     Map<LogApi.ChecksumsQuery, Map<Copy, Mark>> queries = new LinkedHashMap<>();
     for (Copy copy : due) {
       if (copy.isClosed()) {
@@ -172,14 +221,7 @@ public final class HistoryCheck {
       }
     }
 
-    isChecking = true;
-    compare(
-        queries,
-        () -> true,
-        () -> {
-          isChecking = false;
-          due.stream().filter(copy -> !waiting.containsKey(copy)).forEach(cuts::release);
-        });
+    compare(queries, () -> true, then);
   }
 
   /** Discards the copies whose marks differ from the log. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.core.api.Cut;
+import feedshift.core.api.CutIdentity;
 import feedshift.core.api.StoreApi;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.Layout;
@@ -18,6 +19,7 @@ import feedshift.store.serve.ReadService;
 import feedshift.views.feeds.ChangedFeeds;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReadServiceTest {
@@ -58,6 +60,18 @@ class ReadServiceTest {
     assertThatThrownBy(() -> feedAt(10)).hasMessageContaining("not verified");
   }
 
+  @Test
+  void aCutWithTheSameNumberAndOtherPositionsIsNotAnswered() {
+    publish(10, 11);
+    Cut same = new Cut(11, new long[2], new int[] {1});
+    Cut other = new Cut(11, new long[] {0, 1}, new int[] {1});
+    assertThat(feedAt(11, new CutIdentity(0, same.fingerprint())).entries()).isEmpty();
+    assertThatThrownBy(() -> feedAt(11, new CutIdentity(0, other.fingerprint())))
+        .hasMessageContaining("another history");
+    assertThat(feedAt(10).holdsAt(same)).isTrue();
+    assertThat(feedAt(10).holdsAt(other)).isFalse();
+  }
+
   private void publish(long... cuts) {
     copies.keepOnly(BitSet.valueOf(new long[] {1}));
     for (long cut : cuts) {
@@ -69,11 +83,15 @@ class ReadServiceTest {
   }
 
   private StoreApi.FeedRow feedAt(long cut) {
+    return feedAt(cut, null);
+  }
+
+  private StoreApi.FeedRow feedAt(long cut, @Nullable CutIdentity identity) {
     return world.call(
         1,
         0,
         StoreApi.FEED,
         new StoreApi.FeedQuery(
-            cut, 1, FeedKind.HOME, 7, new StoreApi.Stretch(null, 10), List.of()));
+            cut, 1, FeedKind.HOME, 7, new StoreApi.Stretch(null, 10), List.of(), identity));
   }
 }

@@ -163,18 +163,25 @@ final class Controller {
             .formatted(count);
       }
       boolean goesBack = command.action() == ControlApi.Action.ROLLBACK;
-      int goal = (goesBack ? left : ledger.target()).rowStore();
+      StoreLedger goal = goesBack ? left : ledger.target();
       if ((goesBack || command.action() == ControlApi.Action.START)
-          && goal != ledger.serving().rowStore()
-          && goal <= layout.newestRowStore()
-          && layout.ofRowStore(goal).isRetired(dc)) {
-        return "the nodes of row store %d are drained; run nodes drain --undo and nodes rebalance first"
-            .formatted(goal);
+          && !goal.equals(ledger.serving())
+          && !drainOf(goal).isEmpty()) {
+        return drainOf(goal);
       }
     } else if (command.action() == ControlApi.Action.ROLLBACK && !layout.hasListStore(dc)) {
       return "this cluster has no list store to go back to";
     }
     return objection(command.shards());
+  }
+
+  /** Says so if all of a store's nodes are drained, and is empty otherwise. */
+  private String drainOf(StoreLedger store) {
+    int number = store.rowStore();
+    return number <= layout.newestRowStore() && layout.ofRowStore(number).isRetired(dc)
+        ? "the nodes of row store %d are drained; run nodes drain --undo and nodes rebalance first"
+            .formatted(number)
+        : "";
   }
 
   private @Nullable String objection(int[] shards) {
@@ -205,19 +212,25 @@ final class Controller {
     List<AuditEntry> audit = new ArrayList<>();
     for (Command command : commands) {
       Shard[] before = next.clone();
+      boolean verifiesSource = false;
       // A second move may have been opened while the command waited.
       if (objection(withItsShards(command)) == null) {
         target.obey(withItsShards(command), next, version);
+        verifiesSource = verifyLoneSource(command, next, ofSource, version);
       }
       if (source != null && command.action() == ControlApi.Action.REBALANCE) {
         source.keeper().rebalance(ofSource, version);
       }
       int[] changed =
-          IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
+          verifiesSource
+              ? withItsShards(command).shards()
+              : IntStream.range(0, next.length).filter(i -> !next[i].equals(before[i])).toArray();
       audit.add(AuditEntry.of(wallMillis, command, changed));
     }
     if (source != null) {
       source.copy().report();
+      source.keeper().setPaused(ofSource, SourceCopy.isPaused(Arrays.asList(next)), version);
+      target.obstacle = drainOf(serving().equals(target) ? source.keeper().ledger : target.ledger);
     }
     // A node that has not reported yet would pass every check for room.
     if (visibleCut >= 0 && keepers().stream().allMatch(keeper -> keeper.fleet.hasHeardAll())) {
@@ -225,6 +238,9 @@ final class Controller {
       if (source != null) {
         boolean isHeld = SourceCopy.isHeld(Arrays.asList(next));
         source.keeper().stepSource(ofSource, version, visibleCut, isHeld, source.copy()::isDivided);
+        if (source.keeper().isRebuiltIn(ofSource)) {
+          target.doubtSource(next, version);
+        }
       }
     }
     ViewApi.States viewStates =
@@ -251,6 +267,23 @@ final class Controller {
             .reduce(0, (earlier, later) -> later > 0 ? later : earlier),
         null,
         viewStates);
+  }
+
+  /**
+   * While a second move's target has no copies, a verification compares the source's copies with
+   * each other. Returns whether the command has begun one.
+   */
+  private boolean verifyLoneSource(
+      Command command, Shard[] ofTarget, Shard[] ofSource, long version) {
+    if (source == null
+        || command.action() != ControlApi.Action.VERIFY
+        || withItsShards(command).shards().length == 0
+        || Arrays.stream(ofTarget).anyMatch(shard -> shard.phase() != Shard.Phase.IDLE)) {
+      return false;
+    }
+    Shard[] before = ofSource.clone();
+    source.keeper().obey(command.forAll(ofSource.length), ofSource, version);
+    return !Arrays.equals(before, ofSource);
   }
 
   private List<View> wantedViews(List<Command> commands) {

@@ -65,6 +65,9 @@ final class StoreKeeper {
   private final boolean[] isBlocked;
   private boolean hasOutage;
 
+  /** Why the row store that does not serve may get neither copies nor reads, or empty. */
+  String obstacle = "";
+
   StoreKeeper(
       Layout layout,
       Dc dc,
@@ -167,8 +170,45 @@ final class StoreKeeper {
       } else if (shard.equals(next[number]) && !shard.check().wanted() && isDivided.test(number)) {
         shard = shard.with(shard.check().at(0));
       }
-      // The operator's pause is that of the target from now on.
-      next[number] = stamp(next[number], shard.with(shard.wish().pausing(false)), version);
+      next[number] = stamp(next[number], shard, version);
+    }
+  }
+
+  void setPaused(Shard[] next, boolean isPaused, long version) {
+    for (int number = 0; number < next.length; number++) {
+      Shard shard = next[number];
+      if (shard.wish().paused() != isPaused) {
+        next[number] =
+            (isPaused ? Commands.pause(shard) : shard.with(shard.wish().pausing(false)))
+                .changedIn(version);
+      }
+    }
+  }
+
+  /**
+   * Whether a record lets new copies of some shard serve that have agreed with none of its earlier
+   * ones.
+   */
+  boolean isRebuiltIn(Shard[] next) {
+    return IntStream.range(0, next.length)
+        .anyMatch(number -> {
+          Shard before = ledger.shard(number);
+          long trusted = before.check().verified();
+          long agreed = next[number].check().verified() & move.verifier().compared(number);
+          return before.check().wanted()
+              && !next[number].check().wanted()
+              && agreed != 0
+              && (agreed & trusted) == 0;
+        });
+  }
+
+  /** No comparison of a target, past or under way, speaks for a source that has been rebuilt. */
+  void doubtSource(Shard[] next, long version) {
+    for (int number = 0; number < next.length; number++) {
+      Shard.Check check = next[number].check();
+      check = check.withVerified(check.verified() & Shard.ROWS);
+      next[number] =
+          stamp(next[number], next[number].with(check.wanted() ? check.at(0) : check), version);
     }
   }
 
@@ -260,6 +300,10 @@ final class StoreKeeper {
    */
   private NextStep step(int number, Shard shard) {
     NextStep step = move.step(number, shard);
+    boolean setsOut = shard.phase() == Phase.CHECKING && shard.wish().goal() != Shard.Goal.LIST;
+    if (!obstacle.isEmpty() && (setsOut || step.next().isOnRowStore() != shard.isOnRowStore())) {
+      return new NextStep(shard, obstacle, true);
+    }
     if (!step.next().equals(shard)) {
       return step;
     }

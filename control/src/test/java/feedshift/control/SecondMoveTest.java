@@ -17,6 +17,7 @@ import feedshift.core.config.Dc;
 import feedshift.core.config.Role;
 import feedshift.core.config.Sharding;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,112 @@ class SecondMoveTest {
     bench.run(20_000);
     assertThat(serving()).isOne();
     assertThat(bench.shard(0).mismatch()).isNotEmpty();
+  }
+
+  @Test
+  void aVerificationWaitsForTheSourcesSlowestCopy() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.store(ROW_C).damage(3);
+    bench.store(ROW_C).digestMillis = 300;
+    bench.command(Action.VERIFY);
+    bench.runUntil(ShardState.READY);
+    assertThat(bench.store(ROW_C).isWrong(3)).isFalse();
+  }
+
+  @Test
+  void theSourceIsVerifiedWhileTheTargetIsIdle() {
+    bench.store(ROW_C).damage(3);
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.store(ROW_C).isWrong(3));
+  }
+
+  @Test
+  void aSourceThatLosesItsDisksAfterTheCutoverIsComparedBeforeItServes() {
+    move();
+    SOURCE.forEach(bench::restart);
+    SOURCE.forEach(node -> bench.store(node).spoiledShard = 5);
+    bench.run(500);
+    SOURCE.forEach(node -> bench.store(node).spoiledShard = -1);
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(() -> serving() == 0);
+    assertThat(SOURCE).noneMatch(node -> bench.store(node).isWrong(5));
+  }
+
+  @Test
+  void aMismatchOfTheSumsBarsEveryShardAtOnce() {
+    move();
+    EVEN.forEach(node -> bench.store(node).damage(2));
+    bench.store(18).digestMillis = 300;
+    bench.command(Action.VERIFY);
+    bench.runUntil(() -> !bench.shard(1).mismatch().isEmpty());
+    assertThat(bench.ledger.shards()).allMatch(shard -> Long.bitCount(shard.barred()) == 3);
+    bench.command(Action.FINISH);
+    bench.runUntil(() -> bench.allAre(ShardState.FINISHED), 60_000);
+    assertThat(EVEN).noneMatch(node -> bench.store(node).isWrong(2));
+  }
+
+  @Test
+  void aPauseDoesNotHoldARollbackBesideADeadNode() {
+    bench.frozen.addAll(List.of(18, 21));
+    move();
+    bench.command(Action.FINISH);
+    bench.runUntil(ShardState.FINISHED);
+    bench.command(Action.ROLLBACK);
+    bench.command(Action.PAUSE);
+    bench.runUntil(ShardState.IDLE);
+  }
+
+  @Test
+  void aPauseHoldsTheSourcesRebalance() {
+    int added = bench.addRowNode();
+    bench.drain(ROW_A);
+    bench.command(Action.PAUSE);
+    bench.command(Action.REBALANCE);
+    bench.run(10_000);
+    assertThat(bench.store(added).serves(0)).isFalse();
+    bench.command(Action.RESUME);
+    bench.runUntil(() -> !bench.store(ROW_A).holds(0));
+  }
+
+  @Test
+  void aTargetThatIsDrainedWhileItsMoveWaitsGetsNoCopies() {
+    TARGET.forEach(node -> bench.store(node).freeDisk = 0);
+    bench.run(500);
+    bench.command(Action.START);
+    TARGET.forEach(bench::drain);
+    TARGET.forEach(node -> bench.store(node).freeDisk = 1L << 40);
+    bench.run(20_000);
+    assertThat(serving()).isZero();
+    assertThat(bench.store(16).holds(0)).isFalse();
+    assertThat(bench.shard(0).detail()).contains("are drained");
+    bench.command(Action.ROLLBACK);
+    bench.runUntil(ShardState.IDLE);
+  }
+
+  @Test
+  void aStartJustAfterARollbackShowsItsBackfill() {
+    bench.command(Action.START, false);
+    bench.runUntil(ShardState.READY);
+    bench.frozen.addAll(TARGET);
+    bench.command(Action.ROLLBACK);
+    TARGET.forEach(bench::restart);
+    bench.command(Action.START);
+    bench.run(100);
+    bench.frozen.clear();
+    bench.run(500);
+    assertThat(bench.shard(0).state()).isEqualTo(ShardState.BACKFILLING);
+    assertThat(bench.shard(0).progress()).isLessThan(1);
+  }
+
+  @Test
+  void aNewClusterStartsOnTheRowStoreThatItsFileHasLeftInUse() {
+    Arrays.stream(bench.layout.ofRowStore(0).nodes(Dc.EAST, Role.ROW)).forEach(bench::drain);
+    Ledger ledger = new Ledger(bench.layout, Dc.EAST, Checkpoint.first(bench.layout));
+    Controller controller = new Controller(bench.layout, Dc.EAST, ledger, (_, _, _) -> "", 0);
+    ledger.apply(controller.decide(List.of(), -1, 0, 0));
+    assertThat(ledger.newest().rowStore()).isOne();
+    assertThat(controller.plan(16, 0).of(0).holders()).containsExactly(16, 17, 18);
   }
 
   @Test

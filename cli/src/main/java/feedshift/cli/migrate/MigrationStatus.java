@@ -55,7 +55,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
 
     /** A pause does not hold up the way back. */
     boolean isHeldByPause() {
-      return paused && !hasGoal("list") && !isIn("rolling_back");
+      return paused && (!hasGoal("list") || (relocating && isIn("idle"))) && !isIn("rolling_back");
     }
 
     boolean needsOperator() {
@@ -68,6 +68,10 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
   }
 
   static MigrationStatus of(JsonNode json, BitSet chosen) {
+    return of(json, json.path("shards"), chosen);
+  }
+
+  private static MigrationStatus of(JsonNode json, JsonNode shards, BitSet chosen) {
     // A second move's source has a part of every shard, so a rebalance waits for it too.
     boolean isSourceRelocating =
         json.at("/reshard/source_shards")
@@ -75,7 +79,7 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
             .anyMatch(shard -> shard.path("relocating").asBoolean(false));
     return new MigrationStatus(
         json,
-        json.path("shards")
+        shards
             .valueStream()
             .map(shard ->
                 new Shard(
@@ -96,6 +100,26 @@ record MigrationStatus(JsonNode json, List<Shard> shards) {
                     Gateways.printable(shard.path("detail").asString(""))))
             .filter(shard -> chosen.get(shard.number()))
             .toList());
+  }
+
+  /** Whether a second move's source holds the only copies, as after a rollback. */
+  boolean hasLoneSource() {
+    return json.has("reshard") && areAll("idle");
+  }
+
+  /** Whether control would open the move to a row store, if its cluster file had that one. */
+  boolean awaitsOpeningOf(int rowStore) {
+    return json.at("/reshard/target").asInt(0) < rowStore
+        && (hasLoneSource() || areAll("finished"));
+  }
+
+  private boolean areAll(String state) {
+    return of(json, ShardList.all()).shards.stream().allMatch(shard -> shard.isIn(state));
+  }
+
+  /** The same answer, narrowed to the shards of a second move's source. */
+  MigrationStatus ofSource() {
+    return of(json, json.at("/reshard/source_shards"), ShardList.all());
   }
 
   private static boolean isSourceServing(JsonNode json) {

@@ -32,6 +32,12 @@ final class Watch {
   /** Control may mend a mismatch while other shards are still compared. It counts all the same. */
   private final Map<Integer, Shard> differed = new HashMap<>();
 
+  private final boolean watchesSource;
+
+  /** The mismatches that a second move's source had before the command. */
+  private final List<String> earlierOfSource;
+
+  private final BitSet differedInSource = new BitSet();
   private MigrationStatus latest;
   private Duration stalled = Duration.ZERO;
   private Duration blocked = Duration.ZERO;
@@ -40,8 +46,10 @@ final class Watch {
   Watch(Awaited awaited, MigrationStatus asked, Duration patience) {
     this.awaited = awaited;
     this.patience = patience;
-    askedShards = asked.shards().stream().collect(Collectors.toMap(Shard::number, shard -> shard));
-    latest = asked;
+    watchesSource = awaited == Awaited.VERIFY && asked.hasLoneSource();
+    earlierOfSource = asked.ofSource().shards().stream().map(Shard::mismatch).toList();
+    latest = watchesSource ? asked.ofSource() : asked;
+    askedShards = latest.shards().stream().collect(Collectors.toMap(Shard::number, shard -> shard));
   }
 
   MigrationStatus latest() {
@@ -52,18 +60,32 @@ final class Watch {
     // A gateway that cannot reach control gives what it had, which may be from before the command.
     boolean isNews = status.version() >= latest.version();
     if (isNews) {
-      latest = status;
+      latest = watchesSource ? status.ofSource() : status;
     }
     boolean hasAdvanced = false;
     for (Shard shard : latest.shards()) {
-      hasAdvanced |= noteProgress(shard);
+      hasAdvanced |= noteProgress(shard.number(), shard);
       if (awaited == Awaited.VERIFY && shard.hasMismatch() && judge(shard).kind() == Kind.MISSED) {
         differed.putIfAbsent(shard.number(), shard);
       }
     }
+    boolean isSourceBlocked = false;
+    for (Shard shard : latest.ofSource().shards()) {
+      if (awaited == Awaited.REBALANCE) {
+        hasAdvanced |= noteProgress(~shard.number(), shard);
+        isSourceBlocked |= shard.blocked();
+      } else if (awaited == Awaited.VERIFY
+          && shard.hasMismatch()
+          && !earlierOfSource.contains(shard.mismatch())) {
+        differedInSource.set(shard.number());
+      }
+    }
     if (!hasAdvanced) {
       stalled = stalled.plus(sinceLast);
-      if (!isNews || status.isStale() || pending().stream().anyMatch(Shard::needsOperator)) {
+      if (!isNews
+          || status.isStale()
+          || isSourceBlocked
+          || pending().stream().anyMatch(Shard::needsOperator)) {
         blocked = blocked.plus(sinceLast);
       }
     } else {
@@ -72,10 +94,9 @@ final class Watch {
     }
   }
 
-  private boolean noteProgress(Shard shard) {
+  private boolean noteProgress(int key, Shard shard) {
     Stage stage =
-        new Stage(
-            shard.number(), shard.state(), shard.epoch(), shard.verifying(), shard.relocating());
+        new Stage(key, shard.state(), shard.epoch(), shard.verifying(), shard.relocating());
     boolean isFurther = shard.progress() > furthest.getOrDefault(stage, -1.0);
     furthest.merge(stage, shard.progress(), Math::max);
     return isFurther;
@@ -122,6 +143,13 @@ final class Watch {
     }
     if (has(Kind.MISSED)) {
       return new Failure(Failure.SHARD_FAILED, String.join("; ", describe(Kind.MISSED)));
+    }
+    if (!differedInSource.isEmpty()) {
+      return new Failure(
+          Failure.SHARD_FAILED,
+          "the source's shards "
+              + ShardList.format(differedInSource)
+              + " failed their verification");
     }
     if (!has(Kind.DONE)) {
       return Failure.failed("nothing was " + awaited.pastTense);

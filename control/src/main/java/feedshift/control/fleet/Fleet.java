@@ -156,7 +156,14 @@ public final class Fleet {
         && shard.isOnRowStore()
         && shard.barred() != 0
         && !shard.isListDisputed()
-        && (shard.wish().paused() || isUnserved(number, shard));
+        && (awaitsPausedShards(number, shard) || isUnserved(number, shard));
+  }
+
+  /** A pause holds no shard in a rollback. */
+  private boolean awaitsPausedShards(int number, Shard shard) {
+    return shard.wish().paused()
+        && shard.phase() != Shard.Phase.ROLLING_BACK
+        && (shard.barred() & built(number) & ~stuck(number)) != 0;
   }
 
   /** Whether a shard on the row store has no copy that could answer. */

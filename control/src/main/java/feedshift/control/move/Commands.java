@@ -59,7 +59,7 @@ public final class Commands {
   }
 
   /** A pause may be long, so the copies let go of any cut that they have pinned. */
-  private static Shard pause(Shard shard) {
+  public static Shard pause(Shard shard) {
     Shard paused = shard.with(shard.wish().pausing(true));
     return shard.check().wanted() ? paused.with(shard.check().at(0)) : paused;
   }

@@ -2,6 +2,7 @@ package feedshift.control.move;
 
 import feedshift.control.fleet.Fleet;
 import feedshift.control.ledger.Shard;
+import feedshift.control.ledger.Shard.Check;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.Shard.Stop;
 import java.util.function.IntFunction;
@@ -28,6 +29,7 @@ public final class Lockstep {
   /** The shards after one round's steps. */
   public static Shard[] apply(Fleet fleet, Shard[] before, Shard[] stepped) {
     Lockstep round = new Lockstep(fleet, before, stepped);
+    round.disputeTogether();
     round.finishTogether();
     round.cutOverTogether();
     round.goBackTogether();
@@ -35,6 +37,35 @@ public final class Lockstep {
     round.doubtTogether();
     round.verifyTogether();
     return round.after;
+  }
+
+  /**
+   * A mismatch with the source names no shard, so the first verdict stands for those that are still
+   * to come. They might never come, since it frees the source.
+   */
+  private void disputeTogether() {
+    IntPredicate findsMismatch =
+        i ->
+            after[i].isListDisputed()
+                && (!before[i].isListDisputed()
+                    || (before[i].holders() & ~after[i].holders() & Shard.LIST) != 0);
+    if (any(findsMismatch)) {
+      Shard first = firstOf(findsMismatch);
+      change(
+          i -> after[i].isOnRowStore() && after[i].check().wanted(), i -> withMismatchOf(first, i));
+    }
+  }
+
+  private Shard withMismatchOf(Shard first, int i) {
+    Check check = after[i].check();
+    long rows = after[i].holders() & Shard.ROWS;
+    long disputed =
+        check.disputed()
+            | (rows & fleet.built(i) & ~fleet.stuck(i))
+            | (first.check().disputed() & Shard.LIST);
+    return after[i]
+        .heldBy(rows | (first.holders() & Shard.LIST))
+        .with(new Check(false, 0, 0, check.entries(), first.check().fault(), disputed));
   }
 
   private void finishTogether() {

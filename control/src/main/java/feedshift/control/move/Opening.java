@@ -7,8 +7,10 @@ import feedshift.control.ledger.Seats;
 import feedshift.control.ledger.Shard;
 import feedshift.control.ledger.Shard.Phase;
 import feedshift.control.ledger.StoreLedger;
+import feedshift.core.api.ViewApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,16 +26,55 @@ public final class Opening {
       return false;
     }
     List<Shard> shards = ledger.shards();
-    return shards.stream().allMatch(it -> it.phase() == Phase.FINISHED && it.wish().mayTakeOver())
+    return lacksFirstStore(layout, dc, ledger)
+        || shards.stream().allMatch(it -> it.phase() == Phase.FINISHED && it.wish().mayTakeOver())
         || (ledger.source() != null && shards.stream().allMatch(it -> it.phase() == Phase.IDLE));
+  }
+
+  /** Whether the cluster is new, and has the file of one that had left its first row store. */
+  private static boolean lacksFirstStore(Layout layout, Dc dc, Ledger ledger) {
+    return ledger.version() == 0 && layout.ofRowStore(0).isRetired(dc);
+  }
+
+  /** The first record of such a cluster, which starts where that move had ended. */
+  private static Decision startOn(Layout target, Layout first, Dc dc) {
+    List<Decision.Change> changes =
+        IntStream.range(-first.shards(), target.shards())
+            .mapToObj(number ->
+                new Decision.Change(
+                    number,
+                    number < 0
+                        ? finished(first, dc, ~number).freed()
+                        : finished(target, dc, number)))
+            .toList();
+    List<ViewApi.State> views =
+        first.config().views().stream().map(ViewApi.State::fromTheStart).toList();
+    return new Decision(
+        1,
+        Collections.nCopies(first.streams(), 0L),
+        changes,
+        List.of(),
+        null,
+        0,
+        new RowStores(0, first.sharding(), target.rowStore(), target.sharding()),
+        views.isEmpty() ? null : new ViewApi.States(views));
+  }
+
+  private static Shard finished(Layout store, Dc dc, int number) {
+    return Shard.FIRST.with(Seats.first(store, dc, number)).finishedFromTheStart().changedIn(1);
   }
 
   public static Decision record(Layout layout, Dc dc, Ledger ledger) {
     Layout target = layout.ofRowStore(layout.newestRowStoreInUse(dc));
+    if (lacksFirstStore(layout, dc, ledger)) {
+      return startOn(target, layout.ofRowStore(0), dc);
+    }
     StoreLedger source = ledger.serving();
     long version = ledger.version() + 1;
     int epoch = ledger.shards().stream().mapToInt(Shard::epoch).max().orElseThrow() | 1;
-    Shard idle = Shard.FIRST.inEpoch(epoch, 0).changedIn(version);
+    boolean isPaused = ledger.shards().stream().anyMatch(it -> it.wish().paused());
+    Shard idle =
+        Shard.FIRST.with(Shard.Wish.NONE.pausing(isPaused)).inEpoch(epoch, 0).changedIn(version);
     return new Decision(
         version,
         List.of(),

@@ -34,6 +34,16 @@ public final class SourceCopy {
     return target.stream().allMatch(shard -> (shard.holders() & Shard.LIST) != 0);
   }
 
+  /** The source shares the target's pause, unless a way back or an outage waits for its copies. */
+  public static boolean isPaused(List<Shard> target) {
+    return target.stream()
+        .allMatch(shard ->
+            shard.wish().paused()
+                && shard.phase() != Shard.Phase.ROLLING_BACK
+                && shard.phase() != Shard.Phase.RETREATING
+                && !shard.isListDisputed());
+  }
+
   /** The cut that the source is to digest for the target's verification, or 0. */
   public long verifyCut() {
     return isHeld(target.shards()) ? target.oldestVerifyCut() : 0;

@@ -56,7 +56,12 @@ public final class StoreDigests {
       return;
     }
     for (int number = 0; number < source.sharding().count(); number++) {
-      collect(sourceFleet, number, source.shard(number).readable(), ofSource);
+      long readable = source.shard(number).readable();
+      // Each of these copies may serve, so none is passed over. If they differ, the source's own
+      // verification settles that first.
+      if (!areMoreComing(sourceFleet, number, readable) && !isSourceDivided(number)) {
+        collect(sourceFleet, number, readable, ofSource);
+      }
     }
     for (int number = 0; number < target.sharding().count(); number++) {
       Shard shard = target.shard(number);
@@ -76,14 +81,21 @@ public final class StoreDigests {
     }
     long copies = holders & Shard.ROWS;
     List<CopyReport> reports = reports(fleet, shard, copies);
-    long awaited = copies & ~fleet.stuck(shard) & ~fleet.answered(shard, cut);
-    boolean areMoreComing = (awaited & fleet.built(shard) & ~fleet.hungDigests(shard)) != 0;
+    boolean areMoreComing = areMoreComing(fleet, shard, copies);
     reports.stream()
         .filter(report -> agreeing(reports, report) > 1)
         .findFirst()
         .or(() -> reports.stream().filter(_ -> !areMoreComing).findFirst())
         .ifPresent(report -> into.put(shard, report));
-    isMissed |= reports.isEmpty() && awaited == 0;
+    isMissed |= reports.isEmpty() && awaited(fleet, shard, copies) == 0;
+  }
+
+  private long awaited(Fleet fleet, int shard, long copies) {
+    return copies & Shard.ROWS & ~fleet.stuck(shard) & ~fleet.answered(shard, cut);
+  }
+
+  private boolean areMoreComing(Fleet fleet, int shard, long copies) {
+    return (awaited(fleet, shard, copies) & fleet.built(shard) & ~fleet.hungDigests(shard)) != 0;
   }
 
   private List<CopyReport> reports(Fleet fleet, int shard, long copies) {
@@ -139,7 +151,8 @@ public final class StoreDigests {
   }
 
   public boolean isSourceDivided(int shard) {
-    List<CopyReport> reports = reports(sourceFleet, shard, source.shard(shard).readable());
+    List<CopyReport> reports =
+        reports(sourceFleet, shard, source.shard(shard).readable() & ~sourceFleet.stuck(shard));
     return !reports.isEmpty() && agreeing(reports, reports.getFirst()) < reports.size();
   }
 }

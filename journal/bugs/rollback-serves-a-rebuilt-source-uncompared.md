@@ -1,0 +1,22 @@
+# A rollback served a rebuilt source uncompared
+
+## Found by
+
+An independent test of second moves, by a model.
+
+## How it showed
+
+After a second move's cutover, the source's nodes lost their folders, and replayed the log over a link that changed a text. A rollback handed them the reads within 2 s, and freed the target's right copies.
+
+## Cause
+
+The rebuilt copies verified each other, and the target's record still said that it had matched the source.
+
+## Fix
+
+When a source shard's verdict passes no copy that was trusted before, the same record clears that match for all target shards, and restarts any comparison that is under way.
+The stores are then compared at once, and a rollback, a retreat and `finish` wait for that. It costs one verification of both stores. Clearing the match whenever a source shard has no sound copy was not enough, since two rebuilt copies can outvote the last sound one.
+
+## Test
+
+`SecondMoveTest.aSourceThatLosesItsDisksAfterTheCutoverIsComparedBeforeItServes`, and `faults/rollback_serves_a_rebuilt_source_uncompared.py`.

@@ -175,7 +175,20 @@ public final class StoreApi {
 
     public GatherQuery(
         long cut, int[] epochs, long[] posts, boolean bodies, long[] users, long[] restaurants) {
-      this(cut, epochs, posts, bodies, users, restaurants, new int[0], MAX_BODY_BYTES, null);
+      this(cut, epochs, posts, bodies, users, restaurants, new int[0], MAX_BODY_BYTES);
+    }
+
+    /** For a caller that shows the answer to nobody. */
+    public GatherQuery(
+        long cut,
+        int[] epochs,
+        long[] posts,
+        boolean bodies,
+        long[] users,
+        long[] restaurants,
+        int[] tags,
+        int maxBodyBytes) {
+      this(cut, epochs, posts, bodies, users, restaurants, tags, maxBodyBytes, null);
     }
   }
 

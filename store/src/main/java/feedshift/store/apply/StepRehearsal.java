@@ -237,7 +237,7 @@ public final class StepRehearsal {
       Gathering gathering =
           new Gathering(
               new StoreApi.GatherQuery(
-                  0, new int[0], posts, true, subject, subject, tags, Integer.MAX_VALUE, null));
+                  0, new int[0], posts, true, subject, subject, tags, Integer.MAX_VALUE));
       for (int key = 0; key < gathering.keys(); key++) {
         gathering.add(key, snapshot);
       }

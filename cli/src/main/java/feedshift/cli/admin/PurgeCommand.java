@@ -39,21 +39,19 @@ public final class PurgeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     List<Order> orders = new ArrayList<>();
-    for (Dc dc : Dc.values()) {
-      if (only != null ? dc == only : dc == Dc.EAST || !target.client().westGateways().isEmpty()) {
-        Gateways gateways =
-            new Gateways(
-                dc,
-                target.client().gateways(dc),
-                target.credentials().adminTokens(),
-                TIMEOUT,
-                wait.patience());
-        orders.add(
-            new Order(
-                gateways,
-                gateways.post(
-                    PATH + "/start", "application/json", new byte[0], PurgeCommand::statusIn)));
-      }
+    for (Dc dc : target.dcs(only, wait.patience())) {
+      Gateways gateways =
+          new Gateways(
+              dc,
+              target.client().gateways(dc),
+              target.credentials().adminTokens(),
+              TIMEOUT,
+              wait.patience());
+      orders.add(
+          new Order(
+              gateways,
+              gateways.post(
+                  PATH + "/start", "application/json", new byte[0], PurgeCommand::statusIn)));
     }
     if (!wait.isOn) {
       System.out.println("The purge has begun. GET " + PATH + " says how far each data center is.");
@@ -122,9 +120,6 @@ public final class PurgeCommand implements Callable<Integer> {
   }
 
   static JsonNode statusIn(Gateways.Answer answer) throws IOException {
-    if (answer.status() / 100 != 2) {
-      throw answer.refusal();
-    }
-    return answer.json();
+    return answer.success();
   }
 }

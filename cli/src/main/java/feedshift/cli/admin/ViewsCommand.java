@@ -32,19 +32,13 @@ public final class ViewsCommand {
     @Option(names = "--dc", paramLabel = "DC", description = "Only east, or only west.")
     @Nullable Dc only;
 
-    List<Gateways> open(Duration patience) {
+    List<Gateways> open(Duration patience) throws InterruptedException {
       ClientFile client = target.client();
-      List<Dc> all = client.westGateways().isEmpty() ? List.of(Dc.EAST) : List.of(Dc.values());
-      return (only == null ? all : List.of(only))
-          .stream()
-              .map(dc ->
-                  new Gateways(
-                      dc,
-                      client.gateways(dc),
-                      target.credentials().adminTokens(),
-                      TIMEOUT,
-                      patience))
-              .toList();
+      return target.dcs(only, patience).stream()
+          .map(dc ->
+              new Gateways(
+                  dc, client.gateways(dc), target.credentials().adminTokens(), TIMEOUT, patience))
+          .toList();
     }
   }
 

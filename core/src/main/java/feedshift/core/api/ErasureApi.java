@@ -61,8 +61,13 @@ public final class ErasureApi {
    */
   public record StoreReport(long oldestNeededCut, long[] clean, String obstacle) {}
 
-  /** Names the oldest cut that a gateway is exporting, or {@link Long#MAX_VALUE}. */
-  public record GatewayReport(long oldestExportedCut) {}
+  /**
+   * What a gateway knows.
+   *
+   * @param oldestExportedCut the oldest cut that it is exporting, or {@link Long#MAX_VALUE}
+   * @param retiredStores the store nodes of its data center that may be stopped for good
+   */
+  public record GatewayReport(long oldestExportedCut, int[] retiredStores) {}
 
   /** Whether the posts of some erased events are deleted, from one current replica. */
   public static final Method<DeletesQuery, Deletes> DELETES =

@@ -56,6 +56,8 @@ public final class NodesEndpoint {
                     infos.containsKey(member),
                     infos.getOrDefault(member, DOWN));
               }
+              json.endArray().name("dcs").beginArray();
+              layout.config().dcs().forEach(side -> json.string(side.toString()));
               exchange.send(Response.json(200, json.endArray().endObject()));
             });
     for (int member : members) {

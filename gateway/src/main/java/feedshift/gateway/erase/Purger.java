@@ -76,7 +76,8 @@ public final class Purger {
             ErasureApi.GATEWAY,
             (_, _) ->
                 CompletableFuture.completedFuture(
-                    new ErasureApi.GatewayReport(node.exportedCuts().oldest())));
+                    new ErasureApi.GatewayReport(
+                        node.exportedCuts().oldest(), RetiredStores.knownTo(node))));
     int rank = Arrays.binarySearch(layout.nodes(node.dc(), Role.GATEWAY), node.host().node());
     loop.execute(() ->
         loop.schedule(

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,7 +35,9 @@ final class Survey {
   private final Map<Integer, ErasureApi.LogReport> logs = new TreeMap<>();
   private final Map<Integer, ErasureApi.StoreReport> stores = new TreeMap<>();
   private final Map<Integer, ErasureApi.GatewayReport> gateways = new TreeMap<>();
-  private final Map<Integer, Refused> refusals = new TreeMap<>();
+  private final Map<Integer, Refused> silentLogs = new TreeMap<>();
+  private final Map<Integer, Refused> silentStores = new TreeMap<>();
+  private final Map<Integer, Refused> silentGateways = new TreeMap<>();
 
   private Survey(Layout layout) {
     this.layout = layout;
@@ -45,20 +46,25 @@ final class Survey {
   static void take(
       Layout layout, Loop loop, Dc dc, ErasureApi.Orders orders, Consumer<Survey> onDone) {
     Survey survey = new Survey(layout);
-    int calls =
-        Stream.of(Role.LOG, Role.LIST, Role.ROW, Role.GATEWAY)
-            .mapToInt(role -> layout.nodes(dc, role).length)
-            .sum();
-    Runnable settled = new Countdown(calls + 1, () -> onDone.accept(survey));
-    survey.ask(loop, layout.nodes(dc, Role.LOG), ErasureApi.LOG, orders, survey.logs, settled);
-    survey.ask(loop, layout.nodes(dc, Role.LIST), ErasureApi.STORE, orders, survey.stores, settled);
-    survey.ask(loop, layout.nodes(dc, Role.ROW), ErasureApi.STORE, orders, survey.stores, settled);
+    int[] logs = layout.nodes(dc, Role.LOG);
+    int[] stores = layout.allStoreNodes(dc);
+    int[] gateways = layout.nodes(dc, Role.GATEWAY);
+    Runnable settled =
+        new Countdown(
+            logs.length + stores.length + gateways.length + 1,
+            () -> {
+              survey.excuseRetiredNodes();
+              onDone.accept(survey);
+            });
+    survey.ask(loop, logs, ErasureApi.LOG, orders, survey.logs, survey.silentLogs, settled);
+    survey.ask(loop, stores, ErasureApi.STORE, orders, survey.stores, survey.silentStores, settled);
     survey.ask(
         loop,
-        layout.nodes(dc, Role.GATEWAY),
+        gateways,
         ErasureApi.GATEWAY,
         Method.NONE,
         survey.gateways,
+        survey.silentGateways,
         settled);
     settled.run();
   }
@@ -69,6 +75,7 @@ final class Survey {
       Method<Q, R> method,
       Q request,
       Map<Integer, R> answers,
+      Map<Integer, Refused> refusals,
       Runnable settled) {
     for (int node : nodes) {
       loop.call(
@@ -81,13 +88,20 @@ final class Survey {
             settled.run();
           },
           refusal -> {
-            // A log node that has been drained may be stopped for good.
-            if (!method.equals(ErasureApi.LOG) || layout.hasLogWork(node)) {
-              refusals.put(node, refusal);
-            }
+            refusals.put(node, refusal);
             settled.run();
           });
     }
+  }
+
+  /**
+   * A node that has given all its data away may be stopped for good. While it answers, it counts.
+   */
+  private void excuseRetiredNodes() {
+    silentLogs.keySet().removeIf(node -> !layout.hasLogWork(node));
+    gateways.values().stream()
+        .flatMapToInt(gateway -> Arrays.stream(gateway.retiredStores()))
+        .forEach(silentStores::remove);
   }
 
   /** The highest orders that any log replica has taken. */
@@ -129,20 +143,17 @@ final class Survey {
 
   /** The nodes that gave no answer, with their reasons. */
   Map<Integer, Refused> refusals() {
-    return refusals;
+    Map<Integer, Refused> all = silentHolders();
+    all.putAll(silentGateways);
+    return all;
   }
 
   /** The nodes whose files may still hold a text that the purge is to erase. */
   List<Wait> waits(ErasureApi.Orders orders) {
     List<Wait> waits = new ArrayList<>();
     silentHolders()
-        .forEach(node ->
-            waits.add(
-                new Wait(
-                    node,
-                    "it does not answer: "
-                        + Objects.requireNonNull(refusals.get(node)).getMessage(),
-                    true)));
+        .forEach((node, refusal) ->
+            waits.add(new Wait(node, "it does not answer: " + refusal.getMessage(), true)));
     logs.forEach((node, report) -> {
       for (ErasureApi.ReplicaReport replica : report.replicas()) {
         if (replica.finishedPurge() < orders.purge()
@@ -177,7 +188,7 @@ final class Survey {
                     .map(ErasureApi.ReplicaReport::clean),
                 stores.values().stream().map(store -> Place.of(store.clean(), partition)))
             .toList();
-    return silentHolders().findAny().isPresent()
+    return !silentHolders().isEmpty()
         ? new Place(0, 0)
         : new Place(
             places.stream().mapToLong(Place::east).min().orElse(0),
@@ -185,10 +196,10 @@ final class Survey {
   }
 
   /** A node that is only a gateway has no events on its disk. */
-  private Stream<Integer> silentHolders() {
-    return refusals.keySet().stream()
-        .filter(node ->
-            Stream.of(Role.LOG, Role.LIST, Role.ROW).anyMatch(layout.node(node).roles()::contains));
+  private Map<Integer, Refused> silentHolders() {
+    Map<Integer, Refused> holders = new TreeMap<>(silentLogs);
+    holders.putAll(silentStores);
+    return holders;
   }
 
   private Stream<ErasureApi.ReplicaReport> replicas() {

@@ -8,6 +8,7 @@ import feedshift.runtime.Disk;
 import feedshift.store.copies.Copy;
 import feedshift.store.copies.Mark;
 import feedshift.store.copies.StoreNode;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * disk.
  */
 final class CleanFiles {
+  /** Readers let go of a replaced file well within this time. */
+  private static final Duration LASTING = Duration.ofSeconds(30);
+
   /** Positions that count once these files have gone. */
-  private record Claim(long[] positions, Set<String> strays) {}
+  private record Claim(long[] positions, Set<String> strays, long nanoTime) {}
 
   private final StoreNode node;
   private List<Copy> copies = List.of();
@@ -55,12 +59,26 @@ final class CleanFiles {
           copies.stream()
               .map(copy -> mergedThrough(copy, node.layout()))
               .reduce(all, Positions::min);
-      claim = new Claim(merged, strays());
+      claim = new Claim(merged, strays(), node.host().nanoTime());
       // With no copy, no position tells later scratch files from those that count.
       clean = copies.isEmpty() ? new long[clean.length] : clean;
       settle();
     }
     return clean;
+  }
+
+  /** Names a file that has been waited for too long, or is empty. */
+  synchronized String obstacle() {
+    return claim == null || node.host().nanoTime() - claim.nanoTime() < LASTING.toNanos()
+        ? ""
+        : claim.strays().stream()
+            .sorted()
+            .findFirst()
+            .map(name ->
+                "texts may be left in "
+                    + name
+                    + ": delete that, unless the node has made it and still works with it")
+            .orElse("");
   }
 
   private void settle() {
@@ -81,18 +99,19 @@ final class CleanFiles {
     Set<String> strays = new HashSet<>();
     Disk disk = node.host().disk();
     if (node.role() == Role.LIST) {
-      strays.addAll(disk.folder("list-scratch").list());
+      disk.folder("list-scratch").list().forEach(name -> strays.add("list-scratch/" + name));
       return strays;
     }
     Disk rows = disk.folder("rows");
     // Whatever is not known to be harmless counts, so a new kind of file cannot go unnoticed.
     rows.list().stream()
         .filter(name -> !name.matches("scratch|verified-\\d+"))
-        .forEach(strays::add);
-    rows.folder("scratch").list().forEach(name -> strays.add("scratch/" + name));
+        .forEach(name -> strays.add("rows/" + name));
+    rows.folder("scratch").list().forEach(name -> strays.add("rows/scratch/" + name));
     for (Copy copy : copies) {
-      strays.remove("shard-" + copy.shard);
-      ((RowStore) copy.store).strayFiles().forEach(name -> strays.add(copy.shard + "/" + name));
+      String folder = "rows/shard-" + copy.shard;
+      strays.remove(folder);
+      ((RowStore) copy.store).strayFiles().forEach(name -> strays.add(folder + "/" + name));
     }
     return strays;
   }

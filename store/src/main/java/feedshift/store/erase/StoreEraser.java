@@ -15,6 +15,7 @@ import feedshift.store.copies.StoreNode;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -46,11 +47,14 @@ public final class StoreEraser {
   private final CleanFiles cleanFiles;
   private final SmallFile<MergedAt> mergedAt;
 
-  /** Every copy is to be merged through these positions. */
-  private long[] goal;
+  /**
+   * What the latest orders want merged. Earlier ones do not count, since the log may have refused
+   * them for events that never come.
+   */
+  private long[] wanted;
 
-  /** The goal of the routine merge that is under way, if any. Guarded by this. */
-  private long @Nullable [] routineGoal;
+  /** The goal of the routine merge that is under way, if any. Changed under this lock. */
+  private volatile long @Nullable [] routineGoal;
 
   private volatile String obstacle = "";
   private boolean isBusy;
@@ -65,7 +69,7 @@ public final class StoreEraser {
     host = node.host();
     cleanFiles = new CleanFiles(node);
     mergedAt = new SmallFile<>(host.disk(), "merged-at", 1, Codec.of(MergedAt.class));
-    goal = new long[node.layout().streams()];
+    wanted = new long[node.layout().streams()];
   }
 
   public void serve() {
@@ -77,7 +81,7 @@ public final class StoreEraser {
 
   private CompletableFuture<ErasureApi.StoreReport> obey(ErasureApi.Orders orders) {
     long cut = oldestNeededCut.getAsLong();
-    long[] nothing = new long[goal.length];
+    long[] nothing = new long[wanted.length];
     if (cut < 0) {
       return CompletableFuture.completedFuture(
           new ErasureApi.StoreReport(cut, nothing, "it has yet to hear from control"));
@@ -85,7 +89,8 @@ public final class StoreEraser {
     List<Copy> rowCopies = rowCopies();
     boolean isOrdered = node.role() == Role.ROW && orders.lineage() == copies.lineage();
     if (isOrdered) {
-      mergeThrough(orders.wanted());
+      wanted = orders.wanted();
+      startMerging();
       rowCopies.forEach(copy -> releaseReplacedFiles(copy, cut));
     }
     return CompletableFuture.supplyAsync(
@@ -95,7 +100,9 @@ public final class StoreEraser {
             if (isOrdered) {
               keepToPeriod(orders.horizon(), clean);
             }
-            return new ErasureApi.StoreReport(cut, clean, obstacle);
+            String why = obstacle;
+            return new ErasureApi.StoreReport(
+                cut, clean, why.isEmpty() ? cleanFiles.obstacle() : why);
           } catch (UncheckedIOException | CancellationException e) {
             return new ErasureApi.StoreReport(cut, nothing, String.valueOf(e.getMessage()));
           }
@@ -126,18 +133,18 @@ public final class StoreEraser {
       routineGoal = null;
     } else if (routineGoal == null && Math.abs(host.wallMillis() - last.millis()) >= period) {
       routineGoal = horizon;
-      node.loop().execute(() -> mergeThrough(horizon));
+      node.loop().execute(this::startMerging);
     }
   }
 
-  private void mergeThrough(long[] positions) {
-    goal = Positions.max(goal, positions);
+  private void startMerging() {
     if (!isBusy) {
       mergeNext();
     }
   }
 
   private void mergeNext() {
+    long[] goal = Positions.max(wanted, Objects.requireNonNullElse(routineGoal, wanted));
     List<Copy> left =
         rowCopies().stream()
             .filter(copy -> !Positions.hold(CleanFiles.mergedThrough(copy, node.layout()), goal))
@@ -148,7 +155,7 @@ public final class StoreEraser {
     }
     String why = "";
     for (Copy copy : left) {
-      why = obstacleTo(copy);
+      why = obstacleTo(copy, goal);
       if (why.isEmpty()) {
         // The loop must not wait for the store's lock.
         host.workers().execute(((RowStore) copy.store)::compactFully);
@@ -158,7 +165,11 @@ public final class StoreEraser {
     obstacle = why;
   }
 
-  private String obstacleTo(Copy copy) {
+  private String obstacleTo(Copy copy, long[] goal) {
+    String failure = copy.store.writeFailure();
+    if (!failure.isEmpty()) {
+      return "it cannot write the files of shard " + copy.shard + ": " + failure;
+    }
     if (!Positions.hold(copy.positions, goal)) {
       return "its copy of shard "
           + copy.shard

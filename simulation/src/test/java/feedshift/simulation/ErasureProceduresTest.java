@@ -120,6 +120,9 @@ class ErasureProceduresTest {
       run.cluster.clients.send(node, ErasureApi.STORE, refused);
     }
     run.delete(EAST);
+    run.app.answer(EAST, Purges.START);
+    run.seconds(2);
+    assertThat(run.admin(EAST, "purge").text()).doesNotContain("catch up");
 
     run.purgeAndSearch(EAST);
   }

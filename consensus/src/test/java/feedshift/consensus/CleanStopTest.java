@@ -2,9 +2,17 @@ package feedshift.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import feedshift.consensus.replica.RaftApi;
+import feedshift.consensus.segment.Position;
+import feedshift.runtime.Handler;
+import feedshift.runtime.Host;
+import feedshift.runtime.Refused;
 import feedshift.simhost.SimDisk;
 import feedshift.simhost.SimWorld;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +88,102 @@ class CleanStopTest {
     world.disk(1).damage(group.segments(1).getLast(), 900, 2000);
 
     assertThat(rejoins(1)).isFalse();
+  }
+
+  /** The giver may have been replaced, and then hears nothing of the start in between. */
+  @Test
+  void aStartThatTheGiverMissesSpendsTheReceipt() {
+    world.kill(2);
+    group.write(10, 100);
+    group.stop(1);
+    SimDisk.Snapshot stopped = world.disk(1).snapshot();
+
+    world.setLoss((from, _, _) -> from == 1);
+    assertThat(rejoins(1)).isFalse();
+    world.kill(1);
+    world.setLoss((_, _, _) -> false);
+
+    world.disk(1).restore(stopped);
+    assertThat(rejoins(1)).isFalse();
+  }
+
+  @Test
+  void aReceiptEndsWhenTheReplicaDropsADamagedTail() {
+    world.kill(2);
+    group.write(10, 100);
+    group.stop(0);
+    assertThat(rejoins(0)).isTrue();
+    world.runUntil(() -> group.leader() != null && group.leader().node == 0, TestGroup.PATIENCE);
+    group.write(1, 100);
+
+    world.setLoss((_, _, method) -> !method.equals(RaftApi.COPY.name()));
+    group.members[0].offer(1000);
+    world.runFor(Duration.ofMillis(50));
+    String newest = group.segments(0).getLast();
+    world.disk(0).damage(newest, world.disk(0).size(newest) - 500, 10);
+    // A peer's copy makes it read the entry.
+    world.call(1, 0, RaftApi.COPY, new RaftApi.Copy(TestGroup.ID, new Position(0, 0)));
+    world.runUntil(() -> !group.members[0].log.isCurrent(), Duration.ofSeconds(1));
+    world.setLoss((_, _, _) -> false);
+
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(group.members[0].log.isCurrent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void eitherPeerMayDieAfterTheStop(int dead) {
+    group.write(10, 100);
+    group.stop(1);
+    world.kill(dead);
+
+    assertThat(rejoins(1)).isTrue();
+  }
+
+  @Test
+  void aStopAsksAgainAfterARefusal() {
+    world.kill(2);
+    group.write(10, 100);
+    group.stop(0);
+    group.adapter = CleanStopTest::refusingFirstLeave;
+    assertThat(rejoins(0)).isTrue();
+    group.stop(1);
+
+    assertThat(rejoins(1)).isTrue();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Host refusingFirstLeave(Host host) {
+    int[] calls = {0};
+    InvocationHandler forward =
+        (_, method, args) -> {
+          if (method.getName().equals("serve") && args[0].equals(RaftApi.LEAVE)) {
+            var inner = (Handler<RaftApi.Leaving, RaftApi.Receipt>) args[1];
+            host.serve(
+                RaftApi.LEAVE,
+                (from, leaving) ->
+                    calls[0]++ == 0
+                        ? CompletableFuture.failedFuture(new Refused(Refused.Reason.OVERLOADED, ""))
+                        : inner.handle(from, leaving));
+            return null;
+          }
+          return method.invoke(host, args);
+        };
+    return (Host)
+        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, forward);
+  }
+
+  @Test
+  void aStopBeforeTheReplicaHasRejoinedKeepsItsReceipt() {
+    world.kill(2);
+    group.write(10, 100);
+    group.stop(1);
+    world.pause(0);
+    assertThat(rejoins(1)).isFalse();
+    group.stop(1);
+    world.resume(0);
+
+    assertThat(rejoins(1)).isTrue();
   }
 
   @Test

@@ -31,6 +31,7 @@ class SeatMovesTest {
   private int movingSeat;
   private int learner = 3;
   private int forgetful = -1;
+  private boolean losesDisks = true;
   private int moves;
   private long serial;
 
@@ -58,6 +59,26 @@ class SeatMovesTest {
     assertThat(moves).isGreaterThan(3);
   }
 
+  /** The peer dies just after one hand-over, or somewhere in the course of the next. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theGroupGoesOnIfOnePeerDiesWhileASeatMoves(int seed) {
+    world = new SimWorld(seed);
+    Arrays.stream(NODES).forEach(node -> RaftGroups.markNewCluster(world.disk(node)));
+    losesDisks = false;
+    healAll();
+    while (moves == 0) {
+      runUnderLoad(1);
+    }
+    runUnderLoad(world.random().nextInt(seed % 2 == 0 ? 1 : 100));
+    world.kill(holders[(movingSeat + 1) % 3]);
+    runUnderLoad(1500);
+    int before = history.size();
+    runUnderLoad(1000);
+
+    assertThat(history.size()).isGreaterThan(before);
+  }
+
   private void injectOne() {
     int node = world.random().nextInt(NODES.length);
     switch (world.random().nextInt(8)) {
@@ -69,7 +90,7 @@ class SeatMovesTest {
   }
 
   private void loseDisk(int node) {
-    if (forgetful < 0 && seatOf(node) >= 0 && node != learner) {
+    if (losesDisks && forgetful < 0 && seatOf(node) >= 0 && node != learner) {
       forgetful = node;
       world.kill(node);
       world.disk(node).wipe();

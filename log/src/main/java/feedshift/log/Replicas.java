@@ -106,8 +106,8 @@ final class Replicas {
       return null;
     }
     return () -> {
-      SpareMark.put(partition.host().disk().folder(partition.folderName()));
       onSeatGiven.accept(move);
+      SpareMark.put(partition.host().disk(), partition.folderName());
     };
   }
 

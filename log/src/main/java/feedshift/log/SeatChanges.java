@@ -147,7 +147,7 @@ final class SeatChanges {
         delete(Partition.folderName(partition));
       }
       if (Leftovers.isSpare(folderOf(partition))) {
-        SpareMark.put(folderOf(partition));
+        SpareMark.put(host.disk(), Partition.folderName(partition));
       }
       LOG.info(
           "Partition {} is copied from {}, whose seat it will take",

@@ -83,6 +83,7 @@ public final class SimWorld {
   private final Map<Integer, SimHost> running = new HashMap<>();
   private final List<SimHost> displaced = new ArrayList<>();
   private final Map<Integer, SimDisk> disks = new HashMap<>();
+  private final Map<Integer, SimMachineMemory> machineMemories = new HashMap<>();
   private final Map<Integer, Long> clockShifts = new HashMap<>();
   private BiConsumer<Integer, Throwable> onCrash = this::failRun;
   private int cores = 2;
@@ -158,6 +159,10 @@ public final class SimWorld {
     return disks.computeIfAbsent(node, _ -> new SimDisk());
   }
 
+  SimMachineMemory machineMemory(int node) {
+    return machineMemories.computeIfAbsent(node, _ -> new SimMachineMemory());
+  }
+
   /** Ends the process. Its unsynced writes survive, and calls to it are refused as unreachable. */
   public void kill(int node) {
     SimHost host = running.remove(node);
@@ -184,6 +189,7 @@ public final class SimWorld {
     old.pause();
     displaced.add(old);
     disks.remove(node);
+    machineMemories.remove(node);
     return new OldMachine(old);
   }
 
@@ -191,6 +197,7 @@ public final class SimWorld {
   public void powerLoss(int node) {
     kill(node);
     disk(node).powerLoss(random);
+    machineMemories.remove(node);
   }
 
   /** Freezes the node if it is up. Its timers and messages wait for {@link #resume}. */

@@ -2,6 +2,7 @@ package feedshift.cli.node;
 
 import feedshift.cli.cluster.Target;
 import feedshift.cli.console.Failure;
+import feedshift.consensus.RaftGroups;
 import feedshift.core.config.ClusterConfig;
 import feedshift.core.config.ClusterConfig.Node;
 import feedshift.core.config.ClusterFile;
@@ -17,6 +18,7 @@ import feedshift.store.apply.StepRehearsal;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -86,18 +88,22 @@ public final class NodeCommand implements Callable<Integer> {
     RealHost host = RealHost.endingBy(output::closeAndHalt, layout, number);
     Restart.serve(host);
     host.tuneProcess();
-    AtomicReference<@Nullable Roles> running = new AtomicReference<>();
+    AtomicReference<@Nullable RaftGroups> raft = new AtomicReference<>();
+    AtomicBoolean isRunning = new AtomicBoolean();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
                 () -> {
                   log.info("Stopping {}", node.name());
-                  Roles roles = running.get();
-                  if (roles != null) {
-                    roles.leave().completeOnTimeout(null, LEAVING_SECONDS, TimeUnit.SECONDS).join();
+                  RaftGroups groups = raft.get();
+                  if (groups != null) {
+                    groups
+                        .leave()
+                        .completeOnTimeout(null, LEAVING_SECONDS, TimeUnit.SECONDS)
+                        .join();
                   }
                   host.close();
-                  if (roles != null) {
+                  if (isRunning.get()) {
                     // A stop that was asked for is a success, but the JVM would report 128 plus the
                     // signal.
                     output.closeAndHalt(0);
@@ -117,7 +123,8 @@ public final class NodeCommand implements Callable<Integer> {
             });
     boolean isFirstStart = FolderLabel.isNew(host.disk());
     Roles roles =
-        Roles.start(host, layout, fence, archive -> ObjectStores.open(archive, host::crash));
+        Roles.start(
+            host, layout, fence, archive -> ObjectStores.open(archive, host::crash), raft::set);
     BooleanSupplier gatewayIsReady =
         node.roles().contains(Role.GATEWAY) ? GatewayRole.start(host, layout)::isReady : () -> true;
     // At any later start, the replay of what the node holds warms the same code up.
@@ -132,7 +139,7 @@ public final class NodeCommand implements Callable<Integer> {
       host.serveMetrics(metricsPort(node), isReady);
     }
     ClusterWatch watch = new ClusterWatch(flags.target.file(), config, host, fence);
-    running.set(roles);
+    isRunning.set(true);
     try {
       for (boolean wasReady = false; ; Thread.sleep(250)) {
         watch.poll();
@@ -142,7 +149,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
       }
     } finally {
-      running.set(null);
+      isRunning.set(false);
     }
   }
 

@@ -119,7 +119,7 @@ final class ArchivedPast {
         .transfer(
             source,
             RaftApi.MEND,
-            new RaftApi.Mend(group.id(), nextIndex(), Long.MAX_VALUE, NO_TERM),
+            new RaftApi.Mend(group.id(), nextIndex(), Long.MAX_VALUE, NO_TERM, false),
             PATIENCE,
             first -> {
               if (first.source().isOfOtherLineageThan(state.ballot().lineage())) {

@@ -1,7 +1,9 @@
 package feedshift.consensus.rejoin;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,6 +16,17 @@ public final class Receipts {
 
   private final Map<Integer, Receipt> byPeer = new HashMap<>();
 
+  /** The peers that have asked for a receipt, and have not been heard to start since. */
+  private final Set<Integer> left = new HashSet<>();
+
+  public void noteLeaving(int peer) {
+    left.add(peer);
+  }
+
+  boolean hasLeft(int peer) {
+    return left.contains(peer);
+  }
+
   public long issueTo(int peer, RandomGenerator random) {
     long number = random.nextLong() | 1;
     byPeer.put(peer, new Receipt(number, 0));
@@ -25,6 +38,7 @@ public final class Receipts {
    * promises which the stopped disk lacks. A start of 0 has no use for it, and spends it too.
    */
   public long claim(int peer, long start) {
+    left.remove(peer);
     Receipt held = byPeer.remove(peer);
     if (held == null || start == 0 || (held.claimedBy() != 0 && held.claimedBy() != start)) {
       return 0;

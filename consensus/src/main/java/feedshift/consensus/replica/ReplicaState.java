@@ -17,4 +17,9 @@ public record ReplicaState(
   public int term() {
     return Math.max(ballot.term(), log.last().term());
   }
+
+  /** The vote in that term. */
+  public int vote() {
+    return term() == ballot.term() ? ballot.vote() : Ballot.NO_VOTE;
+  }
 }

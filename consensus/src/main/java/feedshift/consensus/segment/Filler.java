@@ -1,7 +1,6 @@
 package feedshift.consensus.segment;
 
 import feedshift.runtime.DiskFile;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /**
@@ -40,11 +39,7 @@ final class Filler {
       return;
     }
     end = Math.min(appendEnd + BYTES, fullBytes);
-    try {
-      file.write(appendEnd, PATTERN, 0, (int) (end - appendEnd));
-    } catch (UncheckedIOException _) {
-      // The records do not depend on it. If the disk is full or failing, their own writes say so.
-    }
+    file.write(appendEnd, PATTERN, 0, (int) (end - appendEnd));
   }
 
   /** The file is about to end with its last record again. */

@@ -41,6 +41,16 @@ public final class RecordCursor {
     Bytes.setInt(out.array(), start, headerChecksum(out.array(), start));
   }
 
+  /** Whether either the checksum of an entry's header, or all the rest of it, lies at an offset. */
+  static boolean hasPartOfHeader(Records segment, long offset, Entry entry) {
+    byte[] found = new byte[HEADER_BYTES];
+    ByteWriter due = new ByteWriter(entry.size());
+    encode(entry, due);
+    return segment.read(offset, found, HEADER_BYTES) == HEADER_BYTES
+        && (Arrays.equals(found, 0, LENGTH, due.array(), 0, LENGTH)
+            || Arrays.equals(found, LENGTH, HEADER_BYTES, due.array(), LENGTH, HEADER_BYTES));
+  }
+
   private static int headerChecksum(byte[] bytes, int start) {
     return Bytes.checksum(bytes, start + LENGTH, HEADER_BYTES - LENGTH);
   }

@@ -175,9 +175,10 @@ public final class Segment implements Records {
   /** {@code fullBytes} is the size from which the segment counts as full. */
   void append(List<Entry> entries, long fullBytes) {
     SparseIndex marks = index();
-    long offset = size();
-    write(offset, entries, 0);
-    filler.renew(file(), offset, size, fullBytes);
+    long start = size();
+    write(start, entries, 0);
+    change(open -> filler.renew(open, start, size, fullBytes));
+    long offset = start;
     for (Entry entry : entries) {
       marks.offer(entry.index(), offset);
       offset += entry.size();
@@ -208,8 +209,33 @@ public final class Segment implements Records {
     }
     entries.forEach(entry -> RecordCursor.encode(entry, out));
     out.put(new byte[zeros], 0, zeros);
-    file().write(start, out.array(), 0, out.size());
+    change(open -> open.write(start, out.array(), 0, out.size()));
     size = Math.max(size, start + out.size());
+  }
+
+  /** A descriptor that has failed may no longer be this file's, so it is never used again. */
+  private void change(Consumer<DiskFile> how) {
+    DiskFile open = file();
+    try {
+      how.accept(open);
+    } catch (UncheckedIOException e) {
+      try {
+        letGoOf(open);
+      } catch (UncheckedIOException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      throw e;
+    }
+  }
+
+  private void letGoOf(DiskFile open) {
+    shrinking.writeLock().lock();
+    try {
+      file = null;
+      open.close();
+    } finally {
+      shrinking.writeLock().unlock();
+    }
   }
 
   private static void putHeader(ByteWriter empty) {
@@ -226,7 +252,11 @@ public final class Segment implements Records {
   /** Makes the file durably hold its header and its records, and nothing more. */
   void settle() {
     filler.forget();
-    DiskFile open = file();
+    change(this::settleIn);
+    folder.sync();
+  }
+
+  private void settleIn(DiskFile open) {
     if (!headerIsIntact) {
       ByteWriter header = new ByteWriter();
       putHeader(header);
@@ -242,11 +272,10 @@ public final class Segment implements Records {
       shrinking.writeLock().unlock();
     }
     open.sync();
-    folder.sync();
   }
 
   void sync() {
-    file().sync();
+    change(DiskFile::sync);
     syncRename();
   }
 
@@ -262,13 +291,7 @@ public final class Segment implements Records {
       draft.finish(replaced::read, size, name());
     } finally {
       // A rename that has failed may still have taken effect, so the file is opened again anyway.
-      shrinking.writeLock().lock();
-      try {
-        file = null;
-        replaced.close();
-      } finally {
-        shrinking.writeLock().unlock();
-      }
+      letGoOf(replaced);
     }
   }
 

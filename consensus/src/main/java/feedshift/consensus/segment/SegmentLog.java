@@ -172,7 +172,14 @@ public final class SegmentLog {
   }
 
   private Segment segmentAt(long firstIndex) {
-    return new Segment(folder, firstIndex, opened::add);
+    return new Segment(folder, firstIndex, this::noteOpened);
+  }
+
+  /** A failing disk has the newest segment opened again and again. */
+  private void noteOpened(Segment segment) {
+    if (!opened.contains(segment)) {
+      opened.add(segment);
+    }
   }
 
   /** Lets go of the descriptors and indexes of full segments that nobody is reading. */
@@ -258,7 +265,11 @@ public final class SegmentLog {
     for (long size = newest().size(); count < entries.size() && size < segmentBytes; count++) {
       size += entries.get(count).size();
     }
+    // A failed write closes the file, and no later sync can vouch for the writes before it.
+    boolean hadFailed = syncFailed;
+    syncFailed = true;
     newest().append(entries.subList(0, count), segmentBytes);
+    syncFailed = hadFailed;
     settled = true;
     Entry end = entries.get(count - 1);
     last = new Position(end.term(), end.index());

@@ -1,16 +1,23 @@
 package feedshift.consensus.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import feedshift.consensus.group.Retention;
+import feedshift.runtime.Disk;
 import feedshift.runtime.DiskFile;
+import feedshift.runtime.ForwardingDisk;
 import feedshift.simhost.SimDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FillerTest {
   private static final int RECORD_BYTES = 2000;
@@ -98,6 +105,64 @@ class FillerTest {
       assertThat(reopened.entries(1, reopened.last().index()))
           .allMatch(found -> found.isSameAs(entry(found.index(), found.index() > kept ? 2 : 1)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RECORD_BYTES, Filler.BYTES})
+  void aFailedWriteIsReportedAndItsDescriptorIsNotUsedAgain(int failingLength) {
+    syncedLog(FILLED);
+    SegmentLog log = new SegmentLog(losingADescriptor(failingLength), Long.MAX_VALUE, _ -> {});
+    log.settle();
+
+    assertThatThrownBy(() -> append(log, FILLED + 1, 1)).isInstanceOf(UncheckedIOException.class);
+    log.settle();
+    append(log, FILLED + 2, 1);
+    log.sync();
+
+    assertThat(open().last().index()).isEqualTo(FILLED + 2);
+  }
+
+  /** The first write of that length fails, and its descriptor then belongs to some other file. */
+  private Disk losingADescriptor(int failingLength) {
+    return new ForwardingDisk(disk) {
+      private DiskFile lost;
+
+      @Override
+      public Disk folder(String name) {
+        return inner.folder(name);
+      }
+
+      @Override
+      public DiskFile open(String name) {
+        return new File(inner.open(name)) {
+          @Override
+          public void read(long position, byte[] into, int offset, int length) {
+            inner.read(position, into, offset, length);
+          }
+
+          @Override
+          public void readUncached(long position, byte[] into, int offset, int length) {
+            read(position, into, offset, length);
+          }
+
+          @Override
+          public void writeUncached(long position, byte[] from, int offset, int length) {
+            write(position, from, offset, length);
+          }
+
+          @Override
+          public void write(long position, byte[] from, int offset, int length) {
+            if (lost == null && length == failingLength) {
+              lost = inner;
+              throw new UncheckedIOException(new IOException("Bad file descriptor"));
+            }
+            if (!inner.equals(lost)) {
+              inner.write(position, from, offset, length);
+            }
+          }
+        };
+      }
+    };
   }
 
   @Test

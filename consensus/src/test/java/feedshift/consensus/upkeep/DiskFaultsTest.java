@@ -58,6 +58,28 @@ class DiskFaultsTest {
     group.assertAllAgree();
   }
 
+  /** The damage is in the entry's body, in its header, or all over it. */
+  @ParameterizedTest
+  @CsvSource({"500,1", "1,1", "17,1", "0,1040"})
+  void aRestartedLeaderMendsALastEntryThatItDoesNotKnowAsCommitted(int offset, int length) {
+    int leader = group.leader().node;
+    int damaged = (leader + 1) % 3;
+    world.partition(new int[] {(leader + 2) % 3}, TestGroup.MEMBERS);
+    group.write(9000, 0);
+    group.write(1, 1000);
+    world.runFor(Duration.ofSeconds(1));
+    String newest = group.segments(damaged).getLast();
+    world.disk(damaged).damage(newest, world.disk(damaged).size(newest) - 1040 + offset, length);
+    world.kill(leader);
+    world.heal();
+    world.runFor(Duration.ofSeconds(3));
+
+    group.start(leader);
+
+    group.write(1, 1000);
+    group.assertAllAgree();
+  }
+
   @Test
   void damageThatNobodyReadsIsFoundAndRepaired() {
     group.write(300, 1000);

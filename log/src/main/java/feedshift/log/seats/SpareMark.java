@@ -2,6 +2,8 @@ package feedshift.log.seats;
 
 import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Marks a partition's folder that holds nothing which another node's lacks: a learner's, or one
@@ -9,6 +11,7 @@ import java.io.UncheckedIOException;
  * which is safe.
  */
 public final class SpareMark {
+  private static final Logger LOG = LoggerFactory.getLogger(SpareMark.class);
   private static final String NAME = "spare";
 
   private SpareMark() {}
@@ -17,12 +20,13 @@ public final class SpareMark {
     return folder.list().contains(NAME);
   }
 
-  public static void put(Disk folder) {
+  public static void put(Disk nodeDisk, String name) {
     try {
+      Disk folder = nodeDisk.folder(name);
       folder.open(NAME).close();
       folder.sync();
-    } catch (UncheckedIOException _) {
-      // The folder then stays until an operator deletes it.
+    } catch (UncheckedIOException e) {
+      LOG.warn("{} cannot be marked as spare, so it is never deleted: {}", name, e.getMessage());
     }
   }
 

@@ -9,6 +9,7 @@ import feedshift.runtime.DiskFile;
 import feedshift.runtime.Handler;
 import feedshift.runtime.Host;
 import feedshift.runtime.Loop;
+import feedshift.runtime.MachineMemory;
 import feedshift.runtime.Method;
 import feedshift.runtime.Reservation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -44,6 +45,11 @@ final class ViewHost implements Host {
   @Override
   public long heapBytes() {
     return host.heapBytes() / HEAP_PART;
+  }
+
+  @Override
+  public MachineMemory machineMemory() {
+    return host.machineMemory();
   }
 
   @Override

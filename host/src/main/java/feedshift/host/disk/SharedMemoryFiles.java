@@ -1,0 +1,62 @@
+package feedshift.host.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+
+import feedshift.core.config.PrivateFiles;
+import feedshift.runtime.MachineMemory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** Keeps each name's numbers in a file of {@code /dev/shm}, which Linux holds in memory. */
+public final class SharedMemoryFiles implements MachineMemory {
+  private static final Path FOLDER = Path.of("/dev/shm");
+  private static final int MOST_BYTES = 4096;
+
+  private final String prefix;
+
+  /** The names leave out the data folder, so a start on any other folder takes the numbers too. */
+  public SharedMemoryFiles(String cluster, int node) {
+    prefix = "feedshift-" + UUID.nameUUIDFromBytes(cluster.getBytes(UTF_8)) + "-" + node + "-";
+  }
+
+  @Override
+  public void leave(String name, long[] numbers) {
+    ByteBuffer bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
+    bytes.asLongBuffer().put(numbers);
+    Path file = FOLDER.resolve(prefix + name);
+    Io.run(() -> {
+      // Anyone can write to the folder, so a file that is already there is not used.
+      Files.deleteIfExists(file);
+      Files.createFile(file, PrivateFiles.FILE);
+      Files.write(file, bytes.array());
+    });
+  }
+
+  @Override
+  public long[] take(String name) {
+    Path file = FOLDER.resolve(prefix + name);
+    if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      return new long[0];
+    }
+    try {
+      // The file is removed as soon as it is opened, so a failed read leaves nothing behind.
+      byte[] bytes;
+      try (InputStream in =
+          Files.newInputStream(file, DELETE_ON_CLOSE, LinkOption.NOFOLLOW_LINKS)) {
+        bytes = in.readNBytes(MOST_BYTES);
+      }
+      // Numbers that could not be removed could be taken twice.
+      long[] numbers = new long[Files.notExists(file) ? bytes.length / Long.BYTES : 0];
+      ByteBuffer.wrap(bytes).asLongBuffer().get(numbers);
+      return numbers;
+    } catch (IOException _) {
+      return new long[0];
+    }
+  }
+}

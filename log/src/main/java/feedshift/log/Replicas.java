@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -73,13 +74,13 @@ final class Replicas {
     return !open.containsKey(partition) && !closing.contains(partition);
   }
 
-  void open(int number, int seat) {
+  void open(int number, int seat, List<String> oldLogs) {
     Partition partition = partitions.of(number, seat);
     StoppableLoop loop =
         new StoppableLoop(
             threads.computeIfAbsent(number, _ -> partition.host().newLoop("log-" + number)));
     try {
-      Replica replica = new Replica(partition, loop, shared);
+      Replica replica = new Replica(partition, loop, shared, oldLogs);
       replica.join(groups, seatOf(partition));
       open.put(number, replica);
     } catch (RuntimeException e) {
@@ -111,23 +112,25 @@ final class Replicas {
     };
   }
 
-  /** Call on the loop that is given. */
-  void close(Replica replica, Loop loop) {
+  /** Call on the loop that is given, where {@code onClosed} runs too. */
+  void close(Replica replica, Loop loop, Runnable onClosed) {
     int number = replica.partition().number();
     open.remove(number);
     closing.add(number);
     groups.remove(number);
-    loop.schedule(GRACE, () -> replica.stop(() -> loop.execute(() -> closeFiles(replica, loop))));
+    loop.schedule(
+        GRACE, () -> replica.stop(() -> loop.execute(() -> closeFiles(replica, loop, onClosed))));
   }
 
-  private void closeFiles(Replica replica, Loop loop) {
+  private void closeFiles(Replica replica, Loop loop, Runnable onClosed) {
     loop.schedule(
         GRACE,
         () -> {
           if (replica.tryClose()) {
             closing.remove(replica.partition().number());
+            onClosed.run();
           } else {
-            closeFiles(replica, loop);
+            closeFiles(replica, loop, onClosed);
           }
         });
   }

@@ -1,11 +1,14 @@
 package feedshift.log;
 
+import feedshift.core.api.DcState;
 import feedshift.core.api.SeatsApi;
 import feedshift.core.config.Dc;
 import feedshift.core.config.Layout;
 import feedshift.core.config.LogSeats;
 import feedshift.core.fence.Fence;
 import feedshift.log.partition.Partition;
+import feedshift.log.recovery.OldLogFolders;
+import feedshift.log.recovery.StrandedLogs;
 import feedshift.log.seats.Leftovers;
 import feedshift.log.seats.Leftovers.Leftover;
 import feedshift.log.seats.SpareMark;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a log node's replicas in line with its {@link LogSeats}. For one planned seat at a time it
  * opens a learner, which takes the seat once it has caught up and the whole group is sound. It
- * closes the replicas of seats that have moved on, and deletes their folders. See
- * journal/log-seats.md.
+ * closes the replicas of seats that have moved on, and deletes their folders once the group is
+ * proven to have all their events. See journal/log-seats.md.
  */
 final class SeatChanges {
   private static final Logger LOG = LoggerFactory.getLogger(SeatChanges.class);
@@ -41,13 +45,18 @@ final class SeatChanges {
   private final Dc home;
   private final Fence fence;
   private final Replicas replicas;
+  private final StrandedLogs stranded;
+
+  /** The partitions that may have old logs which nothing reads yet. */
+  private final Set<Integer> unread = new TreeSet<>();
+
+  /** The partitions whose spare logs are being compared with their leaders'. */
+  private final Set<Integer> comparing = new HashSet<>();
 
   /** The open replicas that have held their seats. Such a one cannot become a learner again. */
   private final Set<Replica> seated = new HashSet<>();
 
-  /**
-   * The partitions whose learners had copied a history that the group has left. They start over.
-   */
+  /** The partitions whose spare logs have events that the group lacks. Those logs are set aside. */
   private final Set<Integer> astray = new HashSet<>();
 
   /** The generation of the cluster file that all nodes which answer are known to have. */
@@ -57,7 +66,8 @@ final class SeatChanges {
   private List<Integer> staleNodes = List.of();
   private volatile String work = "";
 
-  SeatChanges(Host host, Layout layout, Fence fence, Replicas replicas) {
+  SeatChanges(Host host, Layout layout, Fence fence, Replicas replicas, StrandedLogs stranded) {
+    this.stranded = stranded;
     this.host = host;
     this.layout = layout;
     this.fence = fence;
@@ -65,14 +75,41 @@ final class SeatChanges {
     home = layout.node(host.node()).dc();
   }
 
+  /** Call once the node's own replicas are open, and before it answers any call. */
+  void start() {
+    for (Leftover left : Leftovers.on(host.disk(), replicas::isClosed)) {
+      // A refill may have passed this node by, so only what this process has read is deleted.
+      if (OldLogFolders.isCarriedOver(left.name())
+          && SpareMark.isIn(host.disk().folder(left.name()))) {
+        OldLogFolders.unmark(host.disk(), left.name());
+      }
+      unread.add(left.partition());
+    }
+    if (unread.isEmpty()) {
+      fence.loop().execute(this::startOnceNeeded);
+    } else {
+      startLoop();
+    }
+  }
+
   /** Opening a replica waits for the disk, which takes a thread. Most clusters never need that. */
-  void startOnceNeeded() {
+  private void startOnceNeeded() {
     if (layout.config().logPlanOf(home) == null && layout.revocations().seats().isEmpty()) {
       fence.loop().schedule(PERIOD, this::startOnceNeeded);
     } else {
-      Loop loop = host.newLoop("log-seats");
-      loop.execute(() -> tick(loop));
+      startLoop();
     }
+  }
+
+  private void startLoop() {
+    Loop loop = host.newLoop("log-seats");
+    adoptUnread(loop);
+    loop.execute(() -> tick(loop));
+  }
+
+  private void adoptUnread(Loop loop) {
+    unread.forEach(partition -> stranded.adopt(partition, loop));
+    unread.clear();
   }
 
   /** See {@link SeatsApi.Report}. Safe on any thread. */
@@ -84,7 +121,18 @@ final class SeatChanges {
     Duration rest = PERIOD;
     try {
       replicas.all().values().forEach(replica -> review(replica, loop));
-      IntStream.range(0, layout.partitions()).filter(replicas::isClosed).forEach(this::openIfDue);
+      List<Leftover> found = leftovers();
+      IntStream.range(0, layout.partitions())
+          .filter(partition -> replicas.isClosed(partition) && !comparing.contains(partition))
+          .forEach(partition -> {
+            if (found.contains(new Leftover(Partition.folderName(partition), partition))) {
+              setAsideIfAstray(partition, loop);
+            }
+            astray.remove(partition);
+            openIfDue(partition);
+          });
+      adoptUnread(loop);
+      stranded.tick(loop);
       List<String> tasks = new ArrayList<>();
       learners().forEach(learner -> tasks.add(learn(learner, loop)));
       leftovers().stream()
@@ -129,23 +177,32 @@ final class SeatChanges {
       if (isUseless) {
         astray.add(partition.number());
       }
-      replicas.close(replica, loop);
+      replicas.close(replica, loop, () -> unread.add(partition.number()));
     } else if (isSeated && !seated.contains(replica)) {
       SpareMark.remove(folderOf(partition.number()));
       seated.add(replica);
     }
   }
 
+  /** Such a log may be the last copy of saved events, so those are saved again, as in a refill. */
+  private void setAsideIfAstray(int partition, Loop loop) {
+    long lineage = stranded.lineage(loop);
+    boolean hasMissedRefill =
+        DcState.isOfRefill(lineage)
+            && OldLogFolders.hasLogOfOtherLineage(host.disk(), partition, lineage);
+    if (heldSeat(partition) == LogSeats.NO_SEAT
+        && (astray.contains(partition) || hasMissedRefill)) {
+      unread.add(partition);
+      OldLogFolders.setAside(host.disk(), Partition.folderName(partition), lineage);
+    }
+  }
+
   private void openIfDue(int partition) {
     int held = heldSeat(partition);
     int due = dueSeat(partition);
-    boolean startsOver = astray.remove(partition);
     if (held != LogSeats.NO_SEAT) {
-      replicas.open(partition, held);
+      replicas.open(partition, held, List.of());
     } else if (due != LogSeats.NO_SEAT && learners().isEmpty()) {
-      if (startsOver) {
-        delete(Partition.folderName(partition));
-      }
       if (Leftovers.isSpare(folderOf(partition))) {
         SpareMark.put(host.disk(), Partition.folderName(partition));
       }
@@ -153,7 +210,7 @@ final class SeatChanges {
           "Partition {} is copied from {}, whose seat it will take",
           partition,
           holderOf(partition, due));
-      replicas.open(partition, due);
+      replicas.open(partition, due, List.of());
     }
   }
 
@@ -195,19 +252,60 @@ final class SeatChanges {
 
   private String clear(Leftover folder, Loop loop) {
     int partition = folder.partition();
-    if (!Leftovers.isSpare(host.disk().folder(folder.name()))) {
+    String name = folder.name();
+    if (OldLogFolders.pending(host.disk(), number -> number == partition).contains(name)) {
+      return "saving the events of " + name;
+    }
+    boolean wasSetAside = !name.equals(Partition.folderName(partition));
+    if ((wasSetAside && !OldLogFolders.isCarriedOver(name))
+        || !Leftovers.isSpare(host.disk().folder(name))) {
       return "its folder %s is from before its seat moved: see \"Drain a log node\" in the runbook"
-          .formatted(folder.name());
+          .formatted(name);
     }
     ifGroupIsSound(
         partition,
         loop,
         () -> {
-          if (replicas.isClosed(partition) && dueSeat(partition) == LogSeats.NO_SEAT) {
-            delete(folder.name());
+          if (!replicas.isClosed(partition) || dueSeat(partition) != LogSeats.NO_SEAT) {
+            return;
+          }
+          if (wasSetAside) {
+            delete(name);
+          } else {
+            deleteIfHeld(partition, loop);
           }
         });
     return "clearing partition " + partition + " away";
+  }
+
+  /** A group that is sound may still have gone back to old disks since the seat moved. */
+  private void deleteIfHeld(int partition, Loop loop) {
+    String name = Partition.folderName(partition);
+    long lineage = stranded.lineage(loop);
+    if (lineage == 0 || comparing.contains(partition) || astray.contains(partition)) {
+      return;
+    }
+    try {
+      if (host.disk().list().contains(name)) {
+        comparing.add(partition);
+        stranded.compare(
+            folderOf(partition),
+            partition,
+            lineage,
+            loop,
+            isHeld -> {
+              comparing.remove(partition);
+              if (isHeld) {
+                delete(name);
+              } else {
+                astray.add(partition);
+              }
+            });
+      }
+    } catch (UncheckedIOException e) {
+      comparing.remove(partition);
+      LOG.debug("{} is compared later", name, e);
+    }
   }
 
   /** The log goes first, so that a crash cannot leave it without the mark. */

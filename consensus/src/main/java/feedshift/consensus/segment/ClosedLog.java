@@ -6,6 +6,7 @@ import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import feedshift.runtime.archive.Archived;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,13 @@ public final class ClosedLog implements AutoCloseable {
             : null;
   }
 
-  public static boolean hasSegments(Disk folder) {
-    return !Segment.firstIndexesIn(folder).isEmpty();
+  /** Whether a folder has a segment, or anything else that shows that it has had entries. */
+  public static boolean hasTraceOfEntries(Disk folder) {
+    List<String> names = folder.list();
+    return !Segment.firstIndexesIn(folder).isEmpty()
+        || names.stream().anyMatch(name -> name.endsWith(Segment.INDEX_SUFFIX))
+        || ArchiveCatalog.hasRows(folder)
+        || (!names.contains(SegmentLog.UNWRITTEN) && Ballot.mayHaveTermIn(folder));
   }
 
   /** Why its ballot cannot be read, or null. */
@@ -106,9 +112,7 @@ public final class ClosedLog implements AutoCloseable {
   private Found endAt(long index) {
     boolean hadMore =
         localSegments.isEmpty()
-            ? folder.list().stream().anyMatch(name -> name.endsWith(Segment.INDEX_SUFFIX))
-                || ArchiveCatalog.hasRows(folder)
-                || Ballot.mayHaveTermIn(folder)
+            ? hasTraceOfEntries(folder)
             : index == localSegments.last() || segmentAt(localSegments.last()).savedIndex() != null;
     boolean isUnwritten = index == 1 && folder.list().contains(SegmentLog.UNWRITTEN);
     return (hadMore && !isUnwritten) || index <= reached ? gone(index, END) : new Found(null, END);

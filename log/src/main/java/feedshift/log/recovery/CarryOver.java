@@ -4,38 +4,28 @@ import feedshift.consensus.group.Retention;
 import feedshift.consensus.segment.ClosedLog;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
-import feedshift.core.config.Dc;
-import feedshift.log.partition.LogPoint;
-import feedshift.log.partition.LogReader;
 import feedshift.log.partition.Partition;
-import feedshift.log.partition.RecentEntries;
-import feedshift.log.partition.StreamChecksum;
-import feedshift.log.seats.SpareMark;
 import feedshift.runtime.Disk;
 import feedshift.runtime.LeaderFinder;
 import feedshift.runtime.Loop;
 import feedshift.runtime.Refused;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * After a refill, saves again the events that only this replica's {@link OldLog}s hold. They go to
- * the leader as a restore does, which ignores repeats. So all three replicas can do it, and one
- * that crashes just starts over. The partition is <em>whole</em> once all three are done, since any
- * one of their disks may be the only one left. Entries that the old group went on without follow
- * after that, as {@link CutOffEvents}.
+ * After a refill, saves again the events that only this node's {@link OldLog}s of one partition
+ * hold. They go to the leader as a restore does, which ignores repeats. So every node can do it,
+ * and one that crashes just starts over. Entries that the old group went on without follow once the
+ * {@link RefillBarrier} is passed, as {@link CutOffEvents}.
  */
 public final class CarryOver {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -44,15 +34,12 @@ public final class CarryOver {
 
   private final Partition partition;
   private final Loop loop;
-  private final RecentEntries recent;
-  private final LogReader reader;
+  private final LongFunction<CurrentLog> logOfLineage;
   private final Retention retention;
   private final CutOffEvents cutOff;
   private final int[] replicas;
   private final LeaderFinder leader;
   private final List<OldLog> pending = new CopyOnWriteArrayList<>();
-  private final Set<Integer> awaitedSeats = new TreeSet<>();
-  private volatile boolean arePeersDone;
 
   /** The data center's, or 0 until it serves. */
   private long lineage;
@@ -60,50 +47,23 @@ public final class CarryOver {
   public CarryOver(
       Partition partition,
       Loop loop,
-      RecentEntries recent,
-      LogReader reader,
+      List<String> folders,
+      LongFunction<CurrentLog> logOfLineage,
       Retention retention,
       CutOffEvents cutOff) {
     this.partition = partition;
     this.loop = loop;
-    this.recent = recent;
-    this.reader = reader;
+    this.logOfLineage = logOfLineage;
     this.retention = retention;
     this.cutOff = cutOff;
     replicas = partition.layout().logReplicas(partition.home(), partition.number());
     leader = new LeaderFinder(replicas);
-    Disk disk = partition.host().disk();
-    List<String> own = OldLogFolders.allOf(disk, partition.number());
-    for (String name : OldLogFolders.pending(disk, this::answersFor)) {
-      if (own.contains(name) || !SpareMark.isIn(disk.folder(name))) {
-        pending.add(
-            new OldLog(partition, name, point -> holds(point, Dc.EAST) && holds(point, Dc.WEST)));
-      }
-    }
+    folders.forEach(name -> pending.add(new OldLog(partition, name)));
   }
 
-  /** A folder of a partition that the node does not hold falls to its first replica. */
-  private boolean answersFor(int number) {
-    int[] held = Partition.heldBy(partition.host(), partition.layout());
-    return number == partition.number()
-        || (held.length > 0
-            && held[0] == partition.number()
-            && Arrays.stream(held).noneMatch(own -> own == number));
-  }
-
-  /** Whether the log has all that this replica's old logs hold. Safe on any thread. */
-  public boolean isDoneHere() {
+  /** Whether the log has all that these old logs hold. Safe on any thread. */
+  boolean isDone() {
     return pending.isEmpty();
-  }
-
-  /** Whether it has all that any replica's hold, in a given lineage. Safe on any thread. */
-  public boolean isWhole(long current) {
-    return isDoneHere() && (arePeersDone || !DcState.isOfRefill(current));
-  }
-
-  /** Whether a node may be carrying this partition's events over. Safe on any thread. */
-  public boolean isSentBy(int node) {
-    return Arrays.stream(replicas).anyMatch(replica -> replica == node);
   }
 
   /** Whether an old log here waits for an operator. Safe on any thread. */
@@ -117,23 +77,22 @@ public final class CarryOver {
     return pending.stream().map(OldLog::state).toList();
   }
 
-  /** Those of this replica's old logs. Safe on any thread. */
-  public CompletableFuture<ServedMark.Marks> marks() {
-    return CompletableFuture.supplyAsync(this::readMarks, partition.host().workers());
-  }
-
-  private synchronized ServedMark.Marks readMarks() {
-    Disk disk = partition.host().disk();
-    return new ServedMark.Marks(
-        OldLogFolders.allOf(disk, partition.number()).stream()
-            .map(name -> ServedMark.readIn(disk.folder(name)))
-            .filter(Objects::nonNull)
-            .toList());
+  /** Those of a node's old logs of a partition. Safe on any thread. */
+  public static ServedMark.Marks marksOn(Disk disk, int partition) {
+    synchronized (disk) {
+      return new ServedMark.Marks(
+          OldLogFolders.allOf(disk, partition).stream()
+              .map(name -> ServedMark.readIn(disk.folder(name)))
+              .filter(Objects::nonNull)
+              .toList());
+    }
   }
 
   /** It renames the folder, which a read of its mark would then create again. */
-  private synchronized void finish(OldLog old) {
-    old.finish();
+  private void finish(OldLog old) {
+    synchronized (partition.host().disk()) {
+      old.finish();
+    }
   }
 
   /** Call on the loop, whenever the data center serves. */
@@ -142,8 +101,16 @@ public final class CarryOver {
       return;
     }
     lineage = current;
+    CurrentLog today = logOfLineage.apply(lineage);
+    int[] nodes =
+        IntStream.concat(
+                Arrays.stream(replicas),
+                Arrays.stream(RefilledNodes.of(partition.host().disk(), lineage)))
+            .distinct()
+            .toArray();
     gatherMarks(
-        pending.stream().anyMatch(OldLog::hasMark) ? replicas.length : 0,
+        nodes,
+        pending.stream().anyMatch(OldLog::hasMark) ? nodes.length : 0,
         List.of(),
         marks -> {
           var succession =
@@ -151,88 +118,45 @@ public final class CarryOver {
                   partition,
                   marks,
                   refills,
-                  position -> reader.checksumAt(partition.home(), position));
-          pending.forEach(old -> carry(old, succession));
+                  position -> today.checksumAt(partition.home(), position));
+          pending.forEach(old -> carry(old, today, succession));
         });
-    arePeersDone = folder().list().contains(markerName());
-    if (DcState.isOfRefill(lineage)) {
-      IntStream.range(0, replicas.length)
-          .filter(seat -> seat != partition.seat())
-          .forEach(awaitedSeats::add);
-      awaitedSeats.forEach(this::awaitPeer);
-    }
   }
 
-  /** Asks so many of the replicas, one after the other. */
+  /**
+   * Asks so many of the nodes, one after the other. One with no seat may be gone for good. Without
+   * its marks, more entries count as acknowledged, and none is lost.
+   */
   private void gatherMarks(
-      int left, List<ServedMark.Mark> known, Consumer<List<ServedMark.Mark>> then) {
+      int[] nodes, int left, List<ServedMark.Mark> known, Consumer<List<ServedMark.Mark>> then) {
     if (left == 0) {
       then.accept(known);
       return;
     }
+    int node = nodes[left - 1];
     loop.call(
-        replicas[left - 1],
+        node,
         ServedMark.OF_OLD_LOGS,
         new ServedMark.Query(partition.number()),
         TIMEOUT,
         theirs ->
             gatherMarks(
-                left - 1, Stream.concat(known.stream(), theirs.marks().stream()).toList(), then),
-        _ -> loop.schedule(RETRY, () -> gatherMarks(left, known, then)));
+                nodes,
+                left - 1,
+                Stream.concat(known.stream(), theirs.marks().stream()).toList(),
+                then),
+        _ -> {
+          int next = Arrays.stream(replicas).anyMatch(seated -> seated == node) ? left : left - 1;
+          loop.schedule(RETRY, () -> gatherMarks(nodes, next, known, then));
+        });
   }
 
-  /** A peer that is whole speaks for the third too, which may be down. */
-  private void awaitPeer(int seat) {
-    if (!arePeersDone) {
-      loop.call(
-          replicas[seat],
-          LogApi.SAVED,
-          new LogApi.SavedQuery(partition.number(), true),
-          TIMEOUT,
-          saved -> {
-            awaitedSeats.remove(seat);
-            if (saved.isWhole() || awaitedSeats.isEmpty()) {
-              notePeersDone();
-            }
-          },
-          _ -> loop.schedule(RETRY, () -> awaitPeer(seat)));
-    }
-  }
-
-  /** A later start must not need all three replicas again. */
-  private void notePeersDone() {
-    arePeersDone = true;
-    try {
-      folder().open(markerName()).close();
-      folder().sync();
-    } catch (UncheckedIOException _) {
-      // The disk is full, and the peers are asked again at the next start.
-    }
-  }
-
-  private Disk folder() {
-    return partition.host().disk().folder(partition.folderName());
-  }
-
-  private String markerName() {
-    return "peers-carried-%x".formatted(lineage);
-  }
-
-  /** Whether today's log is proven to have the same events of a stream, up to a point. */
-  private boolean holds(LogPoint point, Dc stream) {
-    long position = point.place().position(stream);
-    return position == 0
-        || (position <= recent.committed().place().position(stream)
-            && point.checksum(stream) != StreamChecksum.UNKNOWN
-            && point.checksum(stream) == reader.checksumAt(stream, position));
-  }
-
-  private void carry(OldLog old, Succession succession) {
-    Runnable again = () -> carry(old, succession);
+  private void carry(OldLog old, CurrentLog today, Succession succession) {
+    Runnable again = () -> carry(old, today, succession);
     onDisk(
         old,
         again,
-        () -> old.read(lineage, retention, succession),
+        () -> old.read(lineage, retention, today, succession),
         batch -> send(batch.events(), conflicts -> noteSaved(old, again, batch, conflicts)));
   }
 
@@ -266,7 +190,7 @@ public final class CarryOver {
     loop.call(
         node,
         LogApi.RESTORE,
-        new LogApi.Append(partition.number(), events, false, true),
+        new LogApi.Append(partition.number(), events, false, true, true),
         TIMEOUT,
         appended -> withConflicts.accept(conflictsIn(appended.outcomes())),
         refusal -> {
@@ -294,6 +218,10 @@ public final class CarryOver {
               }
               Throwable cause =
                   failure instanceof CompletionException ? failure.getCause() : failure;
+              if (cause instanceof LeadersLog.Unasked checksum) {
+                checksum.ask(again);
+                return;
+              }
               // A refusal comes from today's log or a busy archive, and is no fault of the old one.
               if (cause != null && !(cause instanceof Refused)) {
                 old.stuck(cause);

@@ -6,7 +6,6 @@ import feedshift.consensus.segment.ClosedLog;
 import feedshift.core.api.DcState;
 import feedshift.core.api.LogApi;
 import feedshift.log.partition.LogEntry;
-import feedshift.log.partition.LogPoint;
 import feedshift.log.partition.MirrorApi;
 import feedshift.log.partition.Partition;
 import feedshift.runtime.ByteWriter;
@@ -14,7 +13,6 @@ import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,9 +52,6 @@ final class OldLog {
   private final Partition partition;
   private final String name;
 
-  /** Whether today's log is proven to have all events up to a point. */
-  private final Predicate<LogPoint> isHeld;
-
   /** Without one, any entry may have been acknowledged. */
   private final ServedMark.@Nullable Mark mark;
 
@@ -71,10 +66,9 @@ final class OldLog {
   private volatile boolean acceptsLoss;
   private volatile boolean hasLoss;
 
-  OldLog(Partition partition, String name, Predicate<LogPoint> isHeld) {
+  OldLog(Partition partition, String name) {
     this.partition = partition;
     this.name = name;
-    this.isHeld = isHeld;
     mark = ServedMark.readIn(partition.host().disk().folder(name));
     state = new LogApi.OldLog(name, "", false);
   }
@@ -99,20 +93,18 @@ final class OldLog {
   }
 
   /** The next events, or none at the end. Throws if it cannot go on. */
-  Batch read(long lineage, Retention retention, Succession succession) {
+  Batch read(long lineage, Retention retention, CurrentLog today, Succession succession) {
     try {
       if (log == null) {
         log =
             new ClosedLog(
-                raftFolder(),
-                retention,
-                OldLogFolders.reachedIn(partition.host().disk().folder(name)));
+                raftFolder(), retention, ReachedMark.in(partition.host().disk().folder(name)));
       }
       if (!hasSearched) {
         if (isBlankAndForeign(log, lineage)) {
           return Batch.NONE;
         }
-        next = Math.max(next, firstUnsaved(log));
+        next = Math.max(next, firstUnsaved(log, today));
         hasSearched = true;
       }
       Batch batch = batchFrom(log, succession);
@@ -180,7 +172,7 @@ final class OldLog {
    * were gone, but it was never this data center's.
    */
   private boolean isBlankAndForeign(ClosedLog old, long lineage) {
-    if (OldLogFolders.reachedIn(partition.host().disk().folder(name)) > 0 || old.lastIndex() > 0) {
+    if (ReachedMark.in(partition.host().disk().folder(name)) > 0 || old.lastIndex() > 0) {
       return false;
     }
     long own = RaftGroups.lineageIn(raftFolder());
@@ -205,15 +197,15 @@ final class OldLog {
   }
 
   /** It looks back in doubling steps, so the work depends on what is missing and not on the log. */
-  private long firstUnsaved(ClosedLog old) {
+  private static long firstUnsaved(ClosedLog old, CurrentLog today) {
     long held = 0;
     long unheld = old.lastIndex() + 1;
     for (long step = 1; held + 1 < unheld; step = Math.min(step * 2, unheld)) {
       long probe = Math.max(unheld - step, (held + unheld) / 2);
       LogEntry entry = firstBetween(old, probe, unheld);
-      if (entry != null && isHeld.test(entry.after())) {
+      if (entry != null && today.holds(entry.after())) {
         held = entry.after().index();
-      } else if (entry != null && isHeld.test(entry.before())) {
+      } else if (entry != null && today.holds(entry.before())) {
         return entry.after().index();
       } else {
         unheld = probe;

@@ -1,19 +1,26 @@
 package feedshift.log.recovery;
 
+import feedshift.consensus.RaftGroups;
+import feedshift.consensus.segment.ClosedLog;
+import feedshift.log.partition.Partition;
+import feedshift.runtime.DamagedData;
 import feedshift.runtime.Disk;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The names of the folders that refills have set aside. A folder is marked by its name, since it
  * may not be possible to write in it.
  */
 public final class OldLogFolders {
+  private static final Logger LOG = LoggerFactory.getLogger(OldLogFolders.class);
+  private static final String CARRIED_OVER = ".carried-over";
   private static final String NAME = "before-refill-\\w+-log-(\\d{1,9})";
-  private static final String REACHED = "reached-";
   private static final Pattern PENDING = Pattern.compile(NAME);
   private static final String ENDING = "\\.(carried-over|given-up)";
   private static final Pattern DONE = Pattern.compile("(" + NAME + ")" + ENDING);
@@ -21,41 +28,53 @@ public final class OldLogFolders {
 
   private OldLogFolders() {}
 
-  /** The name that a refill gives to a Raft log's folder. */
-  public static String asideName(long lineage, String folder) {
-    return "before-refill-%x-%s".formatted(lineage, folder);
+  /** Whether a replica's folder has a log, shows that it has had one, or cannot be read. */
+  public static boolean holdsLog(Disk folder) {
+    try {
+      return ReachedMark.in(folder) > 0
+          || (folder.list().contains("raft") && ClosedLog.hasTraceOfEntries(folder.folder("raft")));
+    } catch (UncheckedIOException | DamagedData _) {
+      return true;
+    }
+  }
+
+  /** Renames a replica's folder, so that its events are saved again in a lineage. */
+  public static void setAside(Disk disk, String folder, long lineage) {
+    String aside = "before-refill-%x-%s".formatted(lineage, folder);
+    LOG.info("Setting {} aside as {}", folder, aside);
+    renameToFree(disk, folder, aside);
+    disk.sync();
+  }
+
+  /** Whether a folder's name says that all its events have been saved again. */
+  public static boolean isCarriedOver(String name) {
+    return name.endsWith(CARRIED_OVER);
+  }
+
+  /** Whether a disk has a log of a partition whose events a lineage may still lack. */
+  public static boolean hasPending(Disk disk, int partition, long lineage) {
+    // In this order, a folder that is set aside in between is not missed.
+    return hasLogOfOtherLineage(disk, partition, lineage)
+        || !pending(disk, number -> number == partition).isEmpty();
+  }
+
+  /** Whether a partition's own folder has yet to be set aside. */
+  public static boolean hasLogOfOtherLineage(Disk disk, int partition, long lineage) {
+    String name = Partition.folderName(partition);
+    return disk.list().contains(name)
+        && holdsLog(disk.folder(name))
+        && RaftGroups.lineageIn(disk.folder(name).folder("raft")) != lineage;
   }
 
   /** Has the folders of earlier refills read again, since their events may be lost once more. */
   public static void unmarkAll(Disk disk) {
-    for (String name : disk.list()) {
-      Matcher done = DONE.matcher(name);
-      if (done.matches()) {
-        renameToFree(disk, name, done.group(1));
-      }
-    }
+    disk.list().forEach(name -> unmark(disk, name));
   }
 
-  /** The last entry that a partition's derived stores held when its node started, or 0. */
-  public static long reachedIn(Disk folder) {
-    return folder.list().stream()
-        .filter(name -> name.matches(REACHED + "\\d{1,18}"))
-        .mapToLong(name -> Long.parseLong(name.substring(REACHED.length())))
-        .max()
-        .orElse(0);
-  }
-
-  /** A refill does not open those stores, and must still notice if the log's files are gone. */
-  public static void noteReached(Disk folder, long index) {
-    try {
-      long earlier = reachedIn(folder);
-      if (index != earlier) {
-        folder.open(REACHED + index).close();
-        folder.delete(REACHED + earlier);
-        folder.sync();
-      }
-    } catch (UncheckedIOException _) {
-      // The disk is full, and the node must start all the same.
+  public static void unmark(Disk disk, String name) {
+    Matcher done = DONE.matcher(name);
+    if (done.matches()) {
+      renameToFree(disk, name, done.group(1));
     }
   }
 
@@ -78,7 +97,7 @@ public final class OldLogFolders {
   }
 
   static void markDone(Disk disk, String name, boolean hasLoss) {
-    renameToFree(disk, name, name + (hasLoss ? ".given-up" : ".carried-over"));
+    renameToFree(disk, name, name + (hasLoss ? ".given-up" : CARRIED_OVER));
     disk.sync();
   }
 
@@ -87,7 +106,7 @@ public final class OldLogFolders {
     List<String> taken = disk.list();
     String to = wanted;
     for (int copy = 2; taken.contains(to); copy++) {
-      to = wanted.replace("-log-", "_" + copy + "-log-");
+      to = wanted.replaceFirst("-(log-|control)", "_" + copy + "-$1");
     }
     disk.rename(from, to);
   }

@@ -1,6 +1,6 @@
 package feedshift.log.seats;
 
-import feedshift.consensus.segment.ClosedLog;
+import feedshift.log.recovery.OldLogFolders;
 import feedshift.runtime.Disk;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -33,8 +33,6 @@ public final class Leftovers {
 
   /** Whether a replica's folder cannot hold an event that is nowhere else. */
   public static boolean isSpare(Disk folder) {
-    return SpareMark.isIn(folder)
-        || !folder.list().contains("raft")
-        || !ClosedLog.hasSegments(folder.folder("raft"));
+    return SpareMark.isIn(folder) || !OldLogFolders.holdsLog(folder);
   }
 }

@@ -124,7 +124,7 @@ class LogSeatsTest {
   }
 
   @Test
-  void aRefillNamesTheLogsOfFoundersThatTookWritesOnOldDisks() {
+  void aRefillReadsTheLogsOfFoundersThatTookWritesOnOldDisks() {
     SimWorld world = new SimWorld(SEED);
     Shape shape = Shape.plain(1 << 20);
     Cluster cluster =
@@ -148,25 +148,14 @@ class LogSeatsTest {
     cluster.refill(Dc.WEST);
     world.runFor(Duration.ofSeconds(10));
 
-    assertThat(cluster.stuckOldLogs(Dc.WEST)).hasSize(3 * shape.partitions());
-    assertThat(cluster.isReady(logs[0])).isFalse();
-    Folders folders = Folders.of(cluster);
     for (int place = 0; place < 3; place++) {
-      String founder = cluster.name(logs[place]);
-      cluster.kill(logs[3 + place]);
-      for (String name : folders.within(founder, "before-refill-\\w+-log-\\d+")) {
-        folders.put(
-            founder + "/" + name,
-            cluster,
-            logs[3 + place],
-            name.replaceFirst("refill-\\w+", "refill-old"));
-        Folders.remove(cluster, logs[place], name);
-      }
-      cluster.start(logs[3 + place]);
-      world.runFor(Duration.ofSeconds(3));
+      assertThat(world.disk(logs[place]).list())
+          .filteredOn(name -> name.matches("before-refill-\\w+-log-\\d+\\.carried-over"))
+          .hasSize(shape.partitions());
     }
     assertThat(cluster.stuckOldLogs(Dc.WEST)).isEmpty();
     cluster.awaitReady(Duration.ofSeconds(30));
+    assertThat(app.counter(Dc.WEST, Scenario.OF_AUTHOR, "photos")).isEqualTo(1);
     assertThat(app.counter(Dc.EAST, Scenario.OF_AUTHOR, "photos")).isEqualTo(1);
   }
 

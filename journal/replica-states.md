@@ -10,7 +10,7 @@ The first row that fits decides.
 | own state | what the peers say | outcome | what ends a wait |
 | --- | --- | --- | --- |
 | away | anything, or nothing | enters with the best related log, and keeps its term and vote | |
-| restarted | one answers, has kept running, and has the receipt that this disk stored at its clean stop | enters with the better of the two logs, and keeps its term and vote | |
+| restarted | one answers, has kept running, and has the receipt that this disk and this machine's memory kept from its clean stop | enters with the better of the two logs, and keeps its term and vote | |
 | restarted | fewer than two answer | waits | starting the missing node, also with an empty disk |
 | restarted | both are of another history, or its log has no lineage and commits that neither has | astray | the right disks, or a refill |
 | restarted | one is of another history, and cannot be outvoted as an empty disk | waits | the odd member's newest disk, or an empty one |
@@ -43,7 +43,7 @@ Waiting for both peers stopped a data center when one node was dead and another 
 
 It is safe only if no peer still honours it once the replica has made another promise.
 
-- Exactly one peer's receipt is stored. With two, the replica could go on with one peer, and a copy of its stopped disk with the other.
+- The receipts are also kept in the machine's memory, and the next start takes them away. In 0.9.0 they were only on the disk, and [a replaced machine went on honouring one](bugs/replaced-machine-forms-a-second-majority.md). Only one peer's could be stored then.
 - The peer keeps it only in memory, since its disk may go back too.
 - No start enters Raft without that peer's answer, by either rule. So every survey spends the receipt, also one from an empty disk or an older release.
 - The peer draws the number. One that the replica drew could arrive late, after the survey that should have spent it.

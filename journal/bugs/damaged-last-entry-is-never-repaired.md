@@ -1,0 +1,23 @@
+# A damaged last entry was never repaired
+
+## Found by
+
+An independent test of the log and its consensus, by a model, on real processes.
+
+## How it showed
+
+One follower lagged, the other had a damaged last entry, and the leader restarted. All three ran, and the partition never took a write again.
+
+## Cause
+
+The damaged replica was elected, so the others had to copy from it. The restarted one had the entry intact, but did not know it as committed, and so would not send it.
+
+## Fix
+
+A replica that is refused asks for whatever the peer has there, and proves by itself that it is the same. Records are the same bytes on every replica, so either the checksum of a header or the rest of it does that. With no header left, the records on both sides must leave no room for another term.
+
+`raft.mend` gained a last field. If several last records are destroyed whole, and more than one term has passed since, nothing proves a peer's copies, and they are not taken.
+
+## Test
+
+`DiskFaultsTest.aRestartedLeaderMendsALastEntryThatItDoesNotKnowAsCommitted` and `faults/damaged_last_entry_is_never_repaired.py`.

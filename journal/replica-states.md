@@ -59,8 +59,8 @@ On real processes and three busy cores, a side with one dead node served again 1
 ## Limits
 
 - A kill, a crash or a power loss leaves no receipt. A replica that may have voted for the dead member, or acknowledged its entries, cannot be told from one that did not.
-- If both peers run at the stop, and the one that gave the receipt dies before the start, the replica waits.
-- The replica no longer greets both peers first. Suppose that the giver's machine is replaced, and its process still runs, cut off from everyone. If the replica then gets both its stopped disk and its old cluster file back, the two form a majority until either hears from any other node. Two replaced machines that return together could already do that.
+- A reboot loses the receipts, and so does a restart of their givers.
+- Two replaced machines that return together are a majority of the old group.
 
 ## Two open bugs that the table does not settle
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import feedshift.core.config.Role;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,20 +39,29 @@ class LostListNodeTest {
           Cluster cluster = trial.cluster;
           App app = new App(cluster);
           app.save(EAST, App.each(CROWD, 500, author -> app.checkin(author, 1, author)));
+          // Builds that have begun cannot give way, so two row nodes are kept from beginning
+          // theirs.
+          int[] late = Arrays.copyOf(cluster.nodes(EAST, Role.ROW), 2);
+          trial.world.setLoss((from, _, method) ->
+              (from == late[0] || from == late[1]) && method.matches("changes|relay"));
           trial.operator.command(EAST, "start");
           cluster.await(
-              () -> trial.operator.shard(EAST, 0).path("progress").asDouble() >= 0.5,
+              () -> trial.operator.shard(EAST, 0).path("progress").asDouble() >= 0.5 / 3,
               Duration.ofMinutes(1),
               () -> "the builds have not begun");
           int[] lost = {cluster.nodes(EAST, Role.LIST)[3]};
           trial.world.partition(lost, cluster.nodes(EAST, Role.LOG));
           cluster.kill(lost);
           cluster.start(lost);
+          trial.operator.await(EAST, shards -> shards.toString().contains("its build waits"));
+          trial.world.setLoss((_, _, _) -> false);
 
           cluster.await(() -> moved(trial).size() >= 3, Duration.ofMinutes(1), () -> "none moved");
           // Shards that were built before the loss move with them.
           assertThat(moved(trial)).contains(3, 7, 11);
           assertThat(inState(trial, "backfilling")).isNotEmpty();
+          assertThat(trial.operator.shard(EAST, 0).path("live").toString())
+              .doesNotContain(cluster.name(late[0]), cluster.name(late[1]));
           trial.operator.awaitAll(EAST, "moved");
           trial.world.heal();
           trial.operator.verify(EAST);

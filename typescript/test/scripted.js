@@ -4,11 +4,15 @@ export const follow = (actor, id = 1) => ({ actor, id, time: 0, type: "follow", 
 
 /**
  * A client whose gateways answer as `script` says for each request. Whatever the script leaves out
- * is a success, and the nth answer's session is `after-n`.
+ * is a success, and the nth answer's session is `after-n`. `readyz` answers that path, which is no
+ * part of the script.
  */
-export function scripted(script = () => {}, options = {}) {
+export function scripted(script = () => {}, options = {}, readyz = () => 503) {
   const seen = [];
   async function fetch(url, { headers, body, signal }) {
+    if (url.endsWith("/readyz")) {
+      return new Response("", { status: await readyz(new URL(url).host) });
+    }
     const text = new TextDecoder().decode(body);
     const events = text.split("\n").filter(Boolean).map(JSON.parse);
     const request = { url: new URL(url), headers, events, bytes: text.length };

@@ -33,6 +33,9 @@ final class ScriptedGateway implements AutoCloseable {
 
   volatile boolean isProxy;
 
+  /** The status of {@code /readyz}, which is no part of the script. */
+  volatile int readiness = 503;
+
   /** A longer body never arrives. */
   volatile int longestBody = Integer.MAX_VALUE;
 
@@ -48,6 +51,14 @@ final class ScriptedGateway implements AutoCloseable {
     this.statuses = statuses;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
+    server.createContext(
+        "/readyz",
+        exchange -> {
+          if (readiness != STALL) {
+            exchange.sendResponseHeaders(readiness, -1);
+            exchange.close();
+          }
+        });
     server.start();
   }
 

@@ -33,7 +33,16 @@ EARLIEST_MILLIS = 946_684_800_000
 ORIGINAL_IDS = 2**62
 CHANGE_IDS = 2**62 + 2**61
 
+
+class NoRedirects(urllib.request.HTTPRedirectHandler):
+    """Python would follow a redirect with the token, and without the events."""
+
+    def redirect_request(self, *_: object, **__: object) -> None:
+        return None
+
+
 db = redis.Redis.from_url(os.environ["REDIS_URL"], decode_responses=True)
+web = urllib.request.build_opener(NoRedirects)
 
 
 def post_fields(fields: dict[str, str]) -> Event:
@@ -77,13 +86,24 @@ def recorded(entry_id: str, entry: dict[str, str]) -> Iterator[Event]:
 
 
 def rows() -> Iterator[tuple[str, str, dict[str, str]]]:
-    for key in db.scan_iter(count=1000):
-        kind = key.split(":")[0]
-        if kind == "post":
-            yield key, "", db.hgetall(key)
-        elif kind in KINDS:
-            for member in db.sscan_iter(key, count=1000):
-                yield key, member, {}
+    process = db.info("server")["run_id"]
+    for kind in KINDS:
+        for key in scan(process, "SCAN", match=kind + ":*"):
+            if kind == "post":
+                yield key, "", db.hgetall(key)
+            else:
+                for member in scan(process, "SSCAN", key):
+                    yield key, member, {}
+
+
+def scan(process: str, *command: str, match: str = "*") -> Iterator[str]:
+    """A cursor is good only in the Redis process that gave it, and the client connects to another without a word."""
+    cursor = None
+    while cursor != 0:
+        server, (cursor, found) = db.pipeline().info("server").execute_command(*command, cursor or 0, "MATCH", match, "COUNT", 1000).execute()
+        if server["run_id"] != process:
+            sys.exit("Redis has restarted or changed its primary, so this copy may lack rows: run it again")
+        yield from found
 
 
 def copy() -> None:
@@ -117,17 +137,28 @@ def is_saved(events: list[Event]) -> bool:
     body = json.dumps(events, ensure_ascii=False).encode()
     headers = {"Authorization": "Bearer " + os.environ["TOKEN"], "Content-Type": "application/json"}
     try:
-        with urllib.request.urlopen(urllib.request.Request(os.environ["URL"] + "/v1/events", body, headers), timeout=30):
-            return True
+        with web.open(urllib.request.Request(os.environ["URL"] + "/v1/events", body, headers), timeout=30) as answer:
+            if confirmed(answer.read()) == len(events):
+                return True
+        print("trying again after an answer that is not Feedshift's receipt", file=sys.stderr)
     except urllib.error.HTTPError as refusal:
         if refusal.code == 413 and len(events) > 1:
             return is_saved(events[: len(events) // 2]) and is_saved(events[len(events) // 2 :])
-        if refusal.code != 429 and refusal.code < 500:
+        if refusal.code != 429 and 400 <= refusal.code < 500:
             sys.exit(f"Feedshift refused the oldest changes in {OUTBOX}, which stay there: {refusal.read().decode()}")
         print(f"trying again after status {refusal.code}", file=sys.stderr)
     except (OSError, http.client.HTTPException) as trouble:
         print(f"trying again after {trouble}", file=sys.stderr)
     return False
+
+
+def confirmed(body: bytes) -> int:
+    """How many events an answer says are saved. A proxy's own page may have status 200 too."""
+    try:
+        receipt = json.loads(body)
+        return int(receipt["saved"] + receipt["duplicates"])
+    except (ValueError, KeyError, TypeError):
+        return 0
 
 
 def begin() -> None:

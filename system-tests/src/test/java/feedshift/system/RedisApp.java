@@ -42,20 +42,14 @@ final class RedisApp implements AutoCloseable {
   private final long restaurant = Events.newId();
   private final String script = Files.readString(Shell.ROOT.resolve("docs/redis/change.lua"));
   private final int port;
-  private final Process server;
+  private Process server;
 
   /** Starts Redis with the app's history in it. */
   RedisApp(Path folder) throws IOException {
-    String program = Shell.onPath("redis-server").toString();
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }
-    server =
-        new ProcessBuilder(program, "--bind", HOST, "--port", "" + port, "--save", "")
-            .directory(folder.toFile())
-            .redirectOutput(folder.resolve("redis.log").toFile())
-            .start();
-    eventually(() -> assertThat(folder.resolve("redis.log")).content().contains("Ready to accept"));
+    server = startServer(folder, port);
     Random random = new Random(1);
     try (Jedis redis = connect()) {
       while (posts.size() < OLD_POSTS) {
@@ -68,6 +62,26 @@ final class RedisApp implements AutoCloseable {
         follow(redis, random, "add");
       }
     }
+  }
+
+  private static Process startServer(Path folder, int port) throws IOException {
+    String program = Shell.onPath("redis-server").toString();
+    Process server =
+        new ProcessBuilder(program, "--bind", HOST, "--port", "" + port, "--save", "")
+            .directory(folder.toFile())
+            .redirectOutput(folder.resolve("redis.log").toFile())
+            .start();
+    eventually(() -> assertThat(folder.resolve("redis.log")).content().contains("Ready to accept"));
+    return server;
+  }
+
+  /** Puts a new process with the same data at the same address. */
+  void restart(Path folder) throws IOException {
+    try (Jedis redis = connect()) {
+      redis.save();
+    }
+    close();
+    server = startServer(folder, port);
   }
 
   Jedis connect() {

@@ -4,7 +4,10 @@ import static feedshift.system.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -139,6 +143,51 @@ class RedisMoveIT {
     assertThat(differences())
         .anyMatch(line -> line.startsWith("likes:"))
         .anyMatch(line -> line.matches("following:.* is true, and in Redis false"));
+  }
+
+  @Test
+  void aCopyFailsIfAnotherRedisProcessTakesOver() throws Exception {
+    ProcessBuilder printing =
+        command(Step.COPY).command("bash", "-c", "python3 docs/redis/move.py copy");
+    Process copy = printing.start();
+    started.add(copy);
+    // Its first page is more than a pipe holds, so it now waits between two commands.
+    assertThat(copy.getInputStream().read()).isPositive();
+    app.restart(temp);
+    copy.getInputStream().transferTo(OutputStream.nullOutputStream());
+    assertThat(copy.waitFor()).isOne();
+    assertThat(copy.errorReader().readLine()).contains("run it again");
+  }
+
+  @Test
+  void theRelayKeepsChangesThatAProxyAnswersByItself() throws Exception {
+    List<String> methods = new CopyOnWriteArrayList<>();
+    HttpServer proxy =
+        HttpServer.create(
+            new InetSocketAddress("127.0.0.1", 0),
+            0,
+            "/",
+            exchange -> {
+              exchange.getRequestBody().readAllBytes();
+              methods.add(exchange.getRequestMethod());
+              exchange.getResponseHeaders().add("Location", "/maintenance");
+              exchange.sendResponseHeaders(methods.size() == 1 ? 302 : 200, -1);
+              exchange.close();
+            });
+    proxy.start();
+    try (Jedis redis = app.connect()) {
+      Shell.run(command(Step.BEGIN)).succeeded();
+      Random random = new Random(1);
+      IntStream.range(0, 20).forEach(_ -> app.act(redis, random));
+      long changes = redis.xlen("feedshift:outbox");
+      ProcessBuilder relay = command(Step.RELAY);
+      relay.environment().put("URL", "http://127.0.0.1:" + proxy.getAddress().getPort());
+      started.add(relay.start());
+      eventually(() -> assertThat(methods).startsWith("POST", "POST", "POST"));
+      assertThat(redis.xlen("feedshift:outbox")).isEqualTo(changes);
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   /** In both data centers, once they show all that was sent. */

@@ -11,6 +11,7 @@ import feedshift.runtime.Loop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A restore's events whose texts are erased. They are saved only once their posts' deletes are
@@ -66,13 +67,22 @@ public final class ErasedEvents {
                     503,
                     "the delete of an erased post is not visible yet: send the request again"));
           } else {
-            int position = positions.getInt(saved.nextClearBit(0));
+            int first = saved.nextClearBit(0);
+            int position = positions.getInt(first);
+            int[] later =
+                IntStream.range(first + 1, events.size())
+                    .filter(i -> !saved.get(i))
+                    .map(positions::getInt)
+                    .toArray();
             onProblem.accept(
                 new Problem(
-                    400,
-                    "event " + position + ": erased needs its post's delete, which is not saved",
-                    position,
-                    "erased"));
+                        400,
+                        "event "
+                            + position
+                            + ": erased needs its post's delete, which is not saved",
+                        position,
+                        "erased")
+                    .alsoAt(later));
           }
         },
         silent ->
